@@ -1,14 +1,12 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.consensus.AgreementHost;
 import io.kestrel.core.chain.BatchFetcher;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.chain.ReplicaLog;
-import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.CheckerSelection;
@@ -29,9 +27,9 @@ import io.kestrel.core.proposal.RequestAttestations;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
-import io.kestrel.protocol.runtime.Scheduler;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +43,10 @@ final class Ordering {
   final EpochKeys epochKeys;
   final EvidenceKeeper evidence;
 
-  private final ChainStore chains;
-  private final CutExecutor executor;
+  private final SigningContext signing;
+  private final ReplicaSettings settings;
+  private final Environment environment;
+  private final ReplicatedState state;
   private final CoordinatorMonitor coordinatorMonitor;
 
   Ordering(
@@ -54,97 +54,39 @@ final class Ordering {
       ReplicaSettings settings,
       Environment environment,
       ReplicaStorage storage,
-      ReplicaLog log,
-      ChainStore chains,
-      Ledger ledger,
-      PeerDirectory directory,
-      VerificationBudgets budgets,
-      CutExecutor executor,
-      ClusterClock clock,
+      ReplicatedState state,
       BatchFetcher fetcher,
       IndexCoverage coverage,
       BooleanSupplier endedKeysErased) {
-    this.chains = chains;
-    this.executor = executor;
-    Scheduler scheduler = environment.scheduler();
-    PublicKey identityKey = directory.getIdentityKey();
+    this.signing = signing;
+    this.settings = settings;
+    this.environment = environment;
+    this.state = state;
+    ChainStore chains = state.chains;
+    Ledger ledger = state.ledger;
+    PeerDirectory directory = state.directory;
 
-    epochKeys = new EpochKeys(identityKey, storage.epochKeys());
-    availability = new WriteAvailability(ledger, chains, executor, directory, coverage, scheduler);
+    epochKeys = new EpochKeys(directory.getIdentityKey(), storage.epochKeys());
+    availability =
+        new WriteAvailability(
+            ledger, chains, state.executor, directory, coverage, environment.scheduler());
     evidence =
         new EvidenceKeeper(storage.evidence(), environment.workers(), environment.diagnostics());
     CheckerSelection checkers = new CheckerSelection(chains, directory, settings);
     attestations = new RequestAttestations(checkers, directory, environment);
-    requests =
-        new RequestPool(
-            identityKey,
-            signing,
-            chains,
-            executor,
-            new AdmissionPolicy(settings.clusterId(), ledger),
-            availability,
-            storage.idIndex(),
-            coverage,
-            new RequestRouter(
-                directory, this::findLeader, checkers, settings, environment.network(), scheduler),
-            environment);
+    requests = createRequestPool(storage.idIndex(), coverage, checkers);
     controlRecords =
         new ControlRecordPool(
-            signing, chains, ledger, directory, this::findLeader, budgets, environment);
-    EpochChangeRules epochChanges = new EpochChangeRules(ledger, directory, endedKeysErased);
-    BatchBuilder builder =
-        new BatchBuilder(
-            chains,
-            executor,
-            ledger,
-            directory,
-            requests,
-            controlRecords,
-            epochChanges,
-            clock,
-            settings,
-            scheduler);
+            signing, chains, ledger, directory, this::findLeader, state.budgets, environment);
     agreement =
-        new LocalAgreement(
-            directory,
-            chains,
-            log,
-            fetcher,
-            requests,
-            controlRecords,
-            builder,
-            new ProposalValidator(
-                signing,
-                new ImportRules(chains),
-                executor,
-                ledger,
-                requests,
-                coverage,
-                attestations,
-                epochChanges,
-                clock),
-            new LeaderMonitor(builder, epochChanges, settings, scheduler),
-            epochKeys,
-            evidence,
-            budgets,
-            host ->
-                AgreementEngines.create(
-                    ledger.getClusters().get(settings.clusterId()).getEngineName(),
-                    host,
-                    scheduler,
-                    signing,
-                    identityKey,
-                    environment.random(),
-                    environment.diagnostics(),
-                    settings.leaderTimeoutNanos(),
-                    log.getVoteState()),
-            environment);
+        createAgreement(
+            fetcher, coverage, new EpochChangeRules(ledger, directory, endedKeysErased));
     coordinatorMonitor =
         new CoordinatorMonitor(
             signing,
-            identityKey,
+            directory.getIdentityKey(),
             chains,
-            executor,
+            state.executor,
             ledger,
             availability,
             controlRecords,
@@ -154,18 +96,96 @@ final class Ordering {
   }
 
   void addListeners() {
-    chains.addListener(requests);
-    chains.addListener(controlRecords);
-    chains.addListener(agreement);
-    executor.addListener(requests);
-    executor.addListener(agreement);
+    state.chains.addListener(requests);
+    state.chains.addListener(controlRecords);
+    state.chains.addListener(agreement);
+    state.executor.addListener(requests);
+    state.executor.addListener(agreement);
   }
 
   void start() {
     agreement.start();
-    if (executor.getProtocol().hasCoordinator()) {
+    if (state.executor.getProtocol().hasCoordinator()) {
       coordinatorMonitor.start();
     }
+  }
+
+  private RequestPool createRequestPool(
+      TransferIdIndex idIndex, IndexCoverage coverage, CheckerSelection checkers) {
+    RequestRouter router =
+        new RequestRouter(
+            state.directory,
+            this::findLeader,
+            checkers,
+            settings,
+            environment.network(),
+            environment.scheduler());
+    return new RequestPool(
+        state.directory.getIdentityKey(),
+        signing,
+        state.chains,
+        state.executor,
+        new AdmissionPolicy(settings.clusterId(), state.ledger),
+        availability,
+        idIndex,
+        coverage,
+        router,
+        environment);
+  }
+
+  private LocalAgreement createAgreement(
+      BatchFetcher fetcher, IndexCoverage coverage, EpochChangeRules epochChanges) {
+    BatchBuilder builder =
+        new BatchBuilder(
+            state.chains,
+            state.executor,
+            state.ledger,
+            state.directory,
+            requests,
+            controlRecords,
+            epochChanges,
+            state.clock,
+            settings,
+            environment.scheduler());
+    ProposalValidator validator =
+        new ProposalValidator(
+            signing,
+            new ImportRules(state.chains),
+            state.executor,
+            state.ledger,
+            requests,
+            coverage,
+            attestations,
+            epochChanges,
+            state.clock);
+    return new LocalAgreement(
+        state.directory,
+        state.chains,
+        state.log,
+        fetcher,
+        requests,
+        controlRecords,
+        builder,
+        validator,
+        new LeaderMonitor(builder, epochChanges, settings, environment.scheduler()),
+        epochKeys,
+        evidence,
+        state.budgets,
+        this::createEngine,
+        environment);
+  }
+
+  private AgreementEngine createEngine(AgreementHost host) {
+    return AgreementEngines.create(
+        state.ledger.getClusters().get(settings.clusterId()).getEngineName(),
+        host,
+        environment.scheduler(),
+        signing,
+        state.directory.getIdentityKey(),
+        environment.random(),
+        environment.diagnostics(),
+        settings.leaderTimeoutNanos(),
+        state.log.getVoteState());
   }
 
   private @Nullable PublicKey findLeader() {

@@ -4,15 +4,10 @@ import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.api.ClientService;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.chain.ClusterClock;
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
-import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.membership.MembershipAgent;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.merge.MergeRules;
@@ -30,7 +25,6 @@ import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Topology;
-import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -43,12 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
   private final int clusterId;
   private final Environment environment;
-  private final ReplicaLog log;
-  private final ChainStore chains;
-  private final Ledger ledger;
-  private final PeerDirectory directory;
-  private final VerificationBudgets budgets;
-  private final CutExecutor executor;
+  private final ReplicatedState state;
   private final BatchExchange exchange;
   private final StateSync sync;
   private final MembershipAgent membership;
@@ -66,44 +55,41 @@ public final class Replica {
     this.environment = environment;
     SignatureScheme scheme = environment.signatureScheme();
     SigningContext signing = new SigningContext(scheme, genesis.getNetworkId());
-    Scheduler scheduler = environment.scheduler();
-
-    log = new ReplicaLog(storage.log());
-    chains = new ChainStore(clusterId, log, scheduler);
-    ledger = new Ledger(genesis, scheme, storage.entries());
-    directory = new PeerDirectory(scheme.derivePublicKey(identityKey), chains, ledger, scheduler);
-    budgets = new VerificationBudgets(directory, scheduler);
-    executor =
-        new CutExecutor(
-            genesis.getNetworkId(),
-            chains,
-            ledger,
+    state =
+        new ReplicatedState(
+            genesis,
+            clusterId,
+            scheme.derivePublicKey(identityKey),
             mergeProtocol,
-            storage.proofs(),
-            scheduler,
-            environment.diagnostics());
-    ClusterClock clock = new ClusterClock(directory, scheduler);
+            storage,
+            environment);
     exchange =
         new BatchExchange(
-            settings.wideAreaPayloads(), signing, chains, log, directory, clock, environment);
+            settings.wideAreaPayloads(),
+            signing,
+            state.chains,
+            state.log,
+            state.directory,
+            state.clock,
+            environment);
     sync =
         new StateSync(
             genesis,
             settings,
             environment,
             storage,
-            ledger,
-            chains,
-            executor,
-            directory,
+            state.ledger,
+            state.chains,
+            state.executor,
+            state.directory,
             exchange,
             this::findLeader);
     membership =
         new MembershipAgent(
             signing,
             identityKey,
-            ledger,
-            chains,
+            state.ledger,
+            state.chains,
             this::submitCommand,
             () -> sync.getStatus().historyComplete(),
             this::isReadyToVote,
@@ -115,40 +101,12 @@ public final class Replica {
             settings,
             environment,
             storage,
-            log,
-            chains,
-            ledger,
-            directory,
-            budgets,
-            executor,
-            clock,
+            state,
             exchange,
             sync.getIndexCoverage(),
             membership::areEndedKeysErased);
-
-    api =
-        new ClientService(
-            signing,
-            new ClientService.Backend(
-                ledger,
-                chains,
-                directory,
-                ordering.requests,
-                ordering.controlRecords,
-                ordering.availability,
-                ordering.evidence,
-                sync.getIndexCoverage()),
-            storage,
-            environment);
-
-    chains.addListener(directory);
-    chains.addListener(executor);
-    // The pool indexes a cut's transfer IDs before a snapshot of that cut flushes the index.
-    ordering.addListeners();
-    executor.addListener(api);
-    executor.addListener(exchange);
-    executor.addListener(sync);
-    executor.addListener(membership);
+    api = new ClientService(signing, createApiBackend(), storage, environment);
+    addListeners();
   }
 
   /**
@@ -163,13 +121,7 @@ public final class Replica {
   public void start() {
     environment.network().start(createDispatcher());
     sync.restoreNewestSnapshot();
-    // Executing during the replay creates the chains of added clusters before their batches.
-    log.replay(
-        (batch, location) -> {
-          chains.appendReplayed(batch, location);
-          executor.executeAll();
-        },
-        environment.diagnostics());
+    state.replayLog(environment.diagnostics());
     exchange.start();
     ordering.start();
     sync.start();
@@ -189,36 +141,36 @@ public final class Replica {
 
   /** Returns the executed state, for reading on the replica thread. */
   public Ledger getLedger() {
-    return ledger;
+    return state.ledger;
   }
 
   public void addChainListener(ChainListener listener) {
-    chains.addListener(listener);
+    state.chains.addListener(listener);
   }
 
   public void addExecutionListener(ExecutionListener listener) {
-    executor.addListener(listener);
+    state.executor.addListener(listener);
   }
 
   public ReplicaStatus getStatus() {
     OrderingStatus orderingStatus = ordering.agreement.findStatus();
     List<ReplicaStatus.ChainStatus> chainStatuses = new ArrayList<>();
-    for (Chain chain : chains.getChains()) {
+    for (Chain chain : state.chains.getChains()) {
       chainStatuses.add(
           new ReplicaStatus.ChainStatus(
               chain.getClusterId(),
               chain.getConfiguration().epoch(),
               chain.getHeight(),
-              executor.getExecutedHeight(chain.getClusterId())));
+              state.executor.getExecutedHeight(chain.getClusterId())));
     }
-    Topology topology = ledger.getTopology();
+    Topology topology = state.ledger.getTopology();
     return new ReplicaStatus(
         clusterId,
         orderingStatus,
         topology.networkEpoch(),
         MergeRules.getCoordinatorId(topology, orderingStatus == null ? 0 : orderingStatus.term()),
         chainStatuses,
-        ledger.getSize(),
+        state.ledger.getSize(),
         TimeUnit.NANOSECONDS.toMillis(ordering.availability.getUnorderedNanos()),
         ordering.availability.findRefusal(),
         api.getCommitLatency(),
@@ -227,6 +179,27 @@ public final class Replica {
         ordering.evidence.listAccusations().stream()
             .map(accusation -> accusation.member().name())
             .toList());
+  }
+
+  private ClientService.Backend createApiBackend() {
+    return new ClientService.Backend(
+        state.ledger,
+        state.chains,
+        state.directory,
+        ordering.requests,
+        ordering.controlRecords,
+        ordering.availability,
+        ordering.evidence,
+        sync.getIndexCoverage());
+  }
+
+  private void addListeners() {
+    // The pool indexes a cut's transfer IDs before a snapshot of that cut flushes the index.
+    ordering.addListeners();
+    state.executor.addListener(api);
+    state.executor.addListener(exchange);
+    state.executor.addListener(sync);
+    state.executor.addListener(membership);
   }
 
   private @Nullable PublicKey findLeader() {
@@ -243,7 +216,7 @@ public final class Replica {
 
   private MessageDispatcher createDispatcher() {
     MessageDispatcher dispatcher =
-        new MessageDispatcher(directory, budgets, environment.diagnostics());
+        new MessageDispatcher(state.directory, state.budgets, environment.diagnostics());
     dispatcher.addRoute(Topic.AGREEMENT, Senders.OWN_CLUSTER, ordering.agreement::onMessage);
     dispatcher.addRoute(Topic.REQUESTS, Senders.OWN_CLUSTER, ordering.requests::onMessage);
     dispatcher.addRoute(

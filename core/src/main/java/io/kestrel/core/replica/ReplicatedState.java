@@ -1,0 +1,64 @@
+package io.kestrel.core.replica;
+
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.ClusterClock;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.chain.VerificationBudgets;
+import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.MergeProtocol;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.runtime.Scheduler;
+
+/** Connects the chains, the ledger that they are executed into, and the peers that both name. */
+final class ReplicatedState {
+  final ReplicaLog log;
+  final ChainStore chains;
+  final Ledger ledger;
+  final CutExecutor executor;
+  final PeerDirectory directory;
+  final VerificationBudgets budgets;
+  final ClusterClock clock;
+
+  ReplicatedState(
+      Genesis genesis,
+      int clusterId,
+      PublicKey identityKey,
+      MergeProtocol.Factory mergeProtocol,
+      ReplicaStorage storage,
+      Environment environment) {
+    Scheduler scheduler = environment.scheduler();
+    log = new ReplicaLog(storage.log());
+    chains = new ChainStore(clusterId, log, scheduler);
+    ledger = new Ledger(genesis, environment.signatureScheme(), storage.entries());
+    executor =
+        new CutExecutor(
+            genesis.getNetworkId(),
+            chains,
+            ledger,
+            mergeProtocol,
+            storage.proofs(),
+            scheduler,
+            environment.diagnostics());
+    directory = new PeerDirectory(identityKey, chains, ledger, scheduler);
+    budgets = new VerificationBudgets(directory, scheduler);
+    clock = new ClusterClock(directory, scheduler);
+    chains.addListener(directory);
+    chains.addListener(executor);
+  }
+
+  void replayLog(Diagnostics diagnostics) {
+    // Executing during the replay creates the chains of added clusters before their batches.
+    log.replay(
+        (batch, location) -> {
+          chains.appendReplayed(batch, location);
+          executor.executeAll();
+        },
+        diagnostics);
+  }
+}
