@@ -69,14 +69,14 @@ final class ConnectionCore {
       @Nullable ClientStateStore stateStore,
       ClientSettings settings,
       ClientRuntime runtime) {
-    SigningContext context = new SigningContext(runtime.signatureScheme(), genesis.getNetworkId());
+    SigningContext signing = new SigningContext(runtime.signatureScheme(), genesis.getNetworkId());
     connectionExecutor = runtime.connectionExecutor();
     scheduler = new StoppableScheduler(runtime.scheduler());
     statistics = new StatisticsCollector(runtime.diagnostics());
     environment =
         new SessionEnvironment(
             scheduler,
-            context,
+            signing,
             runtime.random(),
             runtime.transport(),
             statistics,
@@ -92,10 +92,10 @@ final class ConnectionCore {
             this::execute);
     RequestTracker tracker =
         new RequestTracker(
-            scheduler, context, router, trustedState, statistics, settings.requestLifetime());
+            scheduler, signing, router, trustedState, statistics, settings.requestLifetime());
     submitter = new Submitter(scheduler, this::execute, router, tracker, settings);
     reads = new LedgerReads(scheduler, router, trustedState);
-    exporter = new ProofExporter(scheduler, context, genesis, router, trustedState);
+    exporter = new ProofExporter(scheduler, signing, genesis, router, trustedState);
   }
 
   void start() {

@@ -33,19 +33,19 @@ import org.jspecify.annotations.Nullable;
 /** Adds to a receipt or an equivocation the verified configuration proofs from the genesis. */
 final class ProofExporter {
   private final Scheduler scheduler;
-  private final SigningContext context;
+  private final SigningContext signing;
   private final Genesis genesis;
   private final Router router;
   private final TrustedState trustedState;
 
   ProofExporter(
       Scheduler scheduler,
-      SigningContext context,
+      SigningContext signing,
       Genesis genesis,
       Router router,
       TrustedState trustedState) {
     this.scheduler = scheduler;
-    this.context = context;
+    this.signing = signing;
     this.genesis = genesis;
     this.router = router;
     this.trustedState = trustedState;
@@ -57,7 +57,7 @@ final class ProofExporter {
         callContext,
         checkpoint.clusterId(),
         checkpoint.epoch(),
-        (proofs, addition) -> new ReceiptFile(context.networkId(), receipt, proofs, addition));
+        (proofs, addition) -> new ReceiptFile(signing.networkId(), receipt, proofs, addition));
   }
 
   CompletableFuture<EquivocationProof> exportEvidence(
@@ -147,7 +147,7 @@ final class ProofExporter {
               .limit(count)
               .map(bytes -> FrameBytes.decode(bytes, ConfigurationProof::decode))
               .toList();
-      configuration = ConfigurationProof.verifyChain(context, configuration, received);
+      configuration = ConfigurationProof.verifyChain(signing, configuration, received);
       proofs.addAll(received);
       return true;
     }

@@ -36,7 +36,7 @@ final class RequestTracker {
   private static final int MAX_PROBES_PER_TICK = 32;
 
   private final Scheduler scheduler;
-  private final SigningContext context;
+  private final SigningContext signing;
   private final Router router;
   private final StatisticsCollector statistics;
   private final RequestResolver resolver;
@@ -52,13 +52,13 @@ final class RequestTracker {
 
   RequestTracker(
       Scheduler scheduler,
-      SigningContext context,
+      SigningContext signing,
       Router router,
       TrustedState trustedState,
       StatisticsCollector statistics,
       Duration requestLifetime) {
     this.scheduler = scheduler;
-    this.context = context;
+    this.signing = signing;
     this.router = router;
     this.statistics = statistics;
     this.resolver = new RequestResolver(scheduler, trustedState);
@@ -109,7 +109,7 @@ final class RequestTracker {
             principal.getKeyId(),
             session.estimateChainTimeMillis() + lifetimeMillis,
             transfers,
-            message -> principal.sign(context, Domain.REQUEST, message));
+            message -> principal.sign(signing, Domain.REQUEST, message));
     statistics.countRequest(transfers.size());
     SentRequest pending =
         new SentRequest(scheduler, statistics, finishListener, session, request, submissions);

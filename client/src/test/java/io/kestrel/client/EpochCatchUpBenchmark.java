@@ -69,7 +69,8 @@ class EpochCatchUpBenchmark {
         epoch++) {
       EpochKeys next = getKeys(network.getCluster(0), epoch + 1);
       proofs.add(
-          FrameBytes.encode(current.createProof(network.getContext(), next.configuration())));
+          FrameBytes.encode(
+              current.createProof(network.getSigningContext(), next.configuration())));
       current = next;
     }
     return proofs;

@@ -54,7 +54,9 @@ class MembershipTest extends ScriptedTestBase {
 
     EntryReceipt provedAgain = await(bank.getEntry(0)).value();
     ReceiptFile file = await(bank.exportReceipt(provedAgain));
-    assertThat(file.verify(network.getContext(), network.getGenesis().getConfigurations().get(0)))
+    assertThat(
+            file.verify(
+                network.getSigningContext(), network.getGenesis().getConfigurations().get(0)))
         .isEqualTo(getHome().getConfiguration());
     assertThat(events).doesNotContain("invalid_reply");
   }
@@ -122,7 +124,7 @@ class MembershipTest extends ScriptedTestBase {
     getHome().changeVoters(getHome().getVoters());
     Checkpoint forged = new Checkpoint(0, 0, 1000, Hash.ZERO);
     SignatureSet signatures =
-        ended.signWithFirst(network.getContext(), 4, Domain.CHECKPOINT, forged);
+        ended.signWithFirst(network.getSigningContext(), 4, Domain.CHECKPOINT, forged);
     ProvenEntries.Builder answer =
         ProvenEntries.newBuilder()
             .setCheckpoint(FrameBytes.encode(new Certified<>(forged, signatures)));
@@ -189,7 +191,7 @@ class MembershipTest extends ScriptedTestBase {
         vote -> {
           List<VoterSignature> mixed =
               new ArrayList<>(signVote(getHome().getEpochKeys(), 2, vote).signatures());
-          mixed.add(previous.sign(network.getContext(), 2, Domain.COMMIT_VOTE, vote));
+          mixed.add(previous.sign(network.getSigningContext(), 2, Domain.COMMIT_VOTE, vote));
           return new SignatureSet(mixed);
         });
   }
@@ -212,12 +214,13 @@ class MembershipTest extends ScriptedTestBase {
     getHome().changeVoters(getHome().createReplicas(4));
     ConfigurationProof fork =
         keptKeys.createProof(
-            network.getContext(),
+            network.getSigningContext(),
             unusedKeys.configuration(),
             vote -> {
               List<VoterSignature> signatures =
                   new ArrayList<>(signVote(unusedKeys, 4, vote).signatures());
-              signatures.set(0, keptKeys.sign(network.getContext(), 0, Domain.COMMIT_VOTE, vote));
+              signatures.set(
+                  0, keptKeys.sign(network.getSigningContext(), 0, Domain.COMMIT_VOTE, vote));
               return new SignatureSet(signatures);
             });
     removed.forEach(replica -> serveProofs(replica, List.of(fork)));
@@ -235,7 +238,7 @@ class MembershipTest extends ScriptedTestBase {
     for (int epoch = 1; epoch <= 20; epoch++) {
       EpochKeys signer = epoch == 9 ? getHome().generateKeys(epoch - 1) : current;
       current = getHome().generateKeys(epoch);
-      page.add(signer.createProof(network.getContext(), current.configuration()));
+      page.add(signer.createProof(network.getSigningContext(), current.configuration()));
     }
 
     assertPageRejected(page);
@@ -353,14 +356,15 @@ class MembershipTest extends ScriptedTestBase {
   }
 
   private SignatureSet signVote(EpochKeys keys, int signatureCount, Vote vote) {
-    return keys.signWithFirst(network.getContext(), signatureCount, Domain.COMMIT_VOTE, vote);
+    return keys.signWithFirst(
+        network.getSigningContext(), signatureCount, Domain.COMMIT_VOTE, vote);
   }
 
   private void assertProofRejected(Function<Vote, SignatureSet> signer) {
     Configuration next =
         getHome().generateKeys(getHome().getConfiguration().epoch() + 1).configuration();
     assertPageRejected(
-        List.of(getHome().getEpochKeys().createProof(network.getContext(), next, signer)));
+        List.of(getHome().getEpochKeys().createProof(network.getSigningContext(), next, signer)));
   }
 
   /** Has one voter claim a later epoch and offer {@code page}, and checks that nothing changes. */

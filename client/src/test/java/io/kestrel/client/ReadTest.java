@@ -70,7 +70,7 @@ class ReadTest extends ScriptedTestBase {
   }
 
   @Test
-  void believesPermanentFailureOnlyFromFPlusOneVoters() {
+  void acceptsPermanentFailureOnlyFromFPlusOneVoters() {
     BankClient bank = openActiveBank();
     getPreferredVoter().overrideCalls(call -> createFailure(ErrorCode.NOT_FOUND));
 
@@ -131,11 +131,11 @@ class ReadTest extends ScriptedTestBase {
   void withholdsAnswerThatCannotBeMadeDurable(@TempDir Path directory) throws IOException {
     recordTransfers(1);
     BankClient bank = openBank(createBuilder().stateFile(directory.resolve("client.state")));
-    Path obstacle = Files.createDirectory(directory.resolve("client.state.tmp"));
+    Path conflictingDirectory = Files.createDirectory(directory.resolve("client.state.tmp"));
 
     assertFails(bank.getCheckpoint(), ErrorCode.STATE_NOT_SAVED);
 
-    Files.delete(obstacle);
+    Files.delete(conflictingDirectory);
     assertThat(await(bank.getCheckpoint()).size()).isEqualTo(1);
   }
 

@@ -36,7 +36,7 @@ class SubmissionTest extends ScriptedTestBase {
     assertThat(receipt.getPosition()).isZero();
     assertThat(receipt.getTransfer()).isEqualTo(transfer);
     assertThat(receipt.getResult()).isEqualTo(ResultCode.OK);
-    receipt.getProof().verify(network.getContext(), getHome().getConfiguration());
+    receipt.getProof().verify(network.getSigningContext(), getHome().getConfiguration());
   }
 
   @Test
@@ -171,10 +171,11 @@ class SubmissionTest extends ScriptedTestBase {
   @Test
   void refusesWrongKeyWithoutSendingOrDisturbingOtherBanks() {
     RegionConnection connection = openConnection(createBuilder());
-    BankClient impostor = connection.openBank(2, 0, network.getBankSigner(3, 0));
+    BankClient wrongKeyClient = connection.openBank(2, 0, network.getBankSigner(3, 0));
 
-    assertRefused(impostor.submit(createTransfer(1)), ErrorCode.INVALID_SIGNATURE, ONE_COMMIT);
-    assertFails(impostor.getBalance(PAYEE), ErrorCode.INVALID_SIGNATURE);
+    assertRefused(
+        wrongKeyClient.submit(createTransfer(1)), ErrorCode.INVALID_SIGNATURE, ONE_COMMIT);
+    assertFails(wrongKeyClient.getBalance(PAYEE), ErrorCode.INVALID_SIGNATURE);
 
     assertThat(countReceivedRequests()).isZero();
     assertSaved(openBank(connection, BANK_ID).submit(createTransfer(1)), Duration.ofSeconds(1));

@@ -37,7 +37,7 @@ public final class AgreementEngines {
       String engineName,
       AgreementHost host,
       Scheduler scheduler,
-      SigningContext context,
+      SigningContext signing,
       PublicKey identityKey,
       RandomGenerator random,
       Diagnostics diagnostics,
@@ -64,7 +64,7 @@ public final class AgreementEngines {
         gate,
         new RestartGuard(host, scheduler, diagnostics, gate, nonce, leaderTimeoutNanos),
         new FailureDetector(scheduler, leaderTimeoutNanos),
-        configuration -> new VoterSet(host, context, configuration, identityKey));
+        configuration -> new VoterSet(host, signing, configuration, identityKey));
   }
 
   /** Returns the vote state of a replica that has never voted, for formatting a first voter. */

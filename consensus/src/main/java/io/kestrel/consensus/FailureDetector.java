@@ -5,8 +5,8 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges the leader by the clock. Every limit is a fraction of one timeout, which grows by half its
- * base value with each leader change and shrinks by as much with each prompt commit.
+ * Suspects the leader after a timeout. Every limit is a fraction of one timeout, which grows by
+ * half its base value with each leader change and shrinks by as much with each prompt commit.
  */
 final class FailureDetector {
   /** Limits the timeout to 8 times its base value. */

@@ -27,7 +27,7 @@ final class VoterSet {
   static final int NOT_A_VOTER = -1;
 
   private final AgreementHost host;
-  private final SigningContext context;
+  private final SigningContext signing;
   private final Configuration configuration;
   private final Map<PublicKey, Integer> indexByIdentityKey = new HashMap<>();
   private final List<Integer> leaderRotation = new ArrayList<>();
@@ -35,9 +35,9 @@ final class VoterSet {
   private final @Nullable PrivateKey signingKey;
 
   VoterSet(
-      AgreementHost host, SigningContext context, Configuration configuration, PublicKey ownKey) {
+      AgreementHost host, SigningContext signing, Configuration configuration, PublicKey ownKey) {
     this.host = host;
-    this.context = context;
+    this.signing = signing;
     this.configuration = configuration;
     List<Voter> voters = configuration.voters();
     boolean hasEligibleLeader = voters.stream().anyMatch(Voter::canLead);
@@ -84,11 +84,11 @@ final class VoterSet {
   }
 
   Signature sign(Domain domain, Encodable message) {
-    return context.sign(requireNonNull(signingKey, "signingKey"), domain, message);
+    return signing.sign(requireNonNull(signingKey, "signingKey"), domain, message);
   }
 
   boolean isValid(SignedVote vote) {
-    return vote.isValid(context, configuration);
+    return vote.isValid(signing, configuration);
   }
 
   void verifySignature(Domain domain, Encodable message, VoterSignature signature) {
@@ -96,7 +96,7 @@ final class VoterSet {
   }
 
   void verifySignatures(Domain domain, Encodable message, SignatureSet signatures, int threshold) {
-    signatures.verify(context, configuration, threshold, domain, message);
+    signatures.verify(signing, configuration, threshold, domain, message);
   }
 
   void verifyPrepareCertificate(Lock lock) {
@@ -105,7 +105,7 @@ final class VoterSet {
   }
 
   void verifyEquivocation(Equivocation equivocation) {
-    equivocation.verify(context, configuration);
+    equivocation.verify(signing, configuration);
   }
 
   /** Sends {@code message} to the voter at {@code voterIndex}, unless that is this replica. */

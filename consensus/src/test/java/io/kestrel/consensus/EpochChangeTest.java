@@ -30,14 +30,16 @@ record EpochChangeTest(String engineName) {
     }
   }
 
-  /** The leaver is switched off as soon as it has the certificate, with another voter down. */
+  /**
+   * The leaving voter is switched off as soon as it has the certificate, with another voter down.
+   */
   @Test
   void continuesWhenRemovedLeaderStopsAtOnce() {
     TestCluster cluster = startReplacingLeader();
-    TestReplica leaver = cluster.getReplica(0);
-    cluster.waitUntil(() -> !leaver.isVoter(), 100);
+    TestReplica leavingVoter = cluster.getReplica(0);
+    cluster.waitUntil(() -> !leavingVoter.isVoter(), 100);
 
-    cluster.cutPower(leaver);
+    cluster.cutPower(leavingVoter);
 
     cluster.waitForBatches(5, 100);
   }
@@ -45,8 +47,8 @@ record EpochChangeTest(String engineName) {
   @Test
   void removedLeaderServesCertificateThatOnlyItHolds() {
     TestCluster cluster = startReplacingLeader();
-    TestReplica leaver = cluster.getReplica(0);
-    leaver.setOutputFilter(
+    TestReplica leavingVoter = cluster.getReplica(0);
+    leavingVoter.setOutputFilter(
         message -> MessageForger.isCommitPhase(message) ? List.of() : List.of(message));
 
     cluster.waitForBatches(5, 1_000);

@@ -109,14 +109,14 @@ final class ScriptedPeers {
    */
   ViewStatus createStatus(long view, int signerCount, long lockView) {
     Encodable timeoutVote = ViewStatus.createTimeoutVote(configuration, view - 1);
-    SigningContext context = cluster.getKeys().getContext();
+    SigningContext signing = cluster.getKeys().getSigningContext();
     List<VoterSignature> signatures =
         PEER_IDS.subList(0, signerCount).stream()
             .map(
                 id ->
                     new VoterSignature(
                         id,
-                        context.sign(TestKeys.getPrivateKey(id), Domain.TIMEOUT_VOTE, timeoutVote)))
+                        signing.sign(TestKeys.getPrivateKey(id), Domain.TIMEOUT_VOTE, timeoutVote)))
             .toList();
     Round round = new Round(0, replica.getHeight() + 1, view);
     return new ViewStatus(round, true, lockView, new SignatureSet(signatures), null, null);

@@ -25,7 +25,7 @@ final class TestKeys {
   static final int CLUSTER_ID = 3;
 
   private final FakeSignatureScheme scheme = new FakeSignatureScheme();
-  private final SigningContext context = new SigningContext(scheme, Hash.ZERO);
+  private final SigningContext signing = new SigningContext(scheme, Hash.ZERO);
 
   static PrivateKey getPrivateKey(int replicaId) {
     byte[] seed = new byte[PrivateKey.SIZE];
@@ -80,8 +80,8 @@ final class TestKeys {
     return new Payload(List.of(), List.of(), List.of(), nonces, next);
   }
 
-  SigningContext getContext() {
-    return context;
+  SigningContext getSigningContext() {
+    return signing;
   }
 
   long getVerificationCount() {
@@ -89,7 +89,7 @@ final class TestKeys {
   }
 
   Signature signVote(int replicaId, Phase phase, Round round, Hash headerHash) {
-    return context.sign(
+    return signing.sign(
         getPrivateKey(replicaId), phase.getDomain(), round.createVote(CLUSTER_ID, headerHash));
   }
 }

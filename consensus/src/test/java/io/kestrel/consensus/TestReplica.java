@@ -73,7 +73,7 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
             cluster.getEngineName(),
             this,
             this,
-            cluster.getKeys().getContext(),
+            cluster.getKeys().getSigningContext(),
             getIdentityKey(),
             cluster.getRandom(),
             this,
@@ -255,7 +255,7 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   @Override
   public void commitBatch(Batch batch, Certificate certificate) {
     assertThat(batch.getHeader().parentHash()).isEqualTo(tip.headerHash());
-    SigningContext uncounted = new TestKeys().getContext();
+    SigningContext uncounted = new TestKeys().getSigningContext();
     certificate.verify(uncounted, tip.nextConfiguration(), batch.getHeader());
     cluster.getChecker().checkCommit(batch.getHeader().height(), batch.getHeaderHash());
     appendBatch(new CertifiedBatch(certificate, batch));
@@ -279,7 +279,8 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
 
   @Override
   public void reportEquivocation(Equivocation equivocation) {
-    Voter accused = equivocation.verify(cluster.getKeys().getContext(), tip.nextConfiguration());
+    Voter accused =
+        equivocation.verify(cluster.getKeys().getSigningContext(), tip.nextConfiguration());
     cluster.getChecker().checkAccusation(accused);
     equivocations.add(equivocation);
   }

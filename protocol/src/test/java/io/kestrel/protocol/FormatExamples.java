@@ -114,7 +114,7 @@ final class FormatExamples {
   private final List<Example> examples = new ArrayList<>();
   private final OperatorSet operators = new OperatorSet(1, List.of(getPublicKey(1)));
   private final Genesis genesis = createGenesis(operators);
-  private final SigningContext context =
+  private final SigningContext signing =
       new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
   private final Configuration firstConfiguration = genesis.getConfigurations().get(0);
   private final Configuration nextConfiguration = createNextConfiguration();
@@ -125,7 +125,7 @@ final class FormatExamples {
           0,
           TIMESTAMP_MILLIS + 1000,
           List.of(createTransfer(1), createTransfer(2)),
-          message -> context.sign(getPrivateKey(2), Domain.REQUEST, message));
+          message -> signing.sign(getPrivateKey(2), Domain.REQUEST, message));
   private final SignedCommand regionCommand =
       signCommand(
           1,
@@ -315,7 +315,7 @@ final class FormatExamples {
         ConfigurationStatement::decode);
     addExample(
         "session_signature",
-        context.sign(
+        signing.sign(
             getPrivateKey(2), Domain.SESSION, new SessionChallenge(getPublicKey(10), nonce)),
         Signature::decode);
   }
@@ -335,7 +335,7 @@ final class FormatExamples {
 
   private SignedCommand signCommand(int keyNumber, Scope scope, Operation... operations) {
     return SignedCommand.createSigned(
-        context, new Command(scope, 5, List.of(operations)), List.of(getPrivateKey(keyNumber)));
+        signing, new Command(scope, 5, List.of(operations)), List.of(getPrivateKey(keyNumber)));
   }
 
   private SignatureSet signAsVoters(int epoch, int voterCount, Domain domain, Encodable message) {
@@ -347,7 +347,7 @@ final class FormatExamples {
 
   private VoterSignature signAsVoter(int epoch, int index, Domain domain, Encodable message) {
     return new VoterSignature(
-        index, context.sign(getPrivateKey(20 + 10 * epoch + index), domain, message));
+        index, signing.sign(getPrivateKey(20 + 10 * epoch + index), domain, message));
   }
 
   private static Genesis createGenesis(OperatorSet operators) {

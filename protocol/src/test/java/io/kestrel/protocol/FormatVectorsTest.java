@@ -88,9 +88,9 @@ class FormatVectorsTest {
   void verifiesThePinnedReceiptFromThePinnedGenesis() throws IOException {
     Genesis genesis = ByteReader.decode(readVector("genesis"), Genesis::decode);
     ReceiptFile receipt = ByteReader.decode(readVector("receipt_file"), ReceiptFile::decode);
-    SigningContext context = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    SigningContext signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
 
-    assertThat(receipt.verify(context, genesis.getConfigurations().get(0)).epoch()).isEqualTo(1);
+    assertThat(receipt.verify(signing, genesis.getConfigurations().get(0)).epoch()).isEqualTo(1);
   }
 
   @Test

@@ -47,7 +47,7 @@ final class LedgerAuditor implements AutoCloseable {
   private static final int MAX_QUEUED_CHUNK_COUNT = 64;
   private static final int BUFFERED_IDS_PER_PARTITION = 1024;
 
-  private final SigningContext context;
+  private final SigningContext signing;
   private final EntryReplayer replayer;
   private final RootChecker rootChecker;
   private final DuplicateFinder duplicateFinder;
@@ -66,7 +66,7 @@ final class LedgerAuditor implements AutoCloseable {
   /** Prepares to audit a ledger that must have each of {@code checkpoints} as a prefix. */
   LedgerAuditor(Genesis genesis, List<TreeHead> checkpoints, Path temporaryDirectory)
       throws IOException {
-    this.context = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    this.signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
     this.replayer = new EntryReplayer(genesis, Ed25519.INSTANCE);
     this.rootChecker = new RootChecker(checkpoints);
     this.checkpointCount = checkpoints.size();
@@ -174,7 +174,7 @@ final class LedgerAuditor implements AutoCloseable {
   private Optional<Finding> verifySignatures(List<RecordedRequest> requests) {
     return requests.stream()
         .filter(request -> request.entries().size() == request.signature().getEntryCount())
-        .flatMap(request -> Stream.ofNullable(request.verifySignature(context)))
+        .flatMap(request -> Stream.ofNullable(request.verifySignature(signing)))
         .findFirst();
   }
 

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** The entries of one request with the key that its bank had registered under its key ID. */
 record RecordedRequest(
     long position, RequestSignature signature, @Nullable PublicKey bankKey, List<byte[]> entries) {
-  @Nullable Finding verifySignature(SigningContext context) {
+  @Nullable Finding verifySignature(SigningContext signing) {
     List<Hash> hashes = new ArrayList<>(entries.size());
     for (byte[] entry : entries) {
       hashes.add(TransferLayout.computeHash(entry, EntryLayout.getTransferOffset(entry)));
     }
-    if (bankKey != null && signature.isValid(context, bankKey, hashes)) {
+    if (bankKey != null && signature.isValid(signing, bankKey, hashes)) {
       return null;
     }
     RequestHeader header = signature.header();

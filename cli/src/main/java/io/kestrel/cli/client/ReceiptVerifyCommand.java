@@ -81,8 +81,8 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
   private static Result verifyReceipt(Genesis genesis, ReceiptFile receiptFile) {
     Receipt receipt = receiptFile.receipt();
     Checkpoint checkpoint = receipt.checkpoint().statement();
-    SigningContext context = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
-    Issuer issuer = receiptFile.verify(context, genesis);
+    SigningContext signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    Issuer issuer = receiptFile.verify(signing, genesis);
     return new Result(
         genesis.getNetworkId(),
         issuer.regionName(),

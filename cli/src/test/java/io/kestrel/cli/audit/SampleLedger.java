@@ -57,7 +57,7 @@ final class SampleLedger {
   final List<byte[]> entries = new ArrayList<>();
   private final SeededNetwork network = new SeededNetwork(Ed25519.INSTANCE, 1);
   private final PrivateKey bankKey = network.getBankKey(1);
-  private final SigningContext context;
+  private final SigningContext signing;
   private final Ledger ledger;
   private long nextId;
 
@@ -72,7 +72,7 @@ final class SampleLedger {
             .toList());
     genesis =
         network.createGenesis(voters, AgreementEngines.DEFAULT_NAME, SnapshotInterval.DEFAULT);
-    context = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
     ledger =
         new Ledger(
             genesis,
@@ -107,7 +107,7 @@ final class SampleLedger {
             0,
             expiryMillis,
             transfers,
-            message -> context.sign(bankKey, Domain.REQUEST, message));
+            message -> signing.sign(bankKey, Domain.REQUEST, message));
     executeBatch(List.of(new MarkedRequest(request, new BitSet())), List.of(), null);
   }
 
@@ -121,7 +121,7 @@ final class SampleLedger {
         new Command(new Scope.ReplicaScope(0, member.identityKey()), 0, List.of(replacement));
     executeCommand(
         SignedCommand.createSigned(
-            context, command, List.of(network.getIdentityKey(member.name()))));
+            signing, command, List.of(network.getIdentityKey(member.name()))));
     executeBatch(List.of(), List.of(), ledger.findDecidedConfiguration(0));
   }
 

@@ -97,11 +97,11 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void cancelsStuckChangeAndReplacesVoter() throws IOException {
+  void cancelsStalledChangeAndReplacesVoter() throws IOException {
     network.runApprovedCommand(
-        "member", "add", network.createReplica("lagos", "stuck"), "--no-wait");
-    assertThat(runCommand(network.addProfile("member", "list"))).contains("stuck", "learner");
-    network.runApprovedCommand("member", "cancel", "stuck");
+        "member", "add", network.createReplica("lagos", "stalled"), "--no-wait");
+    assertThat(runCommand(network.addProfile("member", "list"))).contains("stalled", "learner");
+    network.runApprovedCommand("member", "cancel", "stalled");
     assertFailure(1, "too_few_voters", network.addProfile("member", "remove", "lagos-1"));
 
     String output =

@@ -59,8 +59,8 @@ public final class Administrator {
   }
 
   public SignedCommand signCommand(Command command, List<PrivateKey> keys) {
-    SigningContext context = new SigningContext(Ed25519.INSTANCE, connection.getNetworkId());
-    return SignedCommand.createSigned(context, command, keys);
+    SigningContext signing = new SigningContext(Ed25519.INSTANCE, connection.getNetworkId());
+    return SignedCommand.createSigned(signing, command, keys);
   }
 
   /** Creates, signs and submits a command. The receipt holds its result. */

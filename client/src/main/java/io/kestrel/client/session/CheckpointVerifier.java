@@ -20,12 +20,12 @@ public final class CheckpointVerifier {
   /** A few seconds of checkpoints at the highest rate of cuts. */
   private static final int MAX_CACHED_COUNT = 256;
 
-  private final SigningContext context;
+  private final SigningContext signing;
   private final TrustedState trustedState;
   private final Map<Checkpoint, Certified<Checkpoint>> verified = new LinkedHashMap<>();
 
-  CheckpointVerifier(SigningContext context, TrustedState trustedState) {
-    this.context = context;
+  CheckpointVerifier(SigningContext signing, TrustedState trustedState) {
+    this.signing = signing;
     this.trustedState = trustedState;
   }
 
@@ -61,7 +61,7 @@ public final class CheckpointVerifier {
       return known;
     }
     requireEpoch(received.statement(), configuration);
-    received.verify(context, configuration);
+    received.verify(signing, configuration);
     if (verified.size() == MAX_CACHED_COUNT) {
       verified.remove(verified.keySet().iterator().next());
     }

@@ -74,7 +74,7 @@ public final class ClusterSession {
     this.clusterId = clusterId;
     this.changeListener = changeListener;
     this.selector = new ReplicaSelector(environment.scheduler(), environment.random());
-    this.checkpointVerifier = new CheckpointVerifier(environment.context(), trustedState);
+    this.checkpointVerifier = new CheckpointVerifier(environment.signing(), trustedState);
     this.confirmer = new ConfigurationConfirmer(environment, this);
     this.linkedConfiguration = trustedState.getConfiguration(clusterId);
     linkVoters();
@@ -194,7 +194,7 @@ public final class ClusterSession {
           "statement has voterIndex=%d, expected the sender's voterIndex=%d"
               .formatted(signed.signature().voterIndex(), voterIndex));
     }
-    signed.verify(environment.context(), configuration);
+    signed.verify(environment.signing(), configuration);
     return signed.statement();
   }
 

@@ -62,7 +62,7 @@ final class ConfigurationFollower {
     this.environment = environment;
     this.trustedState = trustedState;
     this.verifier =
-        new ProofPageVerifier<>(environment.context(), ConfigurationFollower::decodeProof);
+        new ProofPageVerifier<>(environment.signing(), ConfigurationFollower::decodeProof);
     this.workerExecutor = workerExecutor;
     this.connectionExecutor = connectionExecutor;
     this.advanceListener = advanceListener;

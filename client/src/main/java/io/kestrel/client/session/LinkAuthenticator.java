@@ -54,7 +54,7 @@ final class LinkAuthenticator {
     if (failure != null && failure.getCode() == ErrorCode.INVALID_SIGNATURE) {
       throw new CallFailedException(failure);
     }
-    Authenticate call = principal.createAuthenticate(environment.context(), challenge);
+    Authenticate call = principal.createAuthenticate(environment.signing(), challenge);
     announcedPrincipals.add(principal);
     return ClientFrame.newBuilder().setAuthenticate(call);
   }

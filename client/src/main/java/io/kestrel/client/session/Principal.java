@@ -43,18 +43,18 @@ public final class Principal {
    *
    * @throws CallFailedException if the signer throws
    */
-  public Signature sign(SigningContext context, Domain domain, Encodable message) {
+  public Signature sign(SigningContext signing, Domain domain, Encodable message) {
     try {
-      return requireNonNull(signer.apply(context.getSignedBytes(domain, message)));
+      return requireNonNull(signer.apply(signing.getSignedBytes(domain, message)));
     } catch (RuntimeException exception) {
       throw new CallFailedException(ErrorCode.SIGNER_FAILED, "the signer threw " + exception);
     }
   }
 
-  Authenticate createAuthenticate(SigningContext context, SessionChallenge challenge) {
-    Signature signature = sign(context, Domain.SESSION, challenge);
+  Authenticate createAuthenticate(SigningContext signing, SessionChallenge challenge) {
+    Signature signature = sign(signing, Domain.SESSION, challenge);
     return identity.toBuilder()
-        .setNetworkId(FrameBytes.encode(context.networkId()))
+        .setNetworkId(FrameBytes.encode(signing.networkId()))
         .setSignature(FrameBytes.encode(signature))
         .build();
   }

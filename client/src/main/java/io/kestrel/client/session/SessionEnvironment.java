@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  */
 public record SessionEnvironment(
     Scheduler scheduler,
-    SigningContext context,
+    SigningContext signing,
     RandomGenerator random,
     FrameTransport transport,
     Diagnostics diagnostics,

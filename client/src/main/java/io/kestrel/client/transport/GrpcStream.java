@@ -36,23 +36,23 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   private final ManagedChannel channel;
   private final ClientCall<ClientFrame, ServerFrame> call;
   private final Executor eventLoop;
-  private final SigningContext context;
+  private final SigningContext signing;
   private final FrameListener listener;
   private long bufferedBytes;
   private boolean isClosed;
 
   private GrpcStream(
-      ManagedChannel channel, Executor eventLoop, SigningContext context, FrameListener listener) {
+      ManagedChannel channel, Executor eventLoop, SigningContext signing, FrameListener listener) {
     this.channel = channel;
     this.call = channel.newCall(SessionMethod.DESCRIPTOR, CallOptions.DEFAULT);
     this.eventLoop = eventLoop;
-    this.context = context;
+    this.signing = signing;
     this.listener = listener;
   }
 
   static GrpcStream open(
-      ManagedChannel channel, Executor eventLoop, SigningContext context, FrameListener listener) {
-    GrpcStream stream = new GrpcStream(channel, eventLoop, context, listener);
+      ManagedChannel channel, Executor eventLoop, SigningContext signing, FrameListener listener) {
+    GrpcStream stream = new GrpcStream(channel, eventLoop, signing, listener);
     stream.call.start(stream, new Metadata());
     stream.call.request(Integer.MAX_VALUE);
     return stream;
@@ -62,7 +62,7 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   public PublicKey getPeerIdentityKey() {
     SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
     try {
-      return TlsIdentity.verifyPeer(context, requireNonNull(session));
+      return TlsIdentity.verifyPeer(signing, requireNonNull(session));
     } catch (SSLPeerUnverifiedException exception) {
       throw new VerificationException("TLS identity is invalid: " + exception.getMessage());
     }

@@ -37,12 +37,12 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
 
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 2_000;
 
-  private final SigningContext context;
+  private final SigningContext signing;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
 
-  public GrpcTransport(SigningContext context) {
-    this.context = context;
+  public GrpcTransport(SigningContext signing) {
+    this.signing = signing;
     this.eventLoopGroup =
         new MultiThreadIoEventLoopGroup(
             1,
@@ -78,13 +78,13 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
             .decompressorRegistry(SessionMethod.DECOMPRESSORS)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .build();
-    return GrpcStream.open(channel, eventLoop, context, listener);
+    return GrpcStream.open(channel, eventLoop, signing, listener);
   }
 
   private SslContext createSslContext(@Nullable PublicKey identityKey) {
     try {
       return GrpcSslContexts.forClient()
-          .trustManager(new IdentityTrustManager(context, identityKey))
+          .trustManager(new IdentityTrustManager(signing, identityKey))
           .endpointIdentificationAlgorithm(null)
           .protocols("TLSv1.3")
           .build();

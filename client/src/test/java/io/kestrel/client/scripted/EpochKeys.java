@@ -41,32 +41,32 @@ public record EpochKeys(Configuration configuration, List<PrivateKey> keys) {
   }
 
   public VoterSignature sign(
-      SigningContext context, int voterIndex, Domain domain, Encodable message) {
-    return new VoterSignature(voterIndex, context.sign(keys.get(voterIndex), domain, message));
+      SigningContext signing, int voterIndex, Domain domain, Encodable message) {
+    return new VoterSignature(voterIndex, signing.sign(keys.get(voterIndex), domain, message));
   }
 
   /** Returns the signatures of the first {@code count} voters. */
   public SignatureSet signWithFirst(
-      SigningContext context, int count, Domain domain, Encodable message) {
+      SigningContext signing, int count, Domain domain, Encodable message) {
     return new SignatureSet(
         IntStream.range(0, count)
-            .mapToObj(index -> sign(context, index, domain, message))
+            .mapToObj(index -> sign(signing, index, domain, message))
             .toList());
   }
 
   /** Returns the proof by which a quorum of this epoch hands over to {@code next}. */
-  public ConfigurationProof createProof(SigningContext context, Configuration next) {
+  public ConfigurationProof createProof(SigningContext signing, Configuration next) {
     int quorumSize = configuration.getQuorumSize();
     return createProof(
-        context, next, vote -> signWithFirst(context, quorumSize, Domain.COMMIT_VOTE, vote));
+        signing, next, vote -> signWithFirst(signing, quorumSize, Domain.COMMIT_VOTE, vote));
   }
 
   /** Returns a proof of the end of this epoch, with the signatures that {@code signer} chooses. */
   public ConfigurationProof createProof(
-      SigningContext context, Configuration next, Function<Vote, SignatureSet> signer) {
+      SigningContext signing, Configuration next, Function<Vote, SignatureSet> signer) {
     BatchHeader header =
         new BatchHeader(
-            context.networkId(),
+            signing.networkId(),
             configuration.clusterId(),
             configuration.epoch(),
             configuration.computeHash(),

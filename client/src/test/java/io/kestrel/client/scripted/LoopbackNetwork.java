@@ -52,7 +52,7 @@ public final class LoopbackNetwork implements AutoCloseable {
 
   /** Serves a voter's address, with a certificate that is bound to {@code identityKey}. */
   public void startServer(int voterIndex, PrivateKey identityKey) throws IOException {
-    TlsIdentity identity = TlsIdentity.generate(network.getContext(), identityKey);
+    TlsIdentity identity = TlsIdentity.generate(network.getSigningContext(), identityKey);
     SslContext tls =
         GrpcSslContexts.configure(
                 SslContextBuilder.forServer(identity.privateKey(), identity.certificate()))

@@ -86,7 +86,8 @@ public final class ScriptedCluster {
   public void changeVoters(List<ScriptedReplica> newVoters) {
     voters = newVoters;
     EpochKeys next = generateKeys(getConfiguration().epoch() + 1);
-    ConfigurationProof proof = epochKeys.createProof(network.getContext(), next.configuration());
+    ConfigurationProof proof =
+        epochKeys.createProof(network.getSigningContext(), next.configuration());
     installEpochs(List.of(FrameBytes.encode(proof)), next);
     ConfigurationProofs.Builder push =
         ConfigurationProofs.newBuilder()
@@ -113,7 +114,7 @@ public final class ScriptedCluster {
           new Certified<>(
               statement,
               epochKeys.signWithFirst(
-                  network.getContext(),
+                  network.getSigningContext(),
                   configuration.getWeakQuorumSize(),
                   Domain.CHECKPOINT,
                   statement));

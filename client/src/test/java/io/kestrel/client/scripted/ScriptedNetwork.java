@@ -53,7 +53,7 @@ public final class ScriptedNetwork implements FrameTransport {
   private final Map<String, ScriptedReplica> replicasByAddress = new LinkedHashMap<>();
   private final Map<List<Integer>, Signer> bankSigners = new ConcurrentHashMap<>();
   private final Genesis genesis;
-  private final SigningContext context;
+  private final SigningContext signing;
   private ScriptedLedger ledger = new ScriptedLedger();
 
   /** Creates the regions region-0, region-1 and so on, with these numbers of voters. */
@@ -76,7 +76,7 @@ public final class ScriptedNetwork implements FrameTransport {
       clusters.add(cluster);
     }
     genesis = new Genesis("test", SnapshotInterval.DEFAULT, operators, definitions);
-    context = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
   }
 
   public static List<UUID> decodeIds(FindTransfers call) {
@@ -89,8 +89,8 @@ public final class ScriptedNetwork implements FrameTransport {
     return genesis;
   }
 
-  public SigningContext getContext() {
-    return context;
+  public SigningContext getSigningContext() {
+    return signing;
   }
 
   public ScriptedCluster getCluster(int clusterId) {

@@ -81,7 +81,7 @@ public final class ScriptedReplica {
         cluster
             .getEpochKeys()
             .sign(
-                network.getContext(),
+                network.getSigningContext(),
                 cluster.getVoters().indexOf(this),
                 statement.getDomain(),
                 statement);

@@ -182,7 +182,7 @@ public final class ScriptedSession {
             : FrameBytes.decode(call.getPublicKey(), PublicKey::decode);
     SessionChallenge challenge = new SessionChallenge(replica.getMember().identityKey(), Hash.ZERO);
     Signature signature = FrameBytes.decode(call.getSignature(), Signature::decode);
-    if (!network.getContext().verify(key, Domain.SESSION, challenge, signature)) {
+    if (!network.getSigningContext().verify(key, Domain.SESSION, challenge, signature)) {
       throw new CallFailedException(ErrorCode.INVALID_SIGNATURE, "check the key file");
     }
     isAuthenticated = true;
@@ -193,7 +193,7 @@ public final class ScriptedSession {
     Request request = FrameBytes.decode(call.getSubmit().getRequest(), Request::decode);
     RequestHeader header = request.getHeader();
     PublicKey key = network.getBankSigner(header.bankId(), header.keyId()).getPublicKey();
-    if (!request.isSignedBy(network.getContext(), key)) {
+    if (!request.isSignedBy(network.getSigningContext(), key)) {
       throw new CallFailedException(
           ErrorCode.INVALID_SIGNATURE, "the request's signature is invalid");
     }

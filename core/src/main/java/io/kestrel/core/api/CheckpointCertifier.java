@@ -60,7 +60,7 @@ final class CheckpointCertifier {
     long ignoredUntilTick;
   }
 
-  private final SigningContext context;
+  private final SigningContext signing;
   private final StatementSigner signer;
   private final Supplier<List<PublicKey>> localPeers;
   private final BiConsumer<PublicKey, byte[]> sendToPeer;
@@ -77,12 +77,12 @@ final class CheckpointCertifier {
   private long demandUntilTick;
 
   CheckpointCertifier(
-      SigningContext context,
+      SigningContext signing,
       StatementSigner signer,
       Supplier<List<PublicKey>> localPeers,
       BiConsumer<PublicKey, byte[]> sendToPeer,
       Diagnostics diagnostics) {
-    this.context = context;
+    this.signing = signing;
     this.signer = signer;
     this.localPeers = localPeers;
     this.sendToPeer = sendToPeer;
@@ -214,7 +214,7 @@ final class CheckpointCertifier {
     if (!round.mayBeCertifiable() || !waits.isAwaited(checkpoint)) {
       return false;
     }
-    Certified<Checkpoint> result = round.tryCertify(context, this::penalizePeer);
+    Certified<Checkpoint> result = round.tryCertify(signing, this::penalizePeer);
     if (result == null) {
       return false;
     }

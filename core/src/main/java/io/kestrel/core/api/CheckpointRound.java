@@ -79,14 +79,14 @@ final class CheckpointRound {
 
   /** Verifies no more signatures than the threshold needs. Returns null if too few are valid. */
   @Nullable Certified<Checkpoint> tryCertify(
-      SigningContext context, Consumer<PublicKey> onInvalidSigner) {
+      SigningContext signing, Consumer<PublicKey> onInvalidSigner) {
     var _ = findOwnShare();
     while (verified.size() < getThreshold()) {
       if (!mayBeCertifiable()) {
         return null;
       }
       VoterSignature signature = unverified.remove();
-      if (configuration.isValidSignature(context, Domain.CHECKPOINT, checkpoint, signature)) {
+      if (configuration.isValidSignature(signing, Domain.CHECKPOINT, checkpoint, signature)) {
         verified.add(signature);
       } else {
         onInvalidSigner.accept(getIdentityKey(signature.voterIndex()));

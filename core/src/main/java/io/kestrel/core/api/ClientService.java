@@ -8,7 +8,7 @@ import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.WriteAvailability;
-import io.kestrel.core.proposal.EvidenceKeeper;
+import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EntryStore;
@@ -37,7 +37,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       RequestPool requests,
       ControlRecordPool controlRecords,
       WriteAvailability availability,
-      EvidenceKeeper evidence,
+      EvidenceRecorder evidence,
       IndexCoverage coverage) {}
 
   private final Scheduler scheduler;
@@ -49,18 +49,18 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   private boolean pushedWriteRefusal;
 
   public ClientService(
-      SigningContext context, Backend backend, ReplicaStorage storage, Environment environment) {
+      SigningContext signing, Backend backend, ReplicaStorage storage, Environment environment) {
     PeerDirectory directory = backend.directory();
     Ledger ledger = backend.ledger();
     EntryStore store = storage.entries();
     StatementSigner signer =
         new StatementSigner(
-            context, directory.getIdentityKey(), storage.epochKeys()::findPrivateKey);
+            signing, directory.getIdentityKey(), storage.epochKeys()::findPrivateKey);
     this.scheduler = environment.scheduler();
     this.state = new ExecutedState(ledger, store, backend.chains(), backend.availability());
     this.certifier =
         new CheckpointCertifier(
-            context,
+            signing,
             signer,
             directory::getLocalPeers,
             (peer, message) -> environment.network().send(peer, Topic.CHECKPOINTS, message),
@@ -89,7 +89,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new OperatorReads(state, ledger, directory, backend.evidence(), steps));
     this.sessions =
         new SessionTable(
-            directory.getIdentityKey(), context, router, certifier, store, environment);
+            directory.getIdentityKey(), signing, router, certifier, store, environment);
   }
 
   /** Starts the timers, once the replica has recovered its state and started its network. */

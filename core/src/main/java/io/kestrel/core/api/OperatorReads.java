@@ -6,7 +6,7 @@ import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.ledger.OperatorState;
 import io.kestrel.core.ledger.PendingChange;
-import io.kestrel.core.proposal.EvidenceKeeper;
+import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;
@@ -25,7 +25,7 @@ final class OperatorReads {
   private final ExecutedState state;
   private final Ledger ledger;
   private final PeerDirectory directory;
-  private final EvidenceKeeper evidence;
+  private final EvidenceRecorder evidence;
   private final ReadSteps steps;
   private Supplier<String> statusDetails = () -> "{}";
 
@@ -33,7 +33,7 @@ final class OperatorReads {
       ExecutedState state,
       Ledger ledger,
       PeerDirectory directory,
-      EvidenceKeeper evidence,
+      EvidenceRecorder evidence,
       ReadSteps steps) {
     this.state = state;
     this.ledger = ledger;

@@ -24,7 +24,7 @@ final class SessionCredentials {
   /** Signatures are verified on the replica thread, so a session may waste only a few. */
   static final int MAX_INVALID_SIGNATURE_COUNT = 64;
 
-  private final SigningContext context;
+  private final SigningContext signing;
   private final SessionChallenge challenge;
   private final Ledger ledger;
   private final Function<String, Principal> principalByName;
@@ -33,11 +33,11 @@ final class SessionCredentials {
   private int invalidSignatureCount;
 
   SessionCredentials(
-      SigningContext context,
+      SigningContext signing,
       SessionChallenge challenge,
       Ledger ledger,
       Function<String, Principal> principalByName) {
-    this.context = context;
+    this.signing = signing;
     this.challenge = challenge;
     this.ledger = ledger;
     this.principalByName = principalByName;
@@ -46,11 +46,11 @@ final class SessionCredentials {
   /** Adds the credential of {@code call} and returns it, or throws {@link CallException}. */
   Credential authenticate(Authenticate call) {
     Hash networkId = Call.decodeField("network_id", call.getNetworkId(), Hash::decode);
-    if (!networkId.equals(context.networkId())) {
+    if (!networkId.equals(signing.networkId())) {
       throw new CallException(
           ErrorCode.WRONG_NETWORK,
           "networkId=%s, but this replica belongs to networkId=%s; check the genesis file and the address"
-              .formatted(networkId, context.networkId()));
+              .formatted(networkId, signing.networkId()));
     }
     Credential credential = Credential.parse(call);
     PublicKey key = credential.requireKey(ledger);
@@ -63,7 +63,7 @@ final class SessionCredentials {
           "the session has its limit of %d keys; open another".formatted(MAX_CREDENTIAL_COUNT));
     }
     Signature signature = Call.decodeField("signature", call.getSignature(), Signature::decode);
-    if (!context.verify(key, Domain.SESSION, challenge, signature)) {
+    if (!signing.verify(key, Domain.SESSION, challenge, signature)) {
       invalidSignatureCount++;
       throw new CallException(
           ErrorCode.INVALID_SIGNATURE,

@@ -24,7 +24,7 @@ final class SessionTable {
   static final int MAX_SESSION_COUNT = 4_096;
 
   private final PublicKey identityKey;
-  private final SigningContext context;
+  private final SigningContext signing;
   private final CallRouter router;
   private final CheckpointCertifier certifier;
   private final EntryStore store;
@@ -36,13 +36,13 @@ final class SessionTable {
 
   SessionTable(
       PublicKey identityKey,
-      SigningContext context,
+      SigningContext signing,
       CallRouter router,
       CheckpointCertifier certifier,
       EntryStore store,
       Environment environment) {
     this.identityKey = identityKey;
-    this.context = context;
+    this.signing = signing;
     this.router = router;
     this.certifier = certifier;
     this.store = store;
@@ -56,7 +56,7 @@ final class SessionTable {
     ClientSession session =
         new ClientSession(
             new Outbox(sink, environment.diagnostics()),
-            new SessionCredentials(context, challenge, router.ledger(), this::getOrAddPrincipal),
+            new SessionCredentials(signing, challenge, router.ledger(), this::getOrAddPrincipal),
             certifier,
             store,
             environment);
@@ -110,7 +110,7 @@ final class SessionTable {
   private Hello createHello(SessionChallenge challenge) {
     return Hello.newBuilder()
         .setProtocolVersion(PROTOCOL_VERSION)
-        .setNetworkId(FrameBytes.encode(context.networkId()))
+        .setNetworkId(FrameBytes.encode(signing.networkId()))
         .setClusterId(router.state().getClusterId())
         .setIdentityKey(FrameBytes.encode(identityKey))
         .setChallenge(FrameBytes.encode(challenge.challenge()))

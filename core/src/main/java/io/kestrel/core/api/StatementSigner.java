@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs statements with this replica's key of its cluster's executed configuration. */
 final class StatementSigner {
-  private final SigningContext context;
+  private final SigningContext signing;
   private final PublicKey identityKey;
   private final Function<PublicKey, @Nullable PrivateKey> findPrivateKey;
 
   StatementSigner(
-      SigningContext context,
+      SigningContext signing,
       PublicKey identityKey,
       Function<PublicKey, @Nullable PrivateKey> findPrivateKey) {
-    this.context = context;
+    this.signing = signing;
     this.identityKey = identityKey;
     this.findPrivateKey = findPrivateKey;
   }
@@ -40,7 +40,7 @@ final class StatementSigner {
     if (key == null || !statement.acceptsSigner(voter)) {
       return null;
     }
-    Signature signature = context.sign(key, statement.getDomain(), statement);
+    Signature signature = signing.sign(key, statement.getDomain(), statement);
     return new SignedStatement<>(statement, new VoterSignature(voterIndex, signature));
   }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings every certified batch to this replica, and passes batches on. Receivers drive it, so it
- * depends on no leader and on no sender's goodwill.
+ * depends on no leader and on no single sender.
  *
  * <ol>
  *   <li>One replica of each cluster subscribes to each remote chain, and spreads it locally.

@@ -157,7 +157,7 @@ final class ChainSubscriptions {
       startWindow(chain.getHeight(), nowNanos);
     }
     if (nowNanos >= windowEndNanos) {
-      judgeRoutes(chain.getHeight() - windowStartHeight, nowNanos);
+      evaluateRoutes(chain.getHeight() - windowStartHeight, nowNanos);
       startWindow(chain.getHeight(), nowNanos);
     }
     if (receives || watches) {
@@ -192,7 +192,7 @@ final class ChainSubscriptions {
     }
   }
 
-  private void judgeRoutes(long batchCount, long nowNanos) {
+  private void evaluateRoutes(long batchCount, long nowNanos) {
     if (batchCount < MIN_WINDOW_BATCH_COUNT) {
       return;
     }
@@ -200,11 +200,11 @@ final class ChainSubscriptions {
       replaceSender();
     }
     if (backup != null) {
-      judgeBackup(batchCount, nowNanos);
+      evaluateBackup(batchCount, nowNanos);
     }
   }
 
-  private void judgeBackup(long batchCount, long nowNanos) {
+  private void evaluateBackup(long batchCount, long nowNanos) {
     int preferredCount = preferredScore.getTimelyCount();
     boolean preferredIsFast = preferredCount >= batchCount * 9 / 10;
     if (preferredCount < batchCount / 2) {

@@ -35,7 +35,7 @@ public sealed interface ExchangeMessage extends Encodable {
   enum Delivery {
     /** The receiver subscribed to its chain. */
     SUBSCRIPTION,
-    /** The sender is in the receiver's cluster, and got it from another cluster. */
+    /** The sender is in the receiver's cluster, and received it from another cluster. */
     SPREAD,
     FETCH
   }

@@ -17,7 +17,7 @@ final class CommandAuthenticator {
 
   /** Returns the decoded command, or throws {@link CommandRejection}. Cheap checks come first. */
   static SignedCommand authenticateCommand(
-      SigningContext context, Governance governance, EncodedCommand encoded) {
+      SigningContext signing, Governance governance, EncodedCommand encoded) {
     SignedCommand signed;
     try {
       signed = SignedCommand.fromEncodedCommand(encoded);
@@ -28,11 +28,11 @@ final class CommandAuthenticator {
     Command command = signed.command();
     if (command.scope() instanceof Scope.ReplicaScope scope) {
       requireSequence(command, governance.requireMember(scope).nextSequence);
-      requireSignatures(context, signed, new OperatorSet(1, List.of(scope.identityKey())));
+      requireSignatures(signing, signed, new OperatorSet(1, List.of(scope.identityKey())));
     } else {
       OperatorState state = governance.requireOperatorState(command.scope());
       requireSequence(command, state.nextSequence());
-      requireSignatures(context, signed, state.operators());
+      requireSignatures(signing, signed, state.operators());
     }
     return signed;
   }
@@ -56,7 +56,7 @@ final class CommandAuthenticator {
 
   /** Every signature must be valid, so an entry names exactly those who approved it. */
   private static void requireSignatures(
-      SigningContext context, SignedCommand signed, OperatorSet signers) {
+      SigningContext signing, SignedCommand signed, OperatorSet signers) {
     List<CommandSignature> signatures = signed.signatures();
     if (signatures.size() < signers.threshold()) {
       throw new CommandRejection(
@@ -73,12 +73,12 @@ final class CommandAuthenticator {
             signature.key(),
             signed.command().scope());
       }
-      if (!signature.isValid(context, signed.command())) {
+      if (!signature.isValid(signing, signed.command())) {
         throw new CommandRejection(
             ResultCode.INVALID_SIGNATURE,
             "the signature of key=%s is not for this command and networkId=%s",
             signature.key(),
-            context.networkId());
+            signing.networkId());
       }
     }
   }

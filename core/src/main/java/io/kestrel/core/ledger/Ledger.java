@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * it returns are immutable.
  */
 public final class Ledger {
-  private final SigningContext context;
+  private final SigningContext signing;
   private final EntrySink entries;
   private final Registry registry = new Registry();
   private final TransferExecutor transfers = new TransferExecutor(registry);
@@ -54,7 +54,7 @@ public final class Ledger {
 
   /** Creates the ledger at size 0. */
   public Ledger(Genesis genesis, SignatureScheme scheme, EntrySink entries) {
-    this.context = new SigningContext(scheme, genesis.getNetworkId());
+    this.signing = new SigningContext(scheme, genesis.getNetworkId());
     this.entries = entries;
     this.governance = Governance.createFromGenesis(genesis);
   }
@@ -107,7 +107,7 @@ public final class Ledger {
   public @Nullable CommandError findCommandError(EncodedCommand encoded) {
     try {
       Command command =
-          CommandAuthenticator.authenticateCommand(context, governance, encoded).command();
+          CommandAuthenticator.authenticateCommand(signing, governance, encoded).command();
       // An operators' command is recorded whatever its result, so it need not run.
       CommandError error =
           command.scope() instanceof Scope.ReplicaScope ? findOperationError(command) : null;
@@ -289,7 +289,7 @@ public final class Ledger {
   void executeCommand(EntryOrigin origin, EncodedCommand encoded) {
     SignedCommand signed;
     try {
-      signed = CommandAuthenticator.authenticateCommand(context, governance, encoded);
+      signed = CommandAuthenticator.authenticateCommand(signing, governance, encoded);
     } catch (CommandRejection _) {
       return;
     }
@@ -339,7 +339,7 @@ public final class Ledger {
 
   private CommandExecution createExecution(Command command, long timestampMillis) {
     return new CommandExecution(
-        context.scheme(), registry, governance, command, size, timestampMillis);
+        signing.scheme(), registry, governance, command, size, timestampMillis);
   }
 
   private void appendEntry(Entry entry, Governance newGovernance) {

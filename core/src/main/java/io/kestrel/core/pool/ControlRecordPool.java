@@ -180,7 +180,7 @@ public final class ControlRecordPool implements ChainListener {
     }
     long nowNanos = scheduler.getMonotonicNanos();
     for (EncodedCommand command : message.commands()) {
-      if (commands.hasRoomFor(command, sender)) {
+      if (commands.hasCapacityFor(command, sender)) {
         chargeSignatures(
             sender, Math.min(command.bytes().length / Signature.SIZE, OperatorSet.MAX_KEY_COUNT));
         if (ledger.findCommandError(command) == null) {

@@ -18,14 +18,14 @@ final class RecordQueue<T> {
   }
 
   /** Returns whether {@link #add} would keep {@code record}. */
-  boolean hasRoomFor(T record, PublicKey sender) {
+  boolean hasCapacityFor(T record, PublicKey sender) {
     return !arrivals.containsKey(record)
         && arrivals.values().stream().filter(arrival -> arrival.sender().equals(sender)).count()
             < maxCountPerSender;
   }
 
   void add(T record, PublicKey sender, long nowNanos) {
-    if (hasRoomFor(record, sender)) {
+    if (hasCapacityFor(record, sender)) {
       arrivals.put(record, new Arrival(sender, nowNanos));
     }
   }

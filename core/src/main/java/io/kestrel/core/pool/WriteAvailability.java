@@ -11,7 +11,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Judges from this replica's own chain whether its cluster can commit a write now. */
+/** Determines from this replica's own chain whether its cluster can commit a write now. */
 public final class WriteAvailability {
   private static final long QUORUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
 

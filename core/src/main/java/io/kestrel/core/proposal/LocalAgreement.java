@@ -51,7 +51,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private final ProposalValidator validator;
   private final EpochKeys epochKeys;
   private final LeaderMonitor leaderMonitor;
-  private final EvidenceKeeper evidence;
+  private final EvidenceRecorder evidence;
   private final VerificationBudgets budgets;
   private final Network network;
   private final Scheduler scheduler;
@@ -78,7 +78,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       ProposalValidator validator,
       LeaderMonitor leaderMonitor,
       EpochKeys epochKeys,
-      EvidenceKeeper evidence,
+      EvidenceRecorder evidence,
       VerificationBudgets budgets,
       Function<AgreementHost, AgreementEngine> engineFactory,
       Environment environment) {

@@ -19,7 +19,7 @@ import io.kestrel.core.proposal.BatchBuilder;
 import io.kestrel.core.proposal.CoordinatorMonitor;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EpochKeys;
-import io.kestrel.core.proposal.EvidenceKeeper;
+import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LeaderMonitor;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.proposal.ProposalValidator;
@@ -41,7 +41,7 @@ final class Ordering {
   final RequestAttestations attestations;
   final LocalAgreement agreement;
   final EpochKeys epochKeys;
-  final EvidenceKeeper evidence;
+  final EvidenceRecorder evidence;
 
   private final SigningContext signing;
   private final ReplicaSettings settings;
@@ -71,7 +71,7 @@ final class Ordering {
         new WriteAvailability(
             ledger, chains, state.executor, directory, coverage, environment.scheduler());
     evidence =
-        new EvidenceKeeper(storage.evidence(), environment.workers(), environment.diagnostics());
+        new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
     CheckerSelection checkers = new CheckerSelection(chains, directory, settings);
     attestations = new RequestAttestations(checkers, directory, environment);
     requests = createRequestPool(storage.idIndex(), coverage, checkers);

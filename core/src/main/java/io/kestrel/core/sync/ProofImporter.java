@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Follows configuration proofs, from a peer or from the store. Every method blocks. */
-record ProofImporter(SigningContext context, ConfigurationProofStore store, Workers workers) {
+record ProofImporter(SigningContext signing, ConfigurationProofStore store, Workers workers) {
   /**
    * Stores a page of proofs, and returns where it leads from the trusted {@code
    * firstConfiguration}.
@@ -24,7 +24,7 @@ record ProofImporter(SigningContext context, ConfigurationProofStore store, Work
       throw new VerificationException("response has proofCount=0, expected at least 1");
     }
     ProofPageVerifier<ConfigurationProof> verifier =
-        new ProofPageVerifier<>(context, Function.identity());
+        new ProofPageVerifier<>(signing, Function.identity());
     Configuration configuration =
         workers.runSubtasks(verifier.createTasks(proofs, firstConfiguration)).getLast();
     proofs.forEach(store::add);

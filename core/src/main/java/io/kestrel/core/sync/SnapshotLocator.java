@@ -69,7 +69,7 @@ final class SnapshotLocator {
       SyncClient client,
       Network network,
       Consumer<CertifiedSnapshot> onCertified) {
-    this.signing = importer.context();
+    this.signing = importer.signing();
     this.settings = settings;
     this.ledger = ledger;
     this.schedule = schedule;

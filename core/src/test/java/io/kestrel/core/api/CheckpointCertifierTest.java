@@ -44,7 +44,7 @@ final class CheckpointCertifierTest {
   private record Delivery(int sender, int receiver, byte[] message) {}
 
   private final CountingScheme scheme = new CountingScheme();
-  private final SigningContext context = new SigningContext(scheme, Hash.ZERO);
+  private final SigningContext signing = new SigningContext(scheme, Hash.ZERO);
   private final List<Configuration> configurations = new ArrayList<>();
   private final Map<PublicKey, PrivateKey> privateKeys = new HashMap<>();
   private final List<PublicKey> identities = new ArrayList<>();
@@ -230,7 +230,7 @@ final class CheckpointCertifierTest {
     assertThat(results).hasSize(1);
     Certified<Checkpoint> certified = results.removeFirst();
     assertThat(certified.statement()).isEqualTo(new Checkpoint(0, epoch, size, Hash.ZERO));
-    certified.verify(context, configurations.get(epoch));
+    certified.verify(signing, configurations.get(epoch));
   }
 
   private void advance(int voterIndex, int epoch, long size) {
@@ -277,8 +277,8 @@ final class CheckpointCertifierTest {
   private CheckpointCertifier createCertifier(int index) {
     PublicKey identity = identities.get(index);
     return new CheckpointCertifier(
-        context,
-        new StatementSigner(context, identity, privateKeys::get),
+        signing,
+        new StatementSigner(signing, identity, privateKeys::get),
         () -> identities.stream().filter(peer -> !peer.equals(identity)).toList(),
         (peer, message) -> inFlight.add(new Delivery(index, identities.indexOf(peer), message)),
         new SilentDiagnostics());

@@ -94,7 +94,7 @@ class CommandTest {
     for (String signer : List.of(Scope.NETWORK + "/2", FIRST_OPERATOR)) {
       file =
           ByteReader.decode(file, SignedCommand::decode)
-              .addSignature(driver.context, getPrivateKey(signer))
+              .addSignature(driver.signing, getPrivateKey(signer))
               .toBytes();
     }
     assertThat(driver.executeCommand(new EncodedCommand(file))).isEqualTo(OK);

@@ -59,7 +59,7 @@ final class LedgerDriver {
   private static final Map<String, PublicKey> PUBLIC_KEYS = new ConcurrentHashMap<>();
 
   final Genesis genesis;
-  final SigningContext context;
+  final SigningContext signing;
   final Ledger ledger;
   final List<byte[]> entries = new ArrayList<>();
   long timestampMillis = 1_800_000_000_000L;
@@ -79,7 +79,7 @@ final class LedgerDriver {
     }
     genesis =
         new Genesis("test", SnapshotInterval.DEFAULT, createOperators(Scope.NETWORK), clusters);
-    context = new SigningContext(SCHEME, genesis.getNetworkId());
+    signing = new SigningContext(SCHEME, genesis.getNetworkId());
     ledger =
         new Ledger(
             genesis,
@@ -123,7 +123,7 @@ final class LedgerDriver {
 
   EncodedCommand signCommand(Command command, String... signerNames) {
     List<PrivateKey> keys = Stream.of(signerNames).map(LedgerDriver::getPrivateKey).toList();
-    return SignedCommand.createSigned(context, command, keys).toEncodedCommand();
+    return SignedCommand.createSigned(signing, command, keys).toEncodedCommand();
   }
 
   Command createCommand(Scope scope, Operation... operations) {
@@ -208,7 +208,7 @@ final class LedgerDriver {
         keyId,
         timestampMillis + 1000,
         transfers,
-        message -> context.sign(key, Domain.REQUEST, message));
+        message -> signing.sign(key, Domain.REQUEST, message));
   }
 
   /** Returns the entries of the request. */

@@ -162,8 +162,8 @@ class TransferTest {
             .map(entry -> TransferLayout.computeHash(entry.transfer().toBytes(), 0))
             .toList();
     RequestSignature request = requireNonNull(entries.getFirst().request());
-    assertThat(request.isValid(driver.context, getPublicKey("bank-1"), hashes)).isTrue();
-    assertThat(request.isValid(driver.context, getPublicKey("bank-1"), hashes.reversed()))
+    assertThat(request.isValid(driver.signing, getPublicKey("bank-1"), hashes)).isTrue();
+    assertThat(request.isValid(driver.signing, getPublicKey("bank-1"), hashes.reversed()))
         .isFalse();
     driver.assertReproducible();
   }

@@ -21,7 +21,7 @@ public record Certificate(long view, SignatureSet signatures) implements Encodab
    *
    * @throws VerificationException if not
    */
-  public void verify(SigningContext context, Configuration configuration, BatchHeader header) {
+  public void verify(SigningContext signing, Configuration configuration, BatchHeader header) {
     if (header.clusterId() != configuration.clusterId()
         || header.epoch() != configuration.epoch()) {
       throw new VerificationException(
@@ -36,7 +36,7 @@ public record Certificate(long view, SignatureSet signatures) implements Encodab
     Vote vote =
         new Vote(header.clusterId(), header.epoch(), header.height(), view, header.computeHash());
     signatures.verify(
-        context, configuration, configuration.getQuorumSize(), Domain.COMMIT_VOTE, vote);
+        signing, configuration, configuration.getQuorumSize(), Domain.COMMIT_VOTE, vote);
   }
 
   @Override

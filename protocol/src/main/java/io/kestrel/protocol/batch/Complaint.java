@@ -29,9 +29,9 @@ public record Complaint(int networkEpoch, long term, VoterSignature signature)
         VoterSignature.decode(reader));
   }
 
-  public boolean isValid(SigningContext context, Configuration configuration) {
+  public boolean isValid(SigningContext signing, Configuration configuration) {
     Encodable message = createSignedMessage(configuration, networkEpoch, term);
-    return configuration.isValidSignature(context, Domain.COMPLAINT, message, signature);
+    return configuration.isValidSignature(signing, Domain.COMPLAINT, message, signature);
   }
 
   @Override

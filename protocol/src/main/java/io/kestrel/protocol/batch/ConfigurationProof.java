@@ -24,10 +24,10 @@ public record ConfigurationProof(
    * @throws VerificationException if a proof is missing or invalid
    */
   public static Configuration verifyChain(
-      SigningContext context, Configuration trusted, List<ConfigurationProof> proofs) {
+      SigningContext signing, Configuration trusted, List<ConfigurationProof> proofs) {
     Configuration configuration = trusted;
     for (ConfigurationProof proof : proofs) {
-      proof.verify(context, configuration);
+      proof.verify(signing, configuration);
       configuration = proof.nextConfiguration();
     }
     return configuration;
@@ -35,9 +35,9 @@ public record ConfigurationProof(
 
   /** Does the same for a list that may begin before the epoch of {@code trusted}. */
   public static Configuration verifyChainSuffix(
-      SigningContext context, Configuration trusted, List<ConfigurationProof> proofs) {
+      SigningContext signing, Configuration trusted, List<ConfigurationProof> proofs) {
     return verifyChain(
-        context,
+        signing,
         trusted,
         proofs.stream().filter(proof -> proof.header().epoch() >= trusted.epoch()).toList());
   }
@@ -47,13 +47,13 @@ public record ConfigurationProof(
    *
    * @throws VerificationException if not
    */
-  public void verify(SigningContext context, Configuration configuration) {
+  public void verify(SigningContext signing, Configuration configuration) {
     if (!nextConfiguration.computeHash().equals(header.nextConfigurationHash())) {
       throw new VerificationException(
           "configuration of epoch=%d does not have the header's nextConfigurationHash=%s"
               .formatted(nextConfiguration.epoch(), header.nextConfigurationHash()));
     }
-    certificate.verify(context, configuration, header);
+    certificate.verify(signing, configuration, header);
   }
 
   @Override

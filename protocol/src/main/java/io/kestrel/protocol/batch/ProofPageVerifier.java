@@ -18,18 +18,18 @@ public final class ProofPageVerifier<T> {
   /** The proofs of one task: about 5 ms of signature checks. */
   public static final int SLICE_SIZE = 8;
 
-  private final SigningContext context;
+  private final SigningContext signing;
   private final Function<T, ConfigurationProof> decoder;
 
   /** Creates a verifier whose {@code decoder} runs on the threads that verify. */
-  public ProofPageVerifier(SigningContext context, Function<T, ConfigurationProof> decoder) {
-    this.context = context;
+  public ProofPageVerifier(SigningContext signing, Function<T, ConfigurationProof> decoder) {
+    this.signing = signing;
     this.decoder = decoder;
   }
 
   /** Returns the last configuration, or throws DecodeException or VerificationException. */
   public Configuration verifySequentially(List<T> proofs, Configuration first) {
-    return ConfigurationProof.verifyChain(context, first, proofs.stream().map(decoder).toList());
+    return ConfigurationProof.verifyChain(signing, first, proofs.stream().map(decoder).toList());
   }
 
   /**

@@ -14,8 +14,8 @@ public record CommandSignature(PublicKey key, Signature signature) implements En
     return new CommandSignature(PublicKey.decode(reader), Signature.decode(reader));
   }
 
-  public boolean isValid(SigningContext context, Command command) {
-    return context.verify(key, Domain.COMMAND, command, signature);
+  public boolean isValid(SigningContext signing, Command command) {
+    return signing.verify(key, Domain.COMMAND, command, signature);
   }
 
   @Override

@@ -31,10 +31,10 @@ public record SignedCommand(Command command, List<CommandSignature> signatures)
 
   /** Returns {@code command} with one signature by each of {@code keys}. */
   public static SignedCommand createSigned(
-      SigningContext context, Command command, List<PrivateKey> keys) {
+      SigningContext signing, Command command, List<PrivateKey> keys) {
     SignedCommand signed = createUnsigned(command);
     for (PrivateKey key : keys) {
-      signed = signed.addSignature(context, key);
+      signed = signed.addSignature(signing, key);
     }
     return signed;
   }
@@ -52,10 +52,10 @@ public record SignedCommand(Command command, List<CommandSignature> signatures)
     return ByteReader.decode(encoded.bytes(), SignedCommand::decode);
   }
 
-  public SignedCommand addSignature(SigningContext context, PrivateKey key) {
-    PublicKey publicKey = context.scheme().derivePublicKey(key);
+  public SignedCommand addSignature(SigningContext signing, PrivateKey key) {
+    PublicKey publicKey = signing.scheme().derivePublicKey(key);
     return addSignature(
-        new CommandSignature(publicKey, context.sign(key, Domain.COMMAND, command)));
+        new CommandSignature(publicKey, signing.sign(key, Domain.COMMAND, command)));
   }
 
   /** Returns a copy with {@code signature}, which replaces any earlier one by the same key. */

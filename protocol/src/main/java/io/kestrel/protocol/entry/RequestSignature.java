@@ -106,7 +106,7 @@ public record RequestSignature(
   /**
    * Returns whether {@code bankKey} signed the request whose entries' transfers have these hashes.
    */
-  public boolean isValid(SigningContext context, PublicKey bankKey, List<Hash> recordedHashes) {
+  public boolean isValid(SigningContext signing, PublicKey bankKey, List<Hash> recordedHashes) {
     if (recordedHashes.size() != getEntryCount()) {
       return false;
     }
@@ -114,7 +114,7 @@ public record RequestSignature(
     for (Duplicate duplicate : duplicates) {
       hashes.add(duplicate.index(), duplicate.transferHash());
     }
-    return context.verify(bankKey, Domain.REQUEST, header.createSignedMessage(hashes), signature);
+    return signing.verify(bankKey, Domain.REQUEST, header.createSignedMessage(hashes), signature);
   }
 
   @Override

@@ -34,13 +34,13 @@ public record Equivocation(SignedVote first, SignedVote second) implements Encod
    *
    * @throws VerificationException if the votes do not conflict, or a signature is invalid
    */
-  public Voter verify(SigningContext context, Configuration configuration) {
+  public Voter verify(SigningContext signing, Configuration configuration) {
     if (!isConflict()) {
       throw new VerificationException(
           "first=%s and second=%s do not conflict, expected one voterIndex, phase, height and view with two header hashes"
               .formatted(first, second));
     }
-    if (!first.isValid(context, configuration) || !second.isValid(context, configuration)) {
+    if (!first.isValid(signing, configuration) || !second.isValid(signing, configuration)) {
       throw new VerificationException(
           "a vote of voterIndex=%d is invalid for clusterId=%d epoch=%d"
               .formatted(getVoterIndex(), configuration.clusterId(), configuration.epoch()));

@@ -49,10 +49,10 @@ public record EquivocationProof(
    *
    * @throws VerificationException if it does not hold
    */
-  public Equivocator verify(SigningContext context, Genesis genesis) {
+  public Equivocator verify(SigningContext signing, Genesis genesis) {
     Issuer issuer =
-        Issuer.verify(context, genesis, equivocation.getClusterId(), addition, configurationProofs);
-    return new Equivocator(equivocation.verify(context, issuer.configuration()), issuer);
+        Issuer.verify(signing, genesis, equivocation.getClusterId(), addition, configurationProofs);
+    return new Equivocator(equivocation.verify(signing, issuer.configuration()), issuer);
   }
 
   @Override

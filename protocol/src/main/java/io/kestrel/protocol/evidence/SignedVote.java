@@ -21,10 +21,10 @@ public record SignedVote(Phase phase, Vote vote, VoterSignature signature) imple
   /**
    * Returns whether a voter of {@code configuration} signed this vote for that cluster and epoch.
    */
-  public boolean isValid(SigningContext context, Configuration configuration) {
+  public boolean isValid(SigningContext signing, Configuration configuration) {
     return vote.clusterId() == configuration.clusterId()
         && vote.epoch() == configuration.epoch()
-        && configuration.isValidSignature(context, phase.getDomain(), vote, signature);
+        && configuration.isValidSignature(signing, phase.getDomain(), vote, signature);
   }
 
   @Override

@@ -91,12 +91,12 @@ public record Configuration(int clusterId, long epoch, List<Voter> voters, int f
 
   /** Returns whether {@code signature} is by the signing key that this epoch lists at its index. */
   public boolean isValidSignature(
-      SigningContext context, Domain domain, Encodable message, VoterSignature signature) {
+      SigningContext signing, Domain domain, Encodable message, VoterSignature signature) {
     if (signature.voterIndex() >= voters.size()) {
       return false;
     }
     PublicKey key = voters.get(signature.voterIndex()).signingKey();
-    return key != null && context.verify(key, domain, message, signature.signature());
+    return key != null && signing.verify(key, domain, message, signature.signature());
   }
 
   @Override

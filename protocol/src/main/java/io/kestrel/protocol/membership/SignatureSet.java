@@ -34,7 +34,7 @@ public record SignatureSet(List<VoterSignature> signatures) implements Encodable
    * @throws VerificationException if not
    */
   public void verify(
-      SigningContext context,
+      SigningContext signing,
       Configuration configuration,
       int threshold,
       Domain domain,
@@ -52,7 +52,7 @@ public record SignatureSet(List<VoterSignature> signatures) implements Encodable
     int previousIndex = -1;
     for (VoterSignature signature : signatures) {
       if (signature.voterIndex() <= previousIndex
-          || !configuration.isValidSignature(context, domain, message, signature)) {
+          || !configuration.isValidSignature(signing, domain, message, signature)) {
         throw new VerificationException(
             "%s signature of voterIndex=%d is repeated, out of order or invalid for clusterId=%d epoch=%d"
                 .formatted(

@@ -24,11 +24,11 @@ public record Certified<T extends Statement>(T statement, SignatureSet signature
    *
    * @throws VerificationException if they do not certify the statement
    */
-  public void verify(SigningContext context, Configuration configuration) {
-    verifySignatures(context, configuration, statement.getThreshold(configuration));
+  public void verify(SigningContext signing, Configuration configuration) {
+    verifySignatures(signing, configuration, statement.getThreshold(configuration));
   }
 
-  void verifySignatures(SigningContext context, Configuration configuration, int threshold) {
+  void verifySignatures(SigningContext signing, Configuration configuration, int threshold) {
     Domain domain = statement.getDomain();
     if (statement.clusterId() != configuration.clusterId()
         || statement.epoch() != configuration.epoch()) {
@@ -41,7 +41,7 @@ public record Certified<T extends Statement>(T statement, SignatureSet signature
                   configuration.clusterId(),
                   configuration.epoch()));
     }
-    signatures.verify(context, configuration, threshold, domain, statement);
+    signatures.verify(signing, configuration, threshold, domain, statement);
     for (VoterSignature signature : signatures.signatures()) {
       if (!statement.acceptsSigner(configuration.voters().get(signature.voterIndex()))) {
         throw new VerificationException(

@@ -24,13 +24,13 @@ public record Issuer(String regionName, Configuration configuration, @Nullable I
    * @throws VerificationException if a proof is missing or invalid
    */
   public static Issuer verify(
-      SigningContext context,
+      SigningContext signing,
       Genesis genesis,
       int clusterId,
       @Nullable ReceiptFile addition,
       List<ConfigurationProof> proofs) {
-    Issuer first = verifyFirstConfiguration(context, genesis, clusterId, addition);
-    Configuration last = ConfigurationProof.verifyChainSuffix(context, first.configuration, proofs);
+    Issuer first = verifyFirstConfiguration(signing, genesis, clusterId, addition);
+    Configuration last = ConfigurationProof.verifyChainSuffix(signing, first.configuration, proofs);
     return new Issuer(first.regionName, last, first.addedBy);
   }
 
@@ -42,14 +42,14 @@ public record Issuer(String regionName, Configuration configuration, @Nullable I
   }
 
   private static Issuer verifyFirstConfiguration(
-      SigningContext context, Genesis genesis, int clusterId, @Nullable ReceiptFile addition) {
+      SigningContext signing, Genesis genesis, int clusterId, @Nullable ReceiptFile addition) {
     if (clusterId < genesis.getClusters().size()) {
       return new Issuer(
           genesis.getClusters().get(clusterId).name(),
           genesis.getConfigurations().get(clusterId),
           null);
     }
-    Issuer addedBy = addition == null ? null : addition.verify(context, genesis);
+    Issuer addedBy = addition == null ? null : addition.verify(signing, genesis);
     return Optional.ofNullable(addition)
         .flatMap(file -> file.receipt().findAddition(clusterId))
         .map(added -> new Issuer(added.name(), added.configuration(), addedBy))

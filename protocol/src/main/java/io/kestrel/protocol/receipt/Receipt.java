@@ -22,9 +22,9 @@ public record Receipt(Certified<Checkpoint> checkpoint, ProvenRange range) imple
    *
    * @throws VerificationException if a signature or the proof is invalid
    */
-  public void verify(SigningContext context, Configuration configuration) {
+  public void verify(SigningContext signing, Configuration configuration) {
     range.verify(checkpoint.statement());
-    checkpoint.verify(context, configuration);
+    checkpoint.verify(signing, configuration);
   }
 
   /** Returns the addition of {@code clusterId}, if one of the entries records it. */

@@ -83,11 +83,11 @@ public record ReceiptFile(
    * @throws VerificationException if the file is of another network, or a proof is missing or
    *     invalid
    */
-  public Issuer verify(SigningContext context, Genesis genesis) {
-    checkNetworkId(context);
+  public Issuer verify(SigningContext signing, Genesis genesis) {
+    checkNetworkId(signing);
     int clusterId = receipt.checkpoint().statement().clusterId();
-    Issuer issuer = Issuer.verify(context, genesis, clusterId, addition, configurationProofs);
-    receipt.verify(context, issuer.configuration());
+    Issuer issuer = Issuer.verify(signing, genesis, clusterId, addition, configurationProofs);
+    receipt.verify(signing, issuer.configuration());
     return issuer;
   }
 
@@ -99,19 +99,19 @@ public record ReceiptFile(
    * @throws VerificationException if the file is of another network, or a proof is missing or
    *     invalid
    */
-  public Configuration verify(SigningContext context, Configuration trustedConfiguration) {
-    checkNetworkId(context);
+  public Configuration verify(SigningContext signing, Configuration trustedConfiguration) {
+    checkNetworkId(signing);
     Configuration configuration =
-        ConfigurationProof.verifyChainSuffix(context, trustedConfiguration, configurationProofs);
-    receipt.verify(context, configuration);
+        ConfigurationProof.verifyChainSuffix(signing, trustedConfiguration, configurationProofs);
+    receipt.verify(signing, configuration);
     return configuration;
   }
 
-  private void checkNetworkId(SigningContext context) {
-    if (!networkId.equals(context.networkId())) {
+  private void checkNetworkId(SigningContext signing) {
+    if (!networkId.equals(signing.networkId())) {
       throw new VerificationException(
           "receipt has networkId=%s, expected %s: use the genesis file of its network"
-              .formatted(networkId, context.networkId()));
+              .formatted(networkId, signing.networkId()));
     }
   }
 

@@ -24,9 +24,9 @@ public record SignedStatement<T extends Statement>(T statement, VoterSignature s
    *
    * @throws VerificationException if not
    */
-  public void verify(SigningContext context, Configuration configuration) {
+  public void verify(SigningContext signing, Configuration configuration) {
     new Certified<>(statement, new SignatureSet(List.of(signature)))
-        .verifySignatures(context, configuration, 1);
+        .verifySignatures(signing, configuration, 1);
   }
 
   @Override

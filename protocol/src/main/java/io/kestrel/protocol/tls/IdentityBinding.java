@@ -28,26 +28,26 @@ record IdentityBinding(Hash networkId, PublicKey identityKey, Signature signatur
   private static final int VERSION = 1;
 
   static IdentityBinding create(
-      SigningContext context, PrivateKey identityKey, java.security.PublicKey tlsKey) {
+      SigningContext signing, PrivateKey identityKey, java.security.PublicKey tlsKey) {
     return new IdentityBinding(
-        context.networkId(),
-        context.scheme().derivePublicKey(identityKey),
-        context.sign(identityKey, Domain.TLS_BINDING, createSignedMessage(tlsKey)));
+        signing.networkId(),
+        signing.scheme().derivePublicKey(identityKey),
+        signing.sign(identityKey, Domain.TLS_BINDING, createSignedMessage(tlsKey)));
   }
 
   /**
    * Returns the identity key that {@code certificate} is bound to in the network of the context.
    */
-  static PublicKey verify(SigningContext context, X509Certificate certificate)
+  static PublicKey verify(SigningContext signing, X509Certificate certificate)
       throws CertificateException {
     IdentityBinding binding = extract(certificate);
-    if (!binding.networkId.equals(context.networkId())) {
+    if (!binding.networkId.equals(signing.networkId())) {
       throw new CertificateException(
           "the peer has networkId=%s, expected networkId=%s; both sides need the same genesis file"
-              .formatted(binding.networkId, context.networkId()));
+              .formatted(binding.networkId, signing.networkId()));
     }
     Encodable message = createSignedMessage(certificate.getPublicKey());
-    if (!context.verify(binding.identityKey, Domain.TLS_BINDING, message, binding.signature)) {
+    if (!signing.verify(binding.identityKey, Domain.TLS_BINDING, message, binding.signature)) {
       throw new CertificateException(
           "the peer's certificate is not signed by its identityKey=" + binding.identityKey);
     }

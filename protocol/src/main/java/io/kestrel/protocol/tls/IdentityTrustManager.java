@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
  * manager so that the TLS library adds no check of the host name.
  */
 public final class IdentityTrustManager extends X509ExtendedTrustManager {
-  private final SigningContext context;
+  private final SigningContext signing;
   private final @Nullable PublicKey expectedIdentityKey;
 
   /**
    * Creates a trust manager for one replica, or for any if {@code expectedIdentityKey} is null;
    * {@link TlsIdentity#verifyPeer} then names the peer.
    */
-  public IdentityTrustManager(SigningContext context, @Nullable PublicKey expectedIdentityKey) {
-    this.context = context;
+  public IdentityTrustManager(SigningContext signing, @Nullable PublicKey expectedIdentityKey) {
+    this.signing = signing;
     this.expectedIdentityKey = expectedIdentityKey;
   }
 
@@ -40,7 +40,7 @@ public final class IdentityTrustManager extends X509ExtendedTrustManager {
     if (chain.length != 1) {
       throw new CertificateException("certificateCount=" + chain.length + ", expected 1");
     }
-    checkIdentity(IdentityBinding.verify(context, chain[0]), expectedIdentityKey);
+    checkIdentity(IdentityBinding.verify(signing, chain[0]), expectedIdentityKey);
   }
 
   @Override

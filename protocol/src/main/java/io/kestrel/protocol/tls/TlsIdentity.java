@@ -39,12 +39,12 @@ import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
  */
 public record TlsIdentity(java.security.PrivateKey privateKey, X509Certificate certificate) {
   /** Generates a TLS key, and binds it to {@code identityKey}. */
-  public static TlsIdentity generate(SigningContext context, PrivateKey identityKey) {
+  public static TlsIdentity generate(SigningContext signing, PrivateKey identityKey) {
     try {
       var generator = KeyPairGenerator.getInstance("EC", AmazonCorrettoCryptoProvider.INSTANCE);
       generator.initialize(new ECGenParameterSpec("secp256r1"));
       KeyPair keyPair = generator.generateKeyPair();
-      IdentityBinding binding = IdentityBinding.create(context, identityKey, keyPair.getPublic());
+      IdentityBinding binding = IdentityBinding.create(signing, identityKey, keyPair.getPublic());
       return new TlsIdentity(keyPair.getPrivate(), createCertificate(keyPair, binding));
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException(
@@ -55,10 +55,10 @@ public record TlsIdentity(java.security.PrivateKey privateKey, X509Certificate c
   }
 
   /** Returns the identity key of the peer of a completed handshake. */
-  public static PublicKey verifyPeer(SigningContext context, SSLSession session)
+  public static PublicKey verifyPeer(SigningContext signing, SSLSession session)
       throws SSLPeerUnverifiedException {
     try {
-      return IdentityBinding.verify(context, (X509Certificate) session.getPeerCertificates()[0]);
+      return IdentityBinding.verify(signing, (X509Certificate) session.getPeerCertificates()[0]);
     } catch (CertificateException e) {
       throw new SSLPeerUnverifiedException(e.getMessage());
     }

@@ -99,14 +99,14 @@ public final class Request implements Encodable, Comparable<Request> {
         TransferLayout.getIdLow(buffer, offset));
   }
 
-  public boolean isSignedBy(SigningContext context, PublicKey bankKey) {
+  public boolean isSignedBy(SigningContext signing, PublicKey bankKey) {
     List<Hash> hashes = new ArrayList<>(transferOffsets.length);
     for (int offset : transferOffsets) {
       hashes.add(TransferLayout.computeHash(buffer, offset));
     }
     Signature signature =
         Signature.decode(new ByteReader(buffer, getSignatureOffset(), Signature.SIZE));
-    return context.verify(bankKey, Domain.REQUEST, header.createSignedMessage(hashes), signature);
+    return signing.verify(bankKey, Domain.REQUEST, header.createSignedMessage(hashes), signature);
   }
 
   @Override

@@ -103,12 +103,12 @@ class Ed25519Test {
 
   @Test
   void bindsSignatureToDomainAndNetwork() {
-    SigningContext context = new SigningContext(SCHEME, Hash.ZERO);
+    SigningContext signing = new SigningContext(SCHEME, Hash.ZERO);
     SigningContext otherNetwork = new SigningContext(SCHEME, Hash.compute(Domain.GENESIS, MESSAGE));
-    Signature signature = context.sign(PRIVATE_KEY, Domain.PREPARE_VOTE, PUBLIC_KEY);
+    Signature signature = signing.sign(PRIVATE_KEY, Domain.PREPARE_VOTE, PUBLIC_KEY);
 
-    assertThat(context.verify(PUBLIC_KEY, Domain.PREPARE_VOTE, PUBLIC_KEY, signature)).isTrue();
-    assertThat(context.verify(PUBLIC_KEY, Domain.COMMIT_VOTE, PUBLIC_KEY, signature)).isFalse();
+    assertThat(signing.verify(PUBLIC_KEY, Domain.PREPARE_VOTE, PUBLIC_KEY, signature)).isTrue();
+    assertThat(signing.verify(PUBLIC_KEY, Domain.COMMIT_VOTE, PUBLIC_KEY, signature)).isFalse();
     assertThat(otherNetwork.verify(PUBLIC_KEY, Domain.PREPARE_VOTE, PUBLIC_KEY, signature))
         .isFalse();
   }

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 class EquivocationProofTest {
   private static final int ACCUSED_INDEX = 2;
 
-  private final SigningContext context = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
+  private final SigningContext signing = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
   private final Genesis genesis = createGenesis();
   private final Configuration firstConfiguration = genesis.getConfigurations().get(0);
   private final Configuration secondConfiguration = createConfiguration(1);
@@ -55,7 +55,7 @@ class EquivocationProofTest {
 
     EquivocationProof proof = ByteReader.decode(bytes, EquivocationProof::decode);
 
-    assertThat(proof.verify(context, genesis))
+    assertThat(proof.verify(signing, genesis))
         .isEqualTo(
             new Equivocator(
                 secondConfiguration.voters().get(ACCUSED_INDEX),
@@ -74,7 +74,7 @@ class EquivocationProofTest {
             signVote(ACCUSED_INDEX, Phase.PREPARE, new Vote(0, 2, 7, 3, Hash.ZERO)),
             new SignedVote(Phase.PREPARE, secondVote.vote(), firstVote.signature()))) {
       assertThatThrownBy(
-              () -> new Equivocation(firstVote, other).verify(context, secondConfiguration))
+              () -> new Equivocation(firstVote, other).verify(signing, secondConfiguration))
           .isInstanceOf(VerificationException.class);
     }
   }
@@ -84,7 +84,7 @@ class EquivocationProofTest {
     EquivocationProof proof =
         new EquivocationProof(new Equivocation(firstVote, secondVote), List.of(), null);
 
-    assertThatThrownBy(() -> proof.verify(context, genesis))
+    assertThatThrownBy(() -> proof.verify(signing, genesis))
         .isInstanceOf(VerificationException.class)
         .hasMessageContaining("epoch=0");
   }
@@ -127,7 +127,7 @@ class EquivocationProofTest {
 
   private SignedVote signVote(int voterIndex, Phase phase, Vote vote) {
     Signature signature =
-        context.sign(createKey(vote.epoch(), voterIndex), phase.getDomain(), vote);
+        signing.sign(createKey(vote.epoch(), voterIndex), phase.getDomain(), vote);
     return new SignedVote(phase, vote, new VoterSignature(voterIndex, signature));
   }
 

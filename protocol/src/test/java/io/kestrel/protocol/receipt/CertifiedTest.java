@@ -1,7 +1,7 @@
 package io.kestrel.protocol.receipt;
 
 import static io.kestrel.protocol.receipt.TestCluster.CLUSTER_ID;
-import static io.kestrel.protocol.receipt.TestCluster.CONTEXT;
+import static io.kestrel.protocol.receipt.TestCluster.SIGNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,7 +78,7 @@ final class CertifiedTest {
 
     assertThreshold(cluster, absence, 2);
     assertRejected(cluster.certify(absence, 0, 3), "voterIndex=3");
-    assertThatThrownBy(() -> byIncompleteVoter.verify(CONTEXT, cluster.configuration()))
+    assertThatThrownBy(() -> byIncompleteVoter.verify(SIGNING, cluster.configuration()))
         .isInstanceOf(VerificationException.class);
   }
 
@@ -105,14 +105,14 @@ final class CertifiedTest {
     Certified<Statement> tooFew =
         voters.certify(statement, IntStream.range(1, threshold).toArray());
 
-    assertThatCode(() -> enough.verify(CONTEXT, voters.configuration())).doesNotThrowAnyException();
-    assertThatThrownBy(() -> tooFew.verify(CONTEXT, voters.configuration()))
+    assertThatCode(() -> enough.verify(SIGNING, voters.configuration())).doesNotThrowAnyException();
+    assertThatThrownBy(() -> tooFew.verify(SIGNING, voters.configuration()))
         .isInstanceOf(VerificationException.class)
         .hasMessageContaining("expected at least " + threshold);
   }
 
   private void assertRejected(Certified<?> certified, String reason) {
-    assertThatThrownBy(() -> certified.verify(CONTEXT, cluster.configuration()))
+    assertThatThrownBy(() -> certified.verify(SIGNING, cluster.configuration()))
         .isInstanceOf(VerificationException.class)
         .hasMessageContaining(reason);
   }

@@ -1,6 +1,6 @@
 package io.kestrel.protocol.receipt;
 
-import static io.kestrel.protocol.receipt.TestCluster.CONTEXT;
+import static io.kestrel.protocol.receipt.TestCluster.SIGNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,23 +25,23 @@ final class ReceiptFileTest {
   private static final List<ConfigurationProof> PROOFS =
       List.of(FIRST.proveHandOver(SECOND), SECOND.proveHandOver(THIRD));
   private static final ReceiptFile FILE =
-      new ReceiptFile(CONTEXT.networkId(), THIRD.createReceipt(), PROOFS);
+      new ReceiptFile(SIGNING.networkId(), THIRD.createReceipt(), PROOFS);
 
   @Test
   void verifiesFromAnyEarlierTrustedConfiguration() {
     ReceiptFile decoded = ByteReader.decode(FILE.toBytes(), ReceiptFile::decode);
 
     for (TestCluster trusted : List.of(FIRST, SECOND, THIRD)) {
-      assertThat(decoded.verify(CONTEXT, trusted.configuration())).isEqualTo(THIRD.configuration());
+      assertThat(decoded.verify(SIGNING, trusted.configuration())).isEqualTo(THIRD.configuration());
     }
   }
 
   @Test
   void rejectsMissingConfigurationProof() {
     for (ConfigurationProof onlyProof : PROOFS) {
-      ReceiptFile file = new ReceiptFile(CONTEXT.networkId(), FILE.receipt(), List.of(onlyProof));
+      ReceiptFile file = new ReceiptFile(SIGNING.networkId(), FILE.receipt(), List.of(onlyProof));
 
-      assertThatThrownBy(() -> file.verify(CONTEXT, FIRST.configuration()))
+      assertThatThrownBy(() -> file.verify(SIGNING, FIRST.configuration()))
           .isInstanceOf(VerificationException.class)
           .hasMessageContaining("epoch=");
     }
@@ -59,7 +59,7 @@ final class ReceiptFileTest {
       assertThatThrownBy(
               () ->
                   ByteReader.decode(changed, ReceiptFile::decode)
-                      .verify(CONTEXT, THIRD.configuration()),
+                      .verify(SIGNING, THIRD.configuration()),
               "offset=%d",
               offset)
           .isInstanceOfAny(DecodeException.class, VerificationException.class);

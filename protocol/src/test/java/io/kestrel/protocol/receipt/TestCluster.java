@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 
 /** One configuration with its voters' private keys. */
 record TestCluster(Configuration configuration, List<PrivateKey> keys) {
-  static final SigningContext CONTEXT = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
+  static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
   static final int CLUSTER_ID = 2;
 
   /** Each epoch has its own keys. The last voter is incomplete. */
@@ -47,7 +47,7 @@ record TestCluster(Configuration configuration, List<PrivateKey> keys) {
   }
 
   VoterSignature sign(int voterIndex, Domain domain, Encodable message) {
-    return new VoterSignature(voterIndex, CONTEXT.sign(keys.get(voterIndex), domain, message));
+    return new VoterSignature(voterIndex, SIGNING.sign(keys.get(voterIndex), domain, message));
   }
 
   SignatureSet signAll(Domain domain, Encodable message, int... voterIndexes) {
@@ -64,7 +64,7 @@ record TestCluster(Configuration configuration, List<PrivateKey> keys) {
     long epoch = configuration.epoch();
     BatchHeader header =
         new BatchHeader(
-            CONTEXT.networkId(),
+            SIGNING.networkId(),
             CLUSTER_ID,
             epoch,
             configuration.computeHash(),

@@ -17,14 +17,14 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class IdentityTrustManagerTest {
-  private static final SigningContext CONTEXT = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
+  private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
   private static final SigningContext OTHER_NETWORK =
       new SigningContext(Ed25519.INSTANCE, Hash.compute(Domain.GENESIS, new byte[1]));
 
   private final PrivateKey identityKey = PrivateKey.generate(new Random(1));
   private final PublicKey publicKey = Ed25519.INSTANCE.derivePublicKey(identityKey);
   private final X509Certificate certificate =
-      TlsIdentity.generate(CONTEXT, identityKey).certificate();
+      TlsIdentity.generate(SIGNING, identityKey).certificate();
 
   @Test
   void acceptsPinnedIdentityKey() {
@@ -41,7 +41,7 @@ class IdentityTrustManagerTest {
 
   @Test
   void rejectsBindingCopiedToAnotherTlsKey() throws Exception {
-    var binding = IdentityBinding.create(CONTEXT, identityKey, certificate.getPublicKey());
+    var binding = IdentityBinding.create(SIGNING, identityKey, certificate.getPublicKey());
     X509Certificate forged = TlsIdentity.createCertificate(generateTlsKey(), binding);
 
     assertThatThrownBy(() -> checkCertificate(forged, publicKey))
@@ -65,7 +65,7 @@ class IdentityTrustManagerTest {
 
   private static void checkCertificate(X509Certificate certificate, PublicKey expectedKey)
       throws CertificateException {
-    new IdentityTrustManager(CONTEXT, expectedKey)
+    new IdentityTrustManager(SIGNING, expectedKey)
         .checkServerTrusted(new X509Certificate[] {certificate}, "EC");
   }
 }

@@ -46,7 +46,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ApiEndpointTest {
-  private static final SigningContext CONTEXT = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
+  private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
   private static final long FAILING_CALL_ID = -1;
   private static final long AUTHENTICATING_CALL_ID = -2;
 
@@ -66,7 +66,7 @@ class ApiEndpointTest {
     endpoint =
         new ApiEndpoint(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            new TlsContexts(CONTEXT, key).createApiContext(),
+            new TlsContexts(SIGNING, key).createApiContext(),
             loops,
             thread,
             EchoSession::new,
@@ -75,7 +75,7 @@ class ApiEndpointTest {
   }
 
   private ManagedChannel openChannel() throws SSLException {
-    var trustManager = new IdentityTrustManager(CONTEXT, Ed25519.INSTANCE.derivePublicKey(key));
+    var trustManager = new IdentityTrustManager(SIGNING, Ed25519.INSTANCE.derivePublicKey(key));
     channels.add(
         NettyChannelBuilder.forAddress(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()))

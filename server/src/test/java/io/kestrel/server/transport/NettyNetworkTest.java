@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class NettyNetworkTest {
-  private static final SigningContext CONTEXT = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
+  private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
   private static final int NEVER = Integer.MAX_VALUE;
 
   private final Random random = new Random(1);
@@ -107,7 +107,7 @@ class NettyNetworkTest {
     assertThat(takeNext(sender.disconnected)).isEqualTo(receiver.key);
     sender.send(receiver, Topic.AGREEMENT);
     assertThat(sender.diagnostics.awaitEvent("peer_dial_failed")).contains("Connection refused");
-    TestPeer restarted = startPeer(CONTEXT, receiver.privateKey, receiver.port);
+    TestPeer restarted = startPeer(SIGNING, receiver.privateKey, receiver.port);
     sender.thread.execute(
         () ->
             sender.thread.schedulePeriodically(5_000_000, () -> sender.send(receiver, Topic.SYNC)));
@@ -307,11 +307,11 @@ class NettyNetworkTest {
   }
 
   private TestPeer startPeer() throws IOException {
-    return startPeer(CONTEXT, PrivateKey.generate(random), 0);
+    return startPeer(SIGNING, PrivateKey.generate(random), 0);
   }
 
-  private TestPeer startPeer(SigningContext context, PrivateKey key, int port) throws IOException {
-    peers.add(new TestPeer(context, key, port, limits));
+  private TestPeer startPeer(SigningContext signing, PrivateKey key, int port) throws IOException {
+    peers.add(new TestPeer(signing, key, port, limits));
     return peers.getLast();
   }
 
@@ -332,7 +332,7 @@ class NettyNetworkTest {
   /** Connects with the identity of {@code sender}, and writes {@code bytes} without framing. */
   private static Channel writeRawBytes(
       TestPeer sender, TestPeer receiver, String protocolName, byte[] bytes) throws Exception {
-    SslContext tls = new TlsContexts(CONTEXT, sender.privateKey).createDialerContext(protocolName);
+    SslContext tls = new TlsContexts(SIGNING, sender.privateKey).createDialerContext(protocolName);
     Channel channel = EventLoops.createSocketChannel();
     channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     sender.loops.getBackgroundLoop().register(channel).sync();

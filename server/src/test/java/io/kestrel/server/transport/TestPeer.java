@@ -33,12 +33,12 @@ final class TestPeer implements NetworkListener, AutoCloseable {
   final BlockingQueue<PublicKey> connected = new LinkedBlockingQueue<>();
   final BlockingQueue<PublicKey> disconnected = new LinkedBlockingQueue<>();
 
-  TestPeer(SigningContext context, PrivateKey privateKey, int port, TransportLimits limits)
+  TestPeer(SigningContext signing, PrivateKey privateKey, int port, TransportLimits limits)
       throws IOException {
     this.privateKey = privateKey;
     key = Ed25519.INSTANCE.derivePublicKey(privateKey);
     network =
-        new NettyNetwork(loops, thread, new TlsContexts(context, privateKey), diagnostics, limits);
+        new NettyNetwork(loops, thread, new TlsContexts(signing, privateKey), diagnostics, limits);
     this.port = network.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     thread.execute(() -> network.start(this));
   }

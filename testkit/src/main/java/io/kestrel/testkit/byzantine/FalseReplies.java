@@ -24,20 +24,20 @@ import java.util.random.RandomGenerator;
  * only thresholds and proofs can expose them. The decorators run on the replica thread.
  */
 final class FalseReplies {
-  private final SigningContext context;
+  private final SigningContext signing;
   private final EpochKeyStore epochKeys;
   private final RandomGenerator random;
   private final BooleanSupplier isActive;
   private final Runnable countAttempt;
 
   FalseReplies(
-      SigningContext context,
+      SigningContext signing,
       EpochKeyStore epochKeys,
       RandomGenerator random,
       BooleanSupplier isActive,
       Runnable countAttempt) {
     this.countAttempt = countAttempt;
-    this.context = context;
+    this.signing = signing;
     this.epochKeys = epochKeys;
     this.random = random;
     this.isActive = isActive;
@@ -48,7 +48,7 @@ final class FalseReplies {
   }
 
   Network decorateNetwork(Network network) {
-    ReplyForger forger = new ReplyForger(context, epochKeys, random);
+    ReplyForger forger = new ReplyForger(signing, epochKeys, random);
     return new LyingNetwork(network, isActive) {
       @Override
       List<byte[]> rewriteMessage(PublicKey peer, Topic topic, byte[] message) {
@@ -65,7 +65,7 @@ final class FalseReplies {
 
   /** Stands between the transport and the honest session, in both directions. */
   private final class LyingSession implements Session {
-    private final ReplyForger forger = new ReplyForger(context, epochKeys, random);
+    private final ReplyForger forger = new ReplyForger(signing, epochKeys, random);
     private final Map<Long, ClientFrame> openReads = new HashMap<>();
     private final FrameSink sink;
     private final Session honestSession;

@@ -64,13 +64,13 @@ final class ReplyForger {
     OMIT_FIRST_RANGE
   }
 
-  private final SigningContext context;
+  private final SigningContext signing;
   private final EpochKeyStore epochKeys;
   private final RandomGenerator random;
   private @Nullable ProvenEntries firstAnswer;
 
-  ReplyForger(SigningContext context, EpochKeyStore epochKeys, RandomGenerator random) {
-    this.context = context;
+  ReplyForger(SigningContext signing, EpochKeyStore epochKeys, RandomGenerator random) {
+    this.signing = signing;
     this.epochKeys = epochKeys;
     this.random = random;
   }
@@ -287,9 +287,9 @@ final class ReplyForger {
       PrivateKey key = epochKeys.findPrivateKey(publicKey);
       for (VoterSignature signature : signatures) {
         if (key != null
-            && context.verify(publicKey, honest.getDomain(), honest, signature.signature())) {
+            && signing.verify(publicKey, honest.getDomain(), honest, signature.signature())) {
           return new VoterSignature(
-              signature.voterIndex(), context.sign(key, forged.getDomain(), forged));
+              signature.voterIndex(), signing.sign(key, forged.getDomain(), forged));
         }
       }
     }

@@ -47,22 +47,23 @@ final class FaultInjector {
 
   void inject(FaultKind kind) {
     List<SimulatedReplica> all = simulation.getReplicas();
-    SimulatedReplica replica = pick(all);
+    SimulatedReplica replica = selectRandom(all);
     List<SimulatedReplica> region = simulation.getReplicas(replica.getClusterId());
     switch (kind) {
-      case CRASH -> stop(kind, pickSome(region), SimulatedReplica::kill);
+      case CRASH -> stop(kind, selectSubset(region), SimulatedReplica::kill);
       case CRASH_LEADER -> stop(kind, List.of(findLeaderOr(replica)), SimulatedReplica::kill);
-      case POWER_LOSS -> stop(kind, pickSome(region), SimulatedReplica::losePower);
+      case POWER_LOSS -> stop(kind, selectSubset(region), SimulatedReplica::losePower);
       case REGION_POWER_LOSS -> stop(kind, region, SimulatedReplica::losePower);
       case TOTAL_POWER_LOSS -> stop(kind, all, SimulatedReplica::losePower);
-      case PAUSE -> pause(random.nextBoolean() ? List.of(findLeaderOr(replica)) : pickSome(region));
-      case CPU_STARVATION -> starve(random.nextBoolean() ? region : pickSome(region));
+      case PAUSE ->
+          pause(random.nextBoolean() ? List.of(findLeaderOr(replica)) : selectSubset(region));
+      case CPU_STARVATION -> starveCpu(random.nextBoolean() ? region : selectSubset(region));
       case ISOLATION -> isolate(findLeaderOr(replica).getHost());
       case PARTITION -> partitionRegions();
       case BROKEN_LINKS -> breakLinks();
       case MESSAGE_NOISE -> addNoise();
-      case CLOCK_STEP -> stepClocks(random.nextBoolean() ? region : pickSome(region));
-      case SLOW_DISK -> slowDisks(random.nextBoolean() ? region : pickSome(region));
+      case CLOCK_STEP -> stepClocks(random.nextBoolean() ? region : selectSubset(region));
+      case SLOW_DISK -> slowDisks(random.nextBoolean() ? region : selectSubset(region));
       case BURST -> submitBurst();
       case FULL_DISK -> fillDisk(replica);
       case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> loseState(kind);
@@ -84,7 +85,7 @@ final class FaultInjector {
         () -> replicas.forEach(replica -> replica.setPaused(false)));
   }
 
-  private void starve(List<SimulatedReplica> replicas) {
+  private void starveCpu(List<SimulatedReplica> replicas) {
     Duration maxPause = Duration.ofMillis(50L << random.nextInt(5));
     List<Cancellable> starvations =
         replicas.stream().map(replica -> replica.starveCpu(maxPause)).toList();
@@ -102,7 +103,7 @@ final class FaultInjector {
   }
 
   private void partitionRegions() {
-    List<String> side = pickSome(simulation.getRegions());
+    List<String> side = selectSubset(simulation.getRegions());
     boolean oneWay = random.nextInt(3) == 0;
     cutLinks(
         FaultKind.PARTITION,
@@ -115,8 +116,8 @@ final class FaultInjector {
   /** Cuts one pair of regions, or a random share of all directed links. */
   private void breakLinks() {
     if (random.nextBoolean()) {
-      String from = pick(simulation.getRegions());
-      String to = pick(simulation.getRegions());
+      String from = selectRandom(simulation.getRegions());
+      String to = selectRandom(simulation.getRegions());
       cutLinks(
           FaultKind.BROKEN_LINKS,
           from + " to " + to,
@@ -194,7 +195,7 @@ final class FaultInjector {
     if (faultyReplicas.isEmpty()) {
       return;
     }
-    SimulatedReplica replica = pick(faultyReplicas);
+    SimulatedReplica replica = selectRandom(faultyReplicas);
     replica.losePower();
     replica.setDiskFull(false);
     SimulatedDisk oldDisk = oldDisks.put(replica, replica.getDisk().copy());
@@ -213,11 +214,11 @@ final class FaultInjector {
     return Objects.requireNonNullElse(simulation.findLeader(replica.getClusterId()), replica);
   }
 
-  private <T> T pick(List<T> values) {
+  private <T> T selectRandom(List<T> values) {
     return values.get(random.nextInt(values.size()));
   }
 
-  private <T> List<T> pickSome(List<T> values) {
+  private <T> List<T> selectSubset(List<T> values) {
     List<T> shuffled = new ArrayList<>(values);
     Collections.shuffle(shuffled, random);
     return List.copyOf(shuffled.subList(0, 1 + random.nextInt(Math.max(values.size() / 2, 1))));

@@ -48,10 +48,10 @@ final class LieInjector {
 
   /** Gives one replica up to three behaviors for a time. */
   void startLie() {
-    SimulatedReplica replica = pickFaultyReplica();
+    SimulatedReplica replica = selectFaultyReplica();
     Set<Behavior> behaviors = EnumSet.noneOf(Behavior.class);
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
-      behaviors.add(pickBehavior());
+      behaviors.add(selectBehavior());
     }
     setBehaviors(replica, behaviors);
     timeline.addFault(
@@ -60,8 +60,8 @@ final class LieInjector {
 
   /** Gives all faulty voters of a cluster one behavior, which outlasts the other faults. */
   void startCollusion() {
-    List<SimulatedReplica> liars = pickFaultyReplicasOfOneCluster();
-    Behavior behavior = pickBehavior();
+    List<SimulatedReplica> liars = selectFaultyReplicasOfOneCluster();
+    Behavior behavior = selectBehavior();
     liars.forEach(replica -> setBehaviors(replica, Set.of(behavior)));
     timeline.recordFault(
         FaultKind.COLLUSION,
@@ -75,7 +75,7 @@ final class LieInjector {
    * other.
    */
   void startTwins() {
-    List<SimulatedReplica> originals = pickFaultyReplicasOfOneCluster();
+    List<SimulatedReplica> originals = selectFaultyReplicasOfOneCluster();
     List<SimulatedReplica> twins = originals.stream().map(simulation::createTwin).toList();
     Map<Host, Boolean> fixedSides = new HashMap<>();
     originals.forEach(replica -> fixedSides.put(replica.getHost(), false));
@@ -132,16 +132,16 @@ final class LieInjector {
     requireNonNull(liarByReplica.get(replica)).setBehaviors(behaviors);
   }
 
-  private Behavior pickBehavior() {
+  private Behavior selectBehavior() {
     return Behavior.values()[random.nextInt(Behavior.values().length)];
   }
 
-  private SimulatedReplica pickFaultyReplica() {
+  private SimulatedReplica selectFaultyReplica() {
     return faultyReplicas.get(random.nextInt(faultyReplicas.size()));
   }
 
-  private List<SimulatedReplica> pickFaultyReplicasOfOneCluster() {
-    int clusterId = pickFaultyReplica().getClusterId();
+  private List<SimulatedReplica> selectFaultyReplicasOfOneCluster() {
+    int clusterId = selectFaultyReplica().getClusterId();
     return faultyReplicas.stream().filter(replica -> replica.getClusterId() == clusterId).toList();
   }
 }

@@ -28,13 +28,13 @@ final class PreloadRequests implements PreloadSource {
   private record Slice(int region, long start, long end, LongFunction<TransferFields> transfers) {}
 
   private final NetworkPlan plan;
-  private final SigningContext context;
+  private final SigningContext signing;
   private final List<Slice> slices = new ArrayList<>();
   private final Map<Integer, PrivateKey> bankKeys = new ConcurrentHashMap<>();
 
   PreloadRequests(NetworkPlan plan, BankDirectory banks, PreloadedHistory history) {
     this.plan = plan;
-    context = new SigningContext(Ed25519.INSTANCE, plan.getGenesis().getNetworkId());
+    signing = new SigningContext(Ed25519.INSTANCE, plan.getGenesis().getNetworkId());
     for (int region = 0; region < banks.getRegionCount(); region++) {
       int home = region;
       slices.addAll(
@@ -68,7 +68,7 @@ final class PreloadRequests implements PreloadSource {
         0,
         timestampMillis + LIFETIME_MILLIS,
         transfers.stream().map(TransferFields::toTransfer).toList(),
-        message -> context.sign(key, Domain.REQUEST, message));
+        message -> signing.sign(key, Domain.REQUEST, message));
   }
 
   private static List<Slice> sliceTransfers(

@@ -16,7 +16,7 @@ final class Authentications {
   private Authentications() {}
 
   static Authenticate.Builder create(
-      SigningContext context, Hello hello, Role role, int bankId, PrivateKey key) {
+      SigningContext signing, Hello hello, Role role, int bankId, PrivateKey key) {
     SessionChallenge challenge =
         new SessionChallenge(
             FrameBytes.decode(hello.getIdentityKey(), PublicKey::decode),
@@ -25,7 +25,7 @@ final class Authentications {
         .setNetworkId(hello.getNetworkId())
         .setRole(role)
         .setBankId(bankId)
-        .setPublicKey(FrameBytes.encode(context.scheme().derivePublicKey(key)))
-        .setSignature(FrameBytes.encode(context.sign(key, Domain.SESSION, challenge)));
+        .setPublicKey(FrameBytes.encode(signing.scheme().derivePublicKey(key)))
+        .setSignature(FrameBytes.encode(signing.sign(key, Domain.SESSION, challenge)));
   }
 }

@@ -36,14 +36,14 @@ public final class BankDirectory implements AccountRules {
     currencyCodes = population.currencies().stream().mapToInt(CurrencyCodes::parse).toArray();
     int[] bankCounts = regionShares.stream().mapToInt(share -> share > 0 ? 1 : 0).toArray();
     for (int assigned = Arrays.stream(bankCounts).sum(); assigned < getBankCount(); assigned++) {
-      int neediest = 0;
+      int maxDeficitRegion = 0;
       for (int region = 1; region < bankCounts.length; region++) {
         if (regionShares.get(region) * getBankCount() - bankCounts[region]
-            > regionShares.get(neediest) * getBankCount() - bankCounts[neediest]) {
-          neediest = region;
+            > regionShares.get(maxDeficitRegion) * getBankCount() - bankCounts[maxDeficitRegion]) {
+          maxDeficitRegion = region;
         }
       }
-      bankCounts[neediest]++;
+      bankCounts[maxDeficitRegion]++;
     }
     firstBankIds = new int[bankCounts.length + 1];
     firstBankIds[0] = 1;

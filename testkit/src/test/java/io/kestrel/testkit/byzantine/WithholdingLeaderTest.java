@@ -20,19 +20,19 @@ class WithholdingLeaderTest {
   /** The suspicions of f = 2 voters could be lies, so they must end no view. */
   @ParameterizedTest
   @CsvSource({"2, false", "3, true"})
-  void isReplacedIfItWithholdsFromMoreThanFVoters(int victimCount, boolean expectsReplacement) {
+  void isReplacedIfItWithholdsFromMoreThanFVoters(int targetCount, boolean expectsReplacement) {
     Simulation simulation = new Simulation(SimulationSettings.create(1, 7));
     SimulatedReplica leader = simulation.getReplicas().getFirst();
     ScriptedLiar liar = new ScriptedLiar(simulation, leader);
-    List<PublicKey> victims =
-        simulation.getReplicas().subList(7 - victimCount, 7).stream()
+    List<PublicKey> targets =
+        simulation.getReplicas().subList(7 - targetCount, 7).stream()
             .map(replica -> replica.getMember().identityKey())
             .toList();
     simulation.start().getBanks().startTraffic(100);
 
     liar.setMessageRule(
         (peer, topic, message) ->
-            victims.contains(peer)
+            targets.contains(peer)
                     && LyingNetwork.decodeAgreement(topic, message)
                         instanceof CertificateMessage certificate
                     && certificate.phase() == Phase.COMMIT

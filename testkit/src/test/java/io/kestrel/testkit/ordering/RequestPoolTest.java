@@ -173,7 +173,7 @@ class RequestPoolTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, RequestHeader.MAX_TRANSFER_COUNT})
-  void floodingBanksLeaveRoomForAnother(int transfersPerRequest) {
+  void floodingBanksLeaveCapacityForAnother(int transfersPerRequest) {
     for (int bankId = OTHER_BANK + 1; bankId < BANK_COUNT; bankId++) {
       assertThat(floodUntilRefused(bankId, transfersPerRequest))
           .isEqualTo(RefusalCode.QUOTA_EXCEEDED);

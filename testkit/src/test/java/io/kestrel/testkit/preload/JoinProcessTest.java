@@ -103,9 +103,9 @@ class JoinProcessTest {
   private void replaceVoterAndKillJoiner(
       NetworkPlan plan, LocalNetwork network, ClientPool clients, ReplicaPlan learner)
       throws IOException, InterruptedException {
-    LocalReplica leaver = network.findReplicas(plan.getGenesisVoters()).getFirst();
+    LocalReplica leavingVoter = network.findReplicas(plan.getGenesisVoters()).getFirst();
     LocalReplica joiner = network.findReplicas(List.of(learner)).getFirst();
-    long historyBytes = measureSegmentBytes(leaver);
+    long historyBytes = measureSegmentBytes(leavingVoter);
     Path configurationFile =
         new ReplicaDirectory(directory.resolve(learner.getName())).getConfigurationFile();
     String defaultConfiguration = Files.readString(configurationFile);
@@ -114,9 +114,9 @@ class JoinProcessTest {
         new Operators(plan, clients, plan.getKeys().createCommandSigner(plan.getGenesis()));
 
     joiner.start();
-    operators.replaceMember(leaver.getPlan(), learner);
-    operators.awaitRelease(leaver.getPlan());
-    leaver.kill();
+    operators.replaceMember(leavingVoter.getPlan(), learner);
+    operators.awaitRelease(leavingVoter.getPlan());
+    leavingVoter.kill();
     assertThat(Polling.waitUntil(() -> measureSegmentBytes(joiner) > historyBytes / 3, TIMEOUT))
         .isTrue();
     joiner.kill();

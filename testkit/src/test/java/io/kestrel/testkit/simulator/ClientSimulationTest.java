@@ -81,10 +81,10 @@ class ClientSimulationTest {
     TransferReceipt again = await(bank.findTransfer(transfer.id())).value().orElseThrow();
     assertThat(again.getPosition()).isEqualTo(original.getPosition());
     Genesis genesis = simulation.getGenesis();
-    SigningContext context =
+    SigningContext signing =
         new SigningContext(FastSignatureScheme.INSTANCE, genesis.getNetworkId());
     Configuration signer =
-        await(bank.exportReceipt(again)).verify(context, genesis.getConfigurations().getFirst());
+        await(bank.exportReceipt(again)).verify(signing, genesis.getConfigurations().getFirst());
     assertThat(signer.epoch()).isGreaterThanOrEqualTo(4);
     assertThat(await(bank.findTransfer(new UUID(0, 0))).value()).isEmpty();
     simulation.finish(TIMEOUT);

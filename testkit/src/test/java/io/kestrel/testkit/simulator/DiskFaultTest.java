@@ -49,7 +49,7 @@ class DiskFaultTest extends MembershipScenario {
   }
 
   @Test
-  void voterStartsUnaidedAfterPowerLossesDuringItsRecovery() {
+  void voterStartsWithoutOperatorAfterPowerLossesDuringItsRecovery() {
     startNetworkWithHistory(4);
     SimulatedReplica voter = listFollowers(FRANKFURT).getFirst();
 

@@ -125,9 +125,9 @@ class ForgedCertificateTest extends MembershipScenario {
     simulation
         .getReplicas(SINGAPORE)
         .forEach(voter -> keys.copyFrom(voter.getStorage().epochKeys()));
-    SimulatedReplica leaver = simulation.getReplicas(SINGAPORE).getLast();
-    var _ = simulation.getOperator().removeMember(leaver, true);
-    switchOff(leaver);
+    SimulatedReplica leavingVoter = simulation.getReplicas(SINGAPORE).getLast();
+    var _ = simulation.getOperator().removeMember(leavingVoter, true);
+    switchOff(leavingVoter);
     previous = simulation.getGenesis().getConfigurations().get(SINGAPORE);
     current = simulation.getNewestLedger().getConfiguration(SINGAPORE);
   }

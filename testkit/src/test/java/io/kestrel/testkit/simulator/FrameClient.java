@@ -45,7 +45,7 @@ final class FrameClient implements FrameSink {
 
   private final Simulation simulation;
   private final SimulatedProcess process;
-  private final SigningContext context;
+  private final SigningContext signing;
   private final List<ServerFrame> frames = new ArrayList<>();
   private final Session session;
   private final Hello hello;
@@ -56,7 +56,7 @@ final class FrameClient implements FrameSink {
   FrameClient(Simulation simulation, SimulatedReplica replica) {
     this.simulation = simulation;
     this.process = Objects.requireNonNull(replica.findProcess());
-    this.context =
+    this.signing =
         new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
     this.session = replica.getApi().openSession(this);
     this.hello = frames.getFirst().getHello();
@@ -119,7 +119,7 @@ final class FrameClient implements FrameSink {
   }
 
   Authenticate.Builder createAuthentication(Role role, int bankId, PrivateKey key) {
-    return Authentications.create(context, hello, role, bankId, key);
+    return Authentications.create(signing, hello, role, bankId, key);
   }
 
   Authenticate.Builder createBankAuthentication(int bankId) {
@@ -156,7 +156,7 @@ final class FrameClient implements FrameSink {
             0,
             expiryMillis,
             transfers,
-            message -> context.sign(key, Domain.REQUEST, message));
+            message -> signing.sign(key, Domain.REQUEST, message));
     return ClientFrame.newBuilder()
         .setSubmit(Submit.newBuilder().setRequest(FrameBytes.encode(request)));
   }
@@ -207,14 +207,14 @@ final class FrameClient implements FrameSink {
   Checkpoint verifyCheckpoint(ProvenEntries page) {
     Certified<Checkpoint> certified =
         FrameBytes.decode(page.getCheckpoint(), Checkpoint::decodeCertified);
-    certified.verify(context, getConfiguration(certified.statement().epoch()));
+    certified.verify(signing, getConfiguration(certified.statement().epoch()));
     return certified.statement();
   }
 
   <T extends Statement> T verifyStatement(ByteString bytes, Function<ByteReader, T> decoder) {
     SignedStatement<T> signed =
         FrameBytes.decode(bytes, reader -> SignedStatement.decode(reader, decoder));
-    signed.verify(context, getConfiguration(signed.statement().epoch()));
+    signed.verify(signing, getConfiguration(signed.statement().epoch()));
     return signed.statement();
   }
 
@@ -226,7 +226,7 @@ final class FrameClient implements FrameSink {
       for (ByteString bytes : frame.getConfigurationProofs().getProofsList()) {
         ConfigurationProof proof = FrameBytes.decode(bytes, ConfigurationProof::decode);
         if (configuration.epoch() < epoch && proof.header().epoch() == configuration.epoch()) {
-          proof.verify(context, configuration);
+          proof.verify(signing, configuration);
           configuration = proof.nextConfiguration();
         }
       }

@@ -107,9 +107,9 @@ class LyingSourceSimulationTest extends MembershipScenario {
   @Test
   void joinerCompletesWhileASourceCorruptsEverythingThatItServes() {
     startNetworkWithHistory(4, 4, 4);
-    SimulatedReplica leaver = listFollowers(FRANKFURT).getLast();
-    waitUntilComplete(replaceMember(leaver));
-    switchOff(leaver);
+    SimulatedReplica leavingVoter = listFollowers(FRANKFURT).getLast();
+    waitUntilComplete(replaceMember(leavingVoter));
+    switchOff(leavingVoter);
     startCorruptSync(simulation.getVoters(FRANKFURT).getFirst());
     // The backfill outlasts a timeout, so a source that is silent at first is asked again.
     interceptor.setRule(SyncInterceptor.createCappedLink(CAPPED_BYTES_PER_SECOND));
@@ -190,10 +190,10 @@ class LyingSourceSimulationTest extends MembershipScenario {
     List<SimulatedReplica> firstVoters = simulation.getVoters(SAO_PAULO);
     startStaleEpoch(firstVoters.getLast(), keys);
 
-    for (SimulatedReplica leaver : firstVoters.subList(0, 3)) {
-      waitUntilComplete(replaceMember(leaver));
-      switchOff(leaver);
-      startStaleEpoch(leaver, keys);
+    for (SimulatedReplica leavingVoter : firstVoters.subList(0, 3)) {
+      waitUntilComplete(replaceMember(leavingVoter));
+      switchOff(leavingVoter);
+      startStaleEpoch(leavingVoter, keys);
     }
     assertThat(waitUntilVoting(addMember(SAO_PAULO))).isLessThan(TIME_TO_VOTE);
 

@@ -46,16 +46,16 @@ class ReconfigurationSimulationTest extends MembershipScenario {
     List<TransferReceipt> receipts = clusterIds.stream().map(this::saveTransfer).toList();
 
     for (int index = 0; index < 4; index++) {
-      List<SimulatedReplica> leavers = new ArrayList<>();
+      List<SimulatedReplica> leavingVoters = new ArrayList<>();
       for (int clusterId : clusterIds) {
-        leavers.add(simulation.getReplicas(clusterId).get(index));
+        leavingVoters.add(simulation.getReplicas(clusterId).get(index));
       }
-      List<SimulatedReplica> joiners = leavers.stream().map(this::replaceMember).toList();
+      List<SimulatedReplica> joiners = leavingVoters.stream().map(this::replaceMember).toList();
       for (int attempt = 0; attempt < 15; attempt++) {
         assertThat(simulation.getBanks().awaitReceipts(clusterIds, TIMEOUT)).isLessThan(MAX_STALL);
       }
       joiners.forEach(this::waitUntilVoting);
-      leavers.forEach(this::switchOff);
+      leavingVoters.forEach(this::switchOff);
     }
 
     for (TransferReceipt receipt : receipts) {
@@ -95,15 +95,15 @@ class ReconfigurationSimulationTest extends MembershipScenario {
   void threeReplacementsAtOnceNeverExceedOneIncompleteVoter() {
     startNetworkWithHistory(4, 4, 4);
     interceptor.blockBackfill();
-    List<SimulatedReplica> leavers = simulation.getVoters(SINGAPORE).subList(0, 3);
+    List<SimulatedReplica> leavingVoters = simulation.getVoters(SINGAPORE).subList(0, 3);
 
-    List<SimulatedReplica> joiners = leavers.stream().map(this::replaceMember).toList();
+    List<SimulatedReplica> joiners = leavingVoters.stream().map(this::replaceMember).toList();
     simulation.runFor(TIME_TO_VOTE);
 
     assertThat(joiners).filteredOn(MembershipScenario::isVoting).hasSize(1);
     interceptor.clearRule();
     joiners.forEach(this::waitUntilVoting);
-    leavers.forEach(this::switchOff);
+    leavingVoters.forEach(this::switchOff);
     simulation.finish(TIMEOUT);
     assertThat(joiners.getLast().getStorage().proofs().read(SINGAPORE, 0, 10))
         .hasSize(3)
@@ -118,11 +118,11 @@ class ReconfigurationSimulationTest extends MembershipScenario {
   void votersKeepKeysRegisteredAheadThroughMoreEpochsThanTheyHadKeys() {
     startNetwork(4, 4, 4);
     SimulatedReplica permanent = simulation.getVoters(FRANKFURT).getFirst();
-    SimulatedReplica leaver = simulation.getVoters(FRANKFURT).getLast();
+    SimulatedReplica leavingVoter = simulation.getVoters(FRANKFURT).getLast();
     for (int change = 0; change < 10; change++) {
-      SimulatedReplica joiner = replaceMember(leaver);
-      switchOff(leaver);
-      leaver = joiner;
+      SimulatedReplica joiner = replaceMember(leavingVoter);
+      switchOff(leavingVoter);
+      leavingVoter = joiner;
     }
     simulation.finish(TIMEOUT);
 
@@ -137,7 +137,7 @@ class ReconfigurationSimulationTest extends MembershipScenario {
         .doesNotContainAnyElementsOf(usedKeys.subList(0, 9));
   }
 
-  /** The step of a replacement at which the leaver loses its links for a while. */
+  /** The step of a replacement at which the leaving voter loses its links for a while. */
   enum Step {
     ADMITTED,
     DECIDED,
@@ -149,16 +149,16 @@ class ReconfigurationSimulationTest extends MembershipScenario {
   @EnumSource
   void leaderLeavesWithAnotherVoterDownAndIsDestroyedAsSoonAsThatIsSafe(Step step) {
     startNetwork(4, 4, 4);
-    SimulatedReplica leaver = getLeader(SINGAPORE);
+    SimulatedReplica leavingVoter = getLeader(SINGAPORE);
     listFollowers(SINGAPORE).getFirst().kill();
-    SimulatedReplica joiner = replaceMember(leaver);
-    Ledger ledger = leaver.getReplica().getLedger();
+    SimulatedReplica joiner = replaceMember(leavingVoter);
+    Ledger ledger = leavingVoter.getReplica().getLedger();
     BooleanSupplier isStepReached =
         switch (step) {
           case ADMITTED ->
               () -> ledger.findMember(SINGAPORE, joiner.getMember().identityKey()) != null;
           case DECIDED -> () -> ledger.findDecidedConfiguration(SINGAPORE) != null;
-          case CERTIFIED -> () -> getChainEpoch(leaver, SINGAPORE) == 1;
+          case CERTIFIED -> () -> getChainEpoch(leavingVoter, SINGAPORE) == 1;
           case EXECUTED -> () -> ledger.getConfiguration(SINGAPORE).epoch() == 1;
         };
     stepUntil(isStepReached);
@@ -166,10 +166,11 @@ class ReconfigurationSimulationTest extends MembershipScenario {
     Cancellable cut =
         simulation
             .getLinks()
-            .cutLinks((sender, receiver) -> List.of(sender, receiver).contains(leaver.getHost()));
+            .cutLinks(
+                (sender, receiver) -> List.of(sender, receiver).contains(leavingVoter.getHost()));
     simulation.runFor(Duration.ofSeconds(4));
     cut.cancel();
-    switchOff(leaver);
+    switchOff(leavingVoter);
 
     assertThat(measureTimeToReceipt(SINGAPORE)).isLessThan(Duration.ofSeconds(5));
     simulation.finish(TIMEOUT);
@@ -186,9 +187,9 @@ class ReconfigurationSimulationTest extends MembershipScenario {
     }
     for (int step = 0; step < 3; step++) {
       assertAtMostOneSideCommits();
-      SimulatedReplica leaver = listFollowers(SAO_PAULO).getFirst();
-      var _ = simulation.getOperator().removeMember(leaver, true);
-      switchOff(leaver);
+      SimulatedReplica leavingVoter = listFollowers(SAO_PAULO).getFirst();
+      var _ = simulation.getOperator().removeMember(leavingVoter, true);
+      switchOff(leavingVoter);
     }
     simulation.finish(TIMEOUT);
   }
@@ -197,26 +198,26 @@ class ReconfigurationSimulationTest extends MembershipScenario {
   void repeatedAndConflictingJoinRequestsTakeEffectOnceAndKeepTheLeader() {
     startNetwork(4, 4, 4);
     SimulatedReplica leader = getLeader(FRANKFURT);
-    List<SimulatedReplica> rivals =
+    List<SimulatedReplica> candidates =
         Stream.generate(() -> simulation.createLearner(FRANKFURT)).limit(2).toList();
     Map<SimulatedReplica, List<CompletableFuture<CommandReceipt>>> receipts = new HashMap<>();
-    for (SimulatedReplica rival : rivals) {
-      rival.start();
-      receipts.put(rival, submitFirstCommandEverywhere(rival));
+    for (SimulatedReplica candidate : candidates) {
+      candidate.start();
+      receipts.put(candidate, submitFirstCommandEverywhere(candidate));
     }
     runUntil(
         "answers", () -> receipts.values().stream().flatMap(List::stream).allMatch(Future::isDone));
-    runUntil("a join", () -> rivals.stream().anyMatch(MembershipScenario::isVoting));
+    runUntil("a join", () -> candidates.stream().anyMatch(MembershipScenario::isVoting));
 
-    for (SimulatedReplica rival : rivals) {
-      if (isVoting(rival)) {
+    for (SimulatedReplica candidate : candidates) {
+      if (isVoting(candidate)) {
         assertThat(
-                receipts.get(rival).stream()
+                receipts.get(candidate).stream()
                     .map(receipt -> receipt.join().getPosition())
                     .distinct())
             .hasSize(1);
       } else {
-        assertThat(receipts.get(rival))
+        assertThat(receipts.get(candidate))
             .map(receipt -> (KestrelException) receipt.exceptionNow())
             .allMatch(failure -> failure.isRejectedWith(ResultCode.SEQUENCE_USED));
       }

@@ -15,7 +15,7 @@ class SlowRegionTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @Test
-  void leaderIsNotBlamedForRequestsThatArriveDuringASlowAgreement() {
+  void leaderIsNotSuspectedForRequestsThatArriveDuringASlowAgreement() {
     Simulation simulation = new Simulation(SimulationSettings.create(1, 4)).start();
     simulation.getBanks().startTraffic(30);
     simulation.getReplicas().forEach(replica -> replica.setDiskDelayFactor(1_000));

@@ -54,13 +54,13 @@ class StateTransferSimulationTest extends MembershipScenario {
     startNetworkWithHistory(4, 4, 4);
     TransferReceipt original = saveTransfer(SINGAPORE);
     interceptor.blockBackfill();
-    SimulatedReplica leaver = listFollowers(SINGAPORE).getFirst();
+    SimulatedReplica leavingVoter = listFollowers(SINGAPORE).getFirst();
 
-    SimulatedReplica joiner = replaceMember(leaver);
+    SimulatedReplica joiner = replaceMember(leavingVoter);
 
     assertThat(waitUntilVoting(joiner)).isLessThan(TIME_TO_VOTE);
     assertThat(getSyncStatus(joiner).missingEntryCount()).isPositive();
-    switchOff(leaver);
+    switchOff(leavingVoter);
     // From here on no batch is certified without the joiner's vote.
     getLeader(SINGAPORE).kill();
     saveTransfer(SINGAPORE);
@@ -113,9 +113,9 @@ class StateTransferSimulationTest extends MembershipScenario {
     TransferReceipt original = saveTransfer(SAO_PAULO);
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::losePower);
     for (int clusterId : List.of(FRANKFURT, SINGAPORE)) {
-      SimulatedReplica leaver = listFollowers(clusterId).getFirst();
-      replaceMember(leaver);
-      switchOff(leaver);
+      SimulatedReplica leavingVoter = listFollowers(clusterId).getFirst();
+      replaceMember(leavingVoter);
+      switchOff(leavingVoter);
     }
     simulation.runFor(LONG_OUTAGE);
 
@@ -267,21 +267,21 @@ class StateTransferSimulationTest extends MembershipScenario {
   @Test
   void replicaThatWasNotAdmittedGetsNoLedgerData() {
     startNetwork(4, 4, 4);
-    SimulatedReplica stranger = simulation.createLearner(FRANKFURT);
+    SimulatedReplica unlistedReplica = simulation.createLearner(FRANKFURT);
     Set<SyncMessage.Type> answers = new HashSet<>();
     interceptor.setRule(
         transmission -> {
-          if (transmission.receiver().equals(stranger.getMember().identityKey())) {
+          if (transmission.receiver().equals(unlistedReplica.getMember().identityKey())) {
             answers.add(transmission.getMessage().getType());
           }
           transmission.deliver();
         });
 
-    stranger.start();
+    unlistedReplica.start();
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(answers).containsOnly(SyncMessage.Type.UNAVAILABLE);
-    assertThat(stranger.getReplica().getStatus().ledgerSize()).isZero();
+    assertThat(unlistedReplica.getReplica().getStatus().ledgerSize()).isZero();
   }
 
   private Duration measureTimeToReceiptsOfAllBanks(int clusterId) {

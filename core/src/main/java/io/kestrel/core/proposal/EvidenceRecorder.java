@@ -14,7 +14,7 @@ import java.util.List;
  * Keeps the first equivocation of each member. One proves the fault, so a voter that equivocates in
  * every round costs one write.
  */
-public final class EvidenceKeeper {
+public final class EvidenceRecorder {
   /** All of them must fit in one status frame. */
   static final int MAX_ACCUSATION_COUNT = 256;
 
@@ -23,7 +23,7 @@ public final class EvidenceKeeper {
   private final Diagnostics diagnostics;
   private final List<Accusation> accusations;
 
-  public EvidenceKeeper(EvidenceStore store, Workers workers, Diagnostics diagnostics) {
+  public EvidenceRecorder(EvidenceStore store, Workers workers, Diagnostics diagnostics) {
     this.store = store;
     this.workers = workers;
     this.diagnostics = diagnostics;
