@@ -66,33 +66,23 @@
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
-      <plugin>
-        <!-- Each process would verify these signed jars anew, and no AOT cache can hold them. -->
         <artifactId>maven-antrun-plugin</artifactId>
         <version>3.1.0</version>
         <executions>
           <execution>
-            <id>remove-jar-signatures</id>
+            <id>repack-libraries</id>
             <phase>prepare-package</phase>
             <goals>
               <goal>run</goal>
             </goals>
             <configuration>
               <target>
+                <!-- Each process would verify signed jars anew, and no AOT cache can hold them. -->
                 <macrodef name="copy-unsigned">
                   <attribute name="artifact"/>
                   <attribute name="to"/>
                   <sequential>
-                    <zip destfile="${project.build.directory}/unsigned/@{to}" compress="false">
+                    <zip destfile="${project.build.directory}/repacked/@{to}" compress="false">
                       <zipfileset src="${@{artifact}}"
                           excludes="META-INF/MANIFEST.MF,META-INF/*.SF,META-INF/*.DSA,META-INF/*.RSA"/>
                     </zip>
@@ -101,6 +91,16 @@
                 <copy-unsigned artifact="org.bouncycastle:bcprov-jdk18on:jar" to="bcprov-jdk18on.jar"/>
                 <copy-unsigned to="AmazonCorrettoCryptoProvider.jar"
                     artifact="software.amazon.cryptools:AmazonCorrettoCryptoProvider:jar:${accp.classifier}"/>
+                <!-- A replica gets the Reed-Solomon coder, and none of the rest of Hadoop. -->
+                <zip destfile="${project.build.directory}/repacked/hadoop-reed-solomon.jar">
+                  <zipfileset src="${org.apache.hadoop:hadoop-common:jar}" excludes="**/*Native*">
+                    <include name="org/apache/hadoop/HadoopIllegalArgumentException.class"/>
+                    <include name="org/apache/hadoop/io/erasurecode/ECChunk.class"/>
+                    <include name="org/apache/hadoop/io/erasurecode/ErasureCoderOptions.class"/>
+                    <include name="org/apache/hadoop/io/erasurecode/rawcoder/**"/>
+                    <include name="META-INF/*.txt"/>
+                  </zipfileset>
+                </zip>
               </target>
             </configuration>
           </execution>

@@ -12,7 +12,7 @@ most 1.3 copies per region pair.
 | `redundant_copies` | GeoBFT, Hamava | f + 1: 2 to 5 | 60 |
 | `erasure_coded` | MassBFT | n / (n − f): 1.33 to 1.44, and proofs | 156 |
 
-The chunks use Hadoop's Reed–Solomon coder, which needs none of Hadoop's dependencies. Any n − f chunks suffice. That is the cheapest useful code:
+The chunks use Hadoop's Reed–Solomon coder, which needs none of Hadoop's dependencies; the distribution holds only the coder (62 KB of a 4.9 MB jar). Any n − f chunks suffice. That is the cheapest useful code:
 parity for f liars on both sides would cost 2 to 2.6 copies here. Repair covers what it does not.
 
 ## Measurements

@@ -43,7 +43,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>${project.build.directory}/unsigned</directory>
+      <directory>${project.build.directory}/repacked</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>
   </fileSets>
@@ -52,6 +52,7 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <excludes>
+        <exclude>org.apache.hadoop:hadoop-common</exclude>
         <exclude>org.bouncycastle:bcprov-jdk18on</exclude>
         <exclude>software.amazon.cryptools:AmazonCorrettoCryptoProvider</exclude>
         <exclude>com.prowidesoftware:*</exclude>
