@@ -45,7 +45,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     footer = {
       "%nExit codes: 0 success, 1 the operation failed, 2 a usage or input error.",
-      "Example: kestrel demo"
+      "Example:%n  kestrel demo"
     })
 public final class Main {
   /** The subcommands, in the order of the help text. */

@@ -59,6 +59,8 @@ class TextFileFuzzTest {
   private void fuzzFile(Path validFile, Consumer<Path> parser) throws IOException {
     String valid = Files.readString(validFile).replaceAll("(?m)^#.*\n", "");
     Path file = directory.resolve("mutated.toml");
+    // Otherwise every mutation could be refused for the same reason.
+    parser.accept(Files.writeString(file, valid));
     SplittableRandom random = new SplittableRandom(1);
     for (int count = 0; count < MUTATION_COUNT; count++) {
       String text = ByteMutator.mutateText(valid, random);

@@ -110,6 +110,15 @@ class RefusalTest extends ScriptedTestBase {
   }
 
   @Test
+  void refusesSoonerWithAShorterRequestLifetime() {
+    ClientSettings settings = ClientSettings.DEFAULT.withRequestLifetime(Duration.ofSeconds(2));
+    BankClient bank = openActiveBank(openConnection(createBuilder().settings(settings)));
+    overrideSubmits(createFailure(ErrorCode.BANK_SUSPENDED));
+
+    assertRefused(bank.submit(createTransfer(1)), ErrorCode.BANK_SUSPENDED, Duration.ofSeconds(3));
+  }
+
+  @Test
   void refusesSentTransferOnceItsAbsenceIsCertifiedAfterTheExpiry() {
     BankClient bank = openActiveBank();
     overrideSubmits(createFailure(ErrorCode.BANK_SUSPENDED));

@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.message.LockedBatch;
 import io.kestrel.consensus.message.Round;
 import io.kestrel.consensus.message.ViewStatus;
+import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.crypto.Hash;
@@ -141,7 +142,7 @@ final class VoteGate {
   void signPrepareVote(
       VoterSet voters, Round round, Hash headerHash, Consumer<Signature> onSigned) {
     if (!mayVote(round) || (lastPreparedRound != null && !lastPreparedRound.isBefore(round))) {
-      throw new IllegalStateException(
+      throw new InvariantViolation(
           "prepare vote in round=%s is forbidden by lastPreparedRound=%s or state=%s"
               .formatted(round, lastPreparedRound, state));
     }
@@ -153,7 +154,7 @@ final class VoteGate {
   /** Takes {@code lock}, whose batch the host has stored, and signs the commit vote for it. */
   void signCommitVote(VoterSet voters, Round round, Lock lock, Consumer<Signature> onSigned) {
     if (!mayVote(round) || getLockView(round.height()) >= round.view()) {
-      throw new IllegalStateException(
+      throw new InvariantViolation(
           "commit vote in round=%s is forbidden by state=%s".formatted(round, state));
     }
     signWhenDurable(writeState(state.withLock(lock)), voters, Phase.COMMIT, lock.vote(), onSigned);

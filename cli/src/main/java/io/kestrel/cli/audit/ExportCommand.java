@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       "Write every entry as a row of a CSV file.",
       "The replica may be running; then its newest entries may not be on disk yet."
     },
-    footer = "%nExample: " + ExportCommand.EXAMPLE)
+    footer = "%nExample:%n  " + ExportCommand.EXAMPLE)
 final class ExportCommand implements Callable<Integer> {
   static final String EXAMPLE =
       "kestrel ledger export --genesis genesis.toml --data-directory data --output ledger.csv";

@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "ledger",
     description = "Read the ledger from a replica's disk.",
     subcommands = ExportCommand.class,
-    footer = "%nExample: " + ExportCommand.EXAMPLE)
+    footer = "%nExample:%n  " + ExportCommand.EXAMPLE)
 public final class LedgerCommand {}

@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "balance",
     description = "Read an account's balance, which f + 1 voters certify.",
-    footer = "%nExample: kestrel account balance 101")
+    footer = "%nExample:%n  kestrel account balance 101")
 final class AccountBalanceCommand implements Callable<Integer> {
   @Mixin private AccountOptions account;
   @Mixin private ConnectionOptions connectionOptions;

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "statement",
     description = "List an account's latest entries, with proof that none is missing.",
-    footer = "%nExample: kestrel account statement 101 --count 50")
+    footer = "%nExample:%n  kestrel account statement 101 --count 50")
 final class AccountStatementCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "How many entries. Default: 20.")
   private int maxCount = 20;

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
       "Print a bank's debits and credits, one a line, in ledger order and without gaps.",
       "To resume, pass the last printed position plus 1 as --from."
     },
-    footer = "%nExample: kestrel feed --from 1200 --follow --json")
+    footer = "%nExample:%n  kestrel feed --from 1200 --follow --json")
 public final class FeedCommand implements Callable<Integer> {
   /** After this long without entries, the feed says whether it is up to date. */
   private static final Duration READ_TIMEOUT = Duration.ofMillis(250);

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
       "Verify a receipt file against the genesis, with no network access.",
       "The exit code is 0 if it is authentic, whatever the results of its transfers."
     },
-    footer = "%nExample: kestrel receipt verify payment.receipt --genesis genesis.toml")
+    footer = "%nExample:%n  kestrel receipt verify payment.receipt --genesis genesis.toml")
 final class ReceiptVerifyCommand implements Callable<Integer> {
   /** {@code additionSigners} lists the regions that link an added {@code region} to the genesis. */
   record Result(

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       "Look up a transfer, and verify it under the current checkpoint.",
       "The exit code is 1 if the ID is certified as not recorded."
     },
-    footer = "%nExample: kestrel transfer get --id 7c9e6679-7425-40de-944b-e07fc1f90ae7")
+    footer = "%nExample:%n  kestrel transfer get --id 7c9e6679-7425-40de-944b-e07fc1f90ae7")
 final class TransferGetCommand implements Callable<Integer> {
   static final class Selector {
     @Option(

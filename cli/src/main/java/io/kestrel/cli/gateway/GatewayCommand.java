@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
       "Serve a bank's transfers and reads over HTTP/JSON, until interrupted.",
       "It signs requests and verifies answers. GET /openapi.json describes it."
     },
-    footer = "%nExample: kestrel gateway --profile bank.toml --listen 127.0.0.1:7400")
+    footer = "%nExample:%n  kestrel gateway --profile bank.toml --listen 127.0.0.1:7400")
 public final class GatewayCommand implements Callable<Integer> {
   record Result(String url, Path tokenFile) {}
 

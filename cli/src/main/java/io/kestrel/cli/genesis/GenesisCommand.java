@@ -44,7 +44,7 @@ import picocli.CommandLine.TypeConversionException;
     footer = {
       "%nRun 'kestrel init --first-voter' on each replica's machine and 'kestrel keygen' on each",
       "operator's. Copy the resulting genesis to every replica and client.",
-      "%nExample: kestrel genesis --name clearing --operator KEY1 --operator KEY2 members/*.toml"
+      "%nExample:%n  kestrel genesis --name clearing --operator KEY1 --operator KEY2 members/*.toml"
     })
 public final class GenesisCommand implements Callable<Integer> {
   private record Result(Path file, Hash networkId, List<String> regions) {}

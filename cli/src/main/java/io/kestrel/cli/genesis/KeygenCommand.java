@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "keygen",
     description =
         "Create a private key for a bank, an operator or an auditor, and print its public key.",
-    footer = "%nExample: kestrel keygen --output operator.key")
+    footer = "%nExample:%n  kestrel keygen --output operator.key")
 public final class KeygenCommand implements Callable<Integer> {
   private record Result(Path keyFile, PublicKey publicKey) {}
 

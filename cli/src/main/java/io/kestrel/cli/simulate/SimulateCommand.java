@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     description = "Run seeded fault scenarios in the deterministic simulator, on all cores.",
-    footerHeading = "%nExamples:%n",
     footer = {
+      "%nExamples:",
       "  kestrel simulate --seeds 100000",
       "  kestrel simulate --first-seed 4711 --seeds 1    (replays one seed with its report)"
     })

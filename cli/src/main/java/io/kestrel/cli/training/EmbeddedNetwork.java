@@ -143,6 +143,20 @@ public final class EmbeddedNetwork implements AutoCloseable {
         appendArguments(addProfile(arguments), "--sign-with", getFile("cosigner.key")));
   }
 
+  /**
+   * Admits the bank {@code name}, and opens its EUR accounts with {@code accountOptions}.
+   *
+   * @return the bank's profile
+   */
+  public Path admitBank(int bankId, String name, String region, Object... accountOptions)
+      throws IOException {
+    runApprovedCommand(
+        "bank", "admit", bankId, "--name", name, "--home", region, "--key", createKey(name));
+    Object[] command = {"bank", "open-account", bankId, "--currency=EUR"};
+    runApprovedCommand(appendArguments(command, accountOptions));
+    return writeProfile(name, region, "bank_id = " + bankId);
+  }
+
   private static Object[] appendArguments(Object[] arguments, Object... further) {
     return Stream.concat(Stream.of(arguments), Stream.of(further)).toArray();
   }

@@ -57,29 +57,13 @@ public final class TrainingRun {
 
   /** Returns the profile of the new bank. */
   private static Path admitBank(EmbeddedNetwork network, int bankId) throws IOException {
-    String name = "bank-" + bankId;
-    String region = BANK_REGIONS.get(bankId);
-    network.runApprovedCommand(
-        "bank",
-        "admit",
+    return network.admitBank(
         bankId,
-        "--name",
-        name,
-        "--home",
-        region,
-        "--key",
-        network.createKey(name));
-    network.runApprovedCommand(
-        "bank",
-        "open-account",
-        bankId,
-        "--account",
-        bankId * TrainingTraffic.ACCOUNTS_PER_BANK,
-        "--count",
-        TrainingTraffic.ACCOUNTS_PER_BANK,
-        "--currency=EUR",
+        "bank-" + bankId,
+        BANK_REGIONS.get(bankId),
+        "--account=" + bankId * TrainingTraffic.ACCOUNTS_PER_BANK,
+        "--count=" + TrainingTraffic.ACCOUNTS_PER_BANK,
         "--credit-limit=1000000");
-    return network.writeProfile(name, region, "bank_id = " + bankId);
   }
 
   private static void replaceVoter(EmbeddedNetwork network) throws IOException {

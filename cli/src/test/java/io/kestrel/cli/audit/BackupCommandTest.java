@@ -57,18 +57,10 @@ class BackupCommandTest {
   void createBackup(@TempDir Path directory) throws Exception {
     network = new EmbeddedNetwork(directory);
     network.start("lagos");
-    network.runApprovedCommand(
-        "bank", "admit", 7, "--name=acme", "--home=lagos", "--key", network.createKey("bank"));
-    network.runApprovedCommand(
-        "bank",
-        "open-account",
-        7,
-        "--account=1",
-        "--count=2",
-        "--currency=EUR",
-        "--credit-limit=unlimited");
     ClientProfile profile =
-        ClientProfile.read(network.writeProfile("bank", "lagos", "bank_id = 7"));
+        ClientProfile.read(
+            network.admitBank(
+                7, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited"));
     connection = profile.openConnection(ClientSettings.DEFAULT.withTimeout(TIMEOUT));
     bank = connection.openBank(7, 0, profile.readSigner());
     firstReceipt = settleTransfers(1);

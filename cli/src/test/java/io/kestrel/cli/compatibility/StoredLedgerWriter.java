@@ -45,7 +45,7 @@ class StoredLedgerWriter {
     Files.createDirectory(ledger.getReceiptDirectory());
     try (EmbeddedNetwork network = new EmbeddedNetwork(networkDirectory)) {
       network.start(REGION, "sydney");
-      admitBank(network);
+      network.admitBank(7, "bank", REGION, "--account=1", "--count=2", "--credit-limit=1000");
       submitTransfers(network, ledger, "before-join");
       Path memberFile = network.createReplica(REGION, JOINER);
       network.startReplica(JOINER);
@@ -69,20 +69,6 @@ class StoredLedgerWriter {
     ledger.writeArchive(
         Files.createDirectories(StoredLedger.ARCHIVE_DIRECTORY)
             .resolve(System.getProperty(NAME_PROPERTY) + ".zip"));
-  }
-
-  private static void admitBank(EmbeddedNetwork network) throws IOException {
-    network.runApprovedCommand(
-        "bank", "admit", 7, "--name=acme", "--home", REGION, "--key", network.createKey("bank"));
-    network.runApprovedCommand(
-        "bank",
-        "open-account",
-        7,
-        "--account=1",
-        "--count=2",
-        "--currency=EUR",
-        "--credit-limit=1000");
-    network.writeProfile("bank", REGION, "bank_id = 7");
   }
 
   /** Keeps the receipts of a payment and of an overdraft, and returns the last position. */

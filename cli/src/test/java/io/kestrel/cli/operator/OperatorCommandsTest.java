@@ -349,17 +349,7 @@ class OperatorCommandsTest {
   }
 
   private Path admitBank(String region) throws IOException {
-    network.runApprovedCommand(
-        "bank", "admit", 7, "--name=acme", "--home", region, "--key", network.createKey("bank"));
-    network.runApprovedCommand(
-        "bank",
-        "open-account",
-        7,
-        "--account=1",
-        "--count=2",
-        "--currency=EUR",
-        "--credit-limit=100");
-    return network.writeProfile("bank", region, "bank_id = 7");
+    return network.admitBank(7, "bank", region, "--account=1", "--count=2", "--credit-limit=100");
   }
 
   private static String submitTransfer(Path profile, String amount) {

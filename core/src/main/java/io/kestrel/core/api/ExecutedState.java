@@ -1,6 +1,5 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.Refusal;
@@ -67,10 +66,8 @@ final class ExecutedState {
     return configuration == null ? 0 : configuration.epoch();
   }
 
-  /** Returns the timestamp of the own chain's newest certified batch, executed or not. */
   long getChainTimeMillis() {
-    Chain chain = chains.findOwnChain();
-    return chain == null ? 0 : chain.getTip().header().timestampMillis();
+    return chains.getChainTimeMillis();
   }
 
   @Nullable Failure findWriteRefusal() {

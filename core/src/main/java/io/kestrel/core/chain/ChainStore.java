@@ -69,6 +69,12 @@ public final class ChainStore {
     return chains.get(ownClusterId);
   }
 
+  /** Returns the timestamp of the own chain's newest certified batch, executed or not; else 0. */
+  public long getChainTimeMillis() {
+    Chain chain = findOwnChain();
+    return chain == null ? 0 : chain.getTip().header().timestampMillis();
+  }
+
   public @Nullable Chain findChain(int clusterId) {
     return chains.get(clusterId);
   }

@@ -318,7 +318,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     RequestHeader header = request.getHeader();
     Refusal refusal = availability.findRefusal();
     if (refusal == null) {
-      refusal = admission.findRefusal(header, getChainTimeMillis());
+      refusal = admission.findRefusal(header, chains.getChainTimeMillis());
     }
     if (refusal == null && !coverage.isComplete(header.bankId())) {
       refusal =
@@ -424,11 +424,6 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean isExpired(PendingRequest pending) {
-    return pending.request.getHeader().expiryMillis() < getChainTimeMillis();
-  }
-
-  private long getChainTimeMillis() {
-    Chain chain = chains.findOwnChain();
-    return chain == null ? 0 : chain.getTip().header().timestampMillis();
+    return pending.request.getHeader().expiryMillis() < chains.getChainTimeMillis();
   }
 }

@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.testkit.forwarding.ForwardingSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -31,7 +32,7 @@ final class CensoringNetwork extends LyingNetwork {
   SessionAcceptor decorateApi(SessionAcceptor api) {
     return sink -> {
       Session session = api.openSession(sink);
-      return new Session() {
+      return new ForwardingSession(session) {
         @Override
         public void onFrame(ClientFrame frame) {
           if (frame.hasSubmit() && isActive.getAsBoolean()) {
@@ -39,21 +40,6 @@ final class CensoringNetwork extends LyingNetwork {
           } else {
             session.onFrame(frame);
           }
-        }
-
-        @Override
-        public boolean isAuthenticated() {
-          return session.isAuthenticated();
-        }
-
-        @Override
-        public void onWritable() {
-          session.onWritable();
-        }
-
-        @Override
-        public void close() {
-          session.close();
         }
       };
     };

@@ -12,6 +12,8 @@ import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.testkit.forwarding.ForwardingSession;
+import io.kestrel.testkit.forwarding.ForwardingSink;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ final class FalseReplies {
   }
 
   SessionAcceptor decorateApi(SessionAcceptor api) {
-    return sink -> new LyingSession(api, sink);
+    return sink -> openLyingSession(api, sink);
   }
 
   Network decorateNetwork(Network network) {
@@ -64,65 +66,34 @@ final class FalseReplies {
   }
 
   /** Stands between the transport and the honest session, in both directions. */
-  private final class LyingSession implements Session {
-    private final ReplyForger forger = new ReplyForger(signing, epochKeys, random);
-    private final Map<Long, ClientFrame> openReads = new HashMap<>();
-    private final FrameSink sink;
-    private final Session honestSession;
-
-    LyingSession(SessionAcceptor api, FrameSink sink) {
-      this.sink = sink;
-      this.honestSession = api.openSession(new LyingSink());
-    }
-
-    @Override
-    public void onFrame(ClientFrame frame) {
-      if (frame.hasGetBalance() || frame.hasFindTransfers()) {
-        openReads.put(frame.getCallId(), frame);
-      }
-      honestSession.onFrame(frame);
-      // The most harmful refusal is that of a request that is being ordered.
-      if (frame.hasSubmit() && isActive.getAsBoolean() && random.nextInt(4) == 0) {
-        countAttempt.run();
-        sink.send(forger.forgeRefusal(frame.getCallId()));
-      }
-    }
-
-    @Override
-    public boolean isAuthenticated() {
-      return honestSession.isAuthenticated();
-    }
-
-    @Override
-    public void onWritable() {
-      honestSession.onWritable();
-    }
-
-    @Override
-    public void close() {
-      honestSession.close();
-    }
-
-    private final class LyingSink implements FrameSink {
+  private Session openLyingSession(SessionAcceptor api, FrameSink sink) {
+    ReplyForger forger = new ReplyForger(signing, epochKeys, random);
+    Map<Long, ClientFrame> openReads = new HashMap<>();
+    FrameSink lyingSink =
+        new ForwardingSink(sink) {
+          @Override
+          public void send(ServerFrame frame) {
+            ClientFrame read = openReads.remove(frame.getCallId());
+            ServerFrame sent = isActive.getAsBoolean() ? forger.forgeFrame(frame, read) : frame;
+            if (!sent.equals(frame)) {
+              countAttempt.run();
+            }
+            super.send(sent);
+          }
+        };
+    return new ForwardingSession(api.openSession(lyingSink)) {
       @Override
-      public void send(ServerFrame frame) {
-        ClientFrame read = openReads.remove(frame.getCallId());
-        ServerFrame sent = isActive.getAsBoolean() ? forger.forgeFrame(frame, read) : frame;
-        if (!sent.equals(frame)) {
-          countAttempt.run();
+      public void onFrame(ClientFrame frame) {
+        if (frame.hasGetBalance() || frame.hasFindTransfers()) {
+          openReads.put(frame.getCallId(), frame);
         }
-        sink.send(sent);
+        super.onFrame(frame);
+        // The most harmful refusal is that of a request that is being ordered.
+        if (frame.hasSubmit() && isActive.getAsBoolean() && random.nextInt(4) == 0) {
+          countAttempt.run();
+          sink.send(forger.forgeRefusal(frame.getCallId()));
+        }
       }
-
-      @Override
-      public boolean isWritable() {
-        return sink.isWritable();
-      }
-
-      @Override
-      public void close() {
-        sink.close();
-      }
-    }
+    };
   }
 }

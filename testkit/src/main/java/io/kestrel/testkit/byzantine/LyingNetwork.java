@@ -7,6 +7,7 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.testkit.forwarding.ForwardingListener;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ abstract class LyingNetwork implements Network {
   @Override
   public final void start(NetworkListener listener) {
     delegate.start(
-        new NetworkListener() {
+        new ForwardingListener(listener) {
           @Override
           public void onMessage(PublicKey peer, Topic topic, byte[] message) {
             if (isActive.getAsBoolean()) {
@@ -46,21 +47,6 @@ abstract class LyingNetwork implements Network {
             } else {
               listener.onMessage(peer, topic, message);
             }
-          }
-
-          @Override
-          public void onConnected(PublicKey peer) {
-            listener.onConnected(peer);
-          }
-
-          @Override
-          public void onDisconnected(PublicKey peer) {
-            listener.onDisconnected(peer);
-          }
-
-          @Override
-          public @Nullable String findAddress(PublicKey peer) {
-            return listener.findAddress(peer);
           }
         });
   }

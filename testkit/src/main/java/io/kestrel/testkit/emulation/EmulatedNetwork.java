@@ -5,11 +5,11 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.testkit.forwarding.ForwardingListener;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Delays, throttles and cuts a replica's links. The sender holds a message for the one-way delay
@@ -103,11 +103,9 @@ public final class EmulatedNetwork implements Network {
     transport.connectToSeed(address);
   }
 
-  private final class InboundFilter implements NetworkListener {
-    private final NetworkListener listener;
-
+  private final class InboundFilter extends ForwardingListener {
     InboundFilter(NetworkListener listener) {
-      this.listener = listener;
+      super(listener);
     }
 
     @Override
@@ -117,28 +115,13 @@ public final class EmulatedNetwork implements Network {
       }
       boolean mayWait = conditions.megabitsPerSecond() > 0 || !inboundLine.isEmpty();
       if (!mayWait || !linksByPeer.containsKey(peer)) {
-        listener.onMessage(peer, topic, message);
+        super.onMessage(peer, topic, message);
         return;
       }
       long delayNanos = downlink.admitMessage(scheduler.getMonotonicNanos(), message.length);
       if (delayNanos != Bottleneck.DROPPED) {
-        inboundLine.addDelivery(delayNanos, () -> listener.onMessage(peer, topic, message));
+        inboundLine.addDelivery(delayNanos, () -> super.onMessage(peer, topic, message));
       }
-    }
-
-    @Override
-    public void onConnected(PublicKey peer) {
-      listener.onConnected(peer);
-    }
-
-    @Override
-    public void onDisconnected(PublicKey peer) {
-      listener.onDisconnected(peer);
-    }
-
-    @Override
-    public @Nullable String findAddress(PublicKey peer) {
-      return listener.findAddress(peer);
     }
   }
 }

@@ -5,6 +5,8 @@ import io.kestrel.core.api.Session;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.testkit.forwarding.ForwardingSession;
+import io.kestrel.testkit.forwarding.ForwardingSink;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,22 +35,12 @@ public final class IsolatableApi implements SessionAcceptor {
   public Session openSession(FrameSink sink) {
     openSinks.add(sink);
     Session session = api.openSession(filterSink(sink));
-    return new Session() {
+    return new ForwardingSession(session) {
       @Override
       public void onFrame(ClientFrame frame) {
         if (!isIsolated) {
           session.onFrame(frame);
         }
-      }
-
-      @Override
-      public boolean isAuthenticated() {
-        return session.isAuthenticated();
-      }
-
-      @Override
-      public void onWritable() {
-        session.onWritable();
       }
 
       @Override
@@ -60,17 +52,12 @@ public final class IsolatableApi implements SessionAcceptor {
   }
 
   private FrameSink filterSink(FrameSink sink) {
-    return new FrameSink() {
+    return new ForwardingSink(sink) {
       @Override
       public void send(ServerFrame frame) {
         if (!isIsolated) {
           sink.send(frame);
         }
-      }
-
-      @Override
-      public boolean isWritable() {
-        return sink.isWritable();
       }
 
       @Override

@@ -1,0 +1,35 @@
+package io.kestrel.testkit.forwarding;
+
+import io.kestrel.core.runtime.NetworkListener;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.crypto.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call on to another {@link NetworkListener}. */
+public abstract class ForwardingListener implements NetworkListener {
+  private final NetworkListener delegate;
+
+  protected ForwardingListener(NetworkListener delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public void onMessage(PublicKey peer, Topic topic, byte[] message) {
+    delegate.onMessage(peer, topic, message);
+  }
+
+  @Override
+  public void onConnected(PublicKey peer) {
+    delegate.onConnected(peer);
+  }
+
+  @Override
+  public void onDisconnected(PublicKey peer) {
+    delegate.onDisconnected(peer);
+  }
+
+  @Override
+  public @Nullable String findAddress(PublicKey peer) {
+    return delegate.findAddress(peer);
+  }
+}

@@ -1,0 +1,33 @@
+package io.kestrel.testkit.forwarding;
+
+import io.kestrel.core.api.Session;
+import io.kestrel.protocol.api.ClientFrame;
+
+/** Passes every call on to another {@link Session}. */
+public abstract class ForwardingSession implements Session {
+  private final Session delegate;
+
+  protected ForwardingSession(Session delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public void onFrame(ClientFrame frame) {
+    delegate.onFrame(frame);
+  }
+
+  @Override
+  public boolean isAuthenticated() {
+    return delegate.isAuthenticated();
+  }
+
+  @Override
+  public void onWritable() {
+    delegate.onWritable();
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+}
