@@ -1,0 +1,83 @@
+# Journal
+
+Each entry records one decision or investigation: the problem, the options with their numbers, and what failed. An entry describes the
+commit at which it was written; [docs/](../docs) describes the current product.
+
+Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains the global order.
+
+## Agreement inside a cluster
+
+- [Why the agreement engine is our own](own-agreement-engine.md)
+- [Who collects the votes](vote-routing.md)
+- [One fsync per batch](one-fsync-per-batch.md)
+- [Suspicions do not bind](non-binding-suspicions.md)
+- [Who checks a bank's signature](bank-signature-checks.md)
+
+## Global order and exchange
+
+- [Cuts instead of rounds](cuts-instead-of-rounds.md)
+- [How batches cross between regions](wide-area-payloads.md)
+- [Hand-over and repair in the exchange](exchange-repair.md)
+- [Verifying only the certificates that something waits for](deferred-certificates.md)
+- [Peer transport](peer-transport.md)
+
+## Membership and state transfer
+
+- [Membership is ledger state](membership-as-ledger-state.md)
+- [What a lying replica can do with its own commands](replica-commands.md)
+- [Which epoch keys to erase](erasing-epoch-keys.md)
+- [Snapshots and backfill](state-transfer.md)
+- [Trusting a region that is not in the genesis](trust-in-added-regions.md)
+
+## Ledger and storage
+
+- [What a transfer entry holds](entry-format.md)
+- [Accounts in copy-on-write pages](ledger-state-layout.md)
+- [Telling a torn write from damage in the log](write-ahead-log.md)
+- [Storing entries as facts that never change](segment-store.md)
+- [The transfer ID index](id-index.md)
+- [Writing a payload twice](writing-payloads-twice.md)
+- [Bursts on the disk](disk-bursts.md)
+
+## Clients and reads
+
+- [What the SDK concludes from replicas that may lie](client-trust.md)
+- [How long a transfer waits for others](client-batching.md)
+- [Which replicas a connection uses](replica-choice.md)
+- [Failover from a silent replica](failover-from-a-silent-replica.md)
+- [Checkpoint signatures on demand](checkpoints-on-demand.md)
+- [Reads without extra state](reads-without-extra-state.md)
+- [The payee's latency](feed-latency.md)
+- [Catching up on a feed](feed-catch-up.md)
+- [Overload](overload.md)
+
+## Tools
+
+- [Where a payment file's transfer IDs come from](payment-file-ids.md)
+- [The audit runs the replicas' state machine](audit.md)
+- [What a backup holds](backup.md)
+- [Where the web page runs](dashboard.md)
+- [The workload runner](workload-runner.md)
+
+## Speed and scale
+
+- [Baseline](baseline.md)
+- [Making 38 replicas fast on one machine](shared-machine-speed.md)
+- [Capacity](capacity.md)
+- [Separate machines](separate-machines.md)
+- [From 38 replicas to 1,000](many-replicas.md)
+- [Long histories and long runs](long-histories.md)
+- [JVM options](jvm-options.md)
+- [JVM start](jvm-start.md)
+- [BFT-SMaRt on the same machine](peer-bft-smart.md)
+
+## Tests and reviews
+
+- [Checking agreement](checking-agreement.md)
+- [Showing that the tests can fail](mutation-testing.md)
+- [Bugs found by fault testing](bugs-found.md)
+- [Checking the promises from outside](outside-check.md)
+- [Races in the tests on real processes](test-races.md)
+- [Review of changed tests](test-changes.md)
+- [What the code assumes of its libraries](library-assumptions.md)
+- [Review of the protocol code](review.md)
