@@ -4,9 +4,7 @@ import io.kestrel.core.store.EntrySink;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
-import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
@@ -18,16 +16,13 @@ import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.MembershipEntry;
-import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
-import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +36,7 @@ public final class Ledger {
   private final SigningContext signing;
   private final EntrySink entries;
   private final Registry registry = new Registry();
-  private final TransferExecutor transfers = new TransferExecutor(registry);
+  private final TransferExecutor transfers;
   private Governance governance;
   private long size;
   private long membershipVersion;
@@ -56,6 +51,7 @@ public final class Ledger {
   public Ledger(Genesis genesis, SignatureScheme scheme, EntrySink entries) {
     this.signing = new SigningContext(scheme, genesis.getNetworkId());
     this.entries = entries;
+    this.transfers = new TransferExecutor(registry, entries);
     this.governance = Governance.createFromGenesis(genesis);
   }
 
@@ -76,9 +72,7 @@ public final class Ledger {
           "batch at height=%d has origin=%s, expected the executed epoch of an active cluster"
               .formatted(header.height(), origin));
     }
-    for (MarkedRequest request : payload.requests()) {
-      executeRequest(origin, request);
-    }
+    size = transfers.executeRequests(origin, payload.requests(), size);
     for (EncodedCommand command : payload.commands()) {
       executeCommand(origin, command);
     }
@@ -280,9 +274,7 @@ public final class Ledger {
    * @param signedRequest the request, if this is its first entry
    */
   void executeTransfer(byte[] buffer, int offset, @Nullable Encodable signedRequest) {
-    ByteWriter entry = transfers.executeTransfer(buffer, offset, size).writeOptional(signedRequest);
-    entries.append(entry.getBuffer(), 0, entry.getSize());
-    size++;
+    transfers.executeTransfer(buffer, offset, size++, signedRequest);
   }
 
   /** Appends one entry, or none if {@link #findCommandError} would return an error. */
@@ -322,19 +314,6 @@ public final class Ledger {
     ConfigurationRules.beginEpoch(cluster, next, size);
     appendEntry(entry, draft);
     return true;
-  }
-
-  private void executeRequest(EntryOrigin origin, MarkedRequest marked) {
-    Request request = marked.request();
-    BitSet duplicates = marked.duplicates();
-    beginRequest(origin, request.getHeader());
-    Encodable signedRequest = writer -> RequestSignature.encode(writer, marked);
-    for (int index = 0; index < request.getTransferCount(); index++) {
-      if (!duplicates.get(index)) {
-        executeTransfer(request.getBuffer(), request.getTransferOffset(index), signedRequest);
-        signedRequest = null;
-      }
-    }
   }
 
   private CommandExecution createExecution(Command command, long timestampMillis) {

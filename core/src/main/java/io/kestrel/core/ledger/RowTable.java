@@ -39,6 +39,22 @@ final class RowTable {
     return slots[findSlot(key)] - 1;
   }
 
+  /**
+   * Sets {@code rows[i]} to {@code findRow(keys[i])} for each {@code i} below {@code count}. A
+   * look-up is two dependent cache misses. Here each pass takes one of them for every key, so the
+   * processor overlaps them.
+   */
+  void findRows(long[] keys, int count, int[] rows) {
+    for (int index = 0; index < count; index++) {
+      rows[index] = slots[computeFirstSlot(keys[index])] - 1;
+    }
+    for (int index = 0; index < count; index++) {
+      if (rows[index] != NO_ROW && getValue(rows[index], KEY) != keys[index]) {
+        rows[index] = findRow(keys[index]);
+      }
+    }
+  }
+
   long getValue(int row, int column) {
     return pages[row >>> PAGE_SHIFT][computeOffset(row, column, columnCount)];
   }
@@ -118,10 +134,14 @@ final class RowTable {
     }
   }
 
+  private int computeFirstSlot(long key) {
+    return (int) ((key * FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1));
+  }
+
   /** Returns the slot that holds {@code key}, or the empty slot at which its probe ends. */
   private int findSlot(long key) {
     int mask = slots.length - 1;
-    int slot = (int) ((key * FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask));
+    int slot = computeFirstSlot(key);
     while (slots[slot] != 0 && getValue(slots[slot] - 1, KEY) != key) {
       slot = (slot + 1) & mask;
     }

@@ -52,12 +52,15 @@ public final class ByteWriter {
     if (value < 0) {
       throw new IllegalArgumentException("value=" + value + ", expected a non-negative value");
     }
+    int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    int offset = reserveBytes(length);
     long remainingBits = value;
     while (remainingBits >= 0x80) {
-      writeByte((int) remainingBits | 0x80);
+      buffer[offset++] = (byte) (remainingBits | 0x80);
       remainingBits >>>= 7;
     }
-    return writeByte((int) remainingBits);
+    buffer[offset] = (byte) remainingBits;
+    return this;
   }
 
   public ByteWriter writeBoolean(boolean value) {
@@ -136,11 +139,15 @@ public final class ByteWriter {
   private int reserveBytes(int length) {
     int offset = size;
     if (length > buffer.length - offset) {
-      // The margin holds the few fields that follow a large array, without another doubling.
-      int capacity = Math.addExact(offset + GROWTH_MARGIN_BYTES, length);
-      buffer = Arrays.copyOf(buffer, Math.max(capacity, 2 * buffer.length));
+      growBuffer(length);
     }
     size = offset + length;
     return offset;
+  }
+
+  private void growBuffer(int length) {
+    // The margin holds the few fields that follow a large array, without another doubling.
+    int capacity = Math.addExact(size + GROWTH_MARGIN_BYTES, length);
+    buffer = Arrays.copyOf(buffer, Math.max(capacity, 2 * buffer.length));
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.EntrySink;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.ArrayDeque;
@@ -47,8 +48,16 @@ final class RecentEntries {
     writtenBytes = 0;
   }
 
-  /** Appends an entry, and returns whether it completed a block. */
-  synchronized boolean append(byte[] buffer, int offset, int length) {
+  /** Appends entries as {@link EntrySink#appendAll} does; returns whether a block was completed. */
+  synchronized boolean appendAll(byte[] buffer, int[] offsets, int count) {
+    boolean isBlockCompleted = false;
+    for (int index = 0; index < count; index++) {
+      isBlockCompleted |= append(buffer, offsets[index], offsets[index + 1] - offsets[index]);
+    }
+    return isBlockCompleted;
+  }
+
+  private boolean append(byte[] buffer, int offset, int length) {
     if (openBlock == null) {
       openBlock =
           spareBlocks.isEmpty()

@@ -69,7 +69,12 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   @Override
   public void append(byte[] buffer, int offset, int length) {
-    if (!recentEntries.append(buffer, offset, length)) {
+    appendAll(buffer, new int[] {offset, offset + length}, 1);
+  }
+
+  @Override
+  public void appendAll(byte[] buffer, int[] offsets, int count) {
+    if (!recentEntries.appendAll(buffer, offsets, count)) {
       return;
     }
     long unwrittenBytes = recentEntries.getUnwrittenBytes();
