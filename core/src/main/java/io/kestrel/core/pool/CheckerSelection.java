@@ -8,16 +8,25 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the followers that check a leader's requests for the others: the first f + 1 responsive,
- * complete voters after the leader. With the leader that is one more than safety needs, so the
- * slowest of them delays nobody. The choice affects speed alone, and replicas may disagree on it.
+ * Chooses the followers that check a leader's requests for the others: the first f responsive,
+ * complete voters after the leader, who with the leader are as many as safety needs. The next one
+ * is a spare, which checks only if they are late. The choice affects speed alone, and replicas may
+ * disagree on it. See journal/bank-signature-checks.md.
  */
 public final class CheckerSelection {
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final boolean everyVoterChecks;
+
+  /**
+   * The checkers of one leader.
+   *
+   * @param active receive the leader's requests ahead of the proposal, and check every batch
+   */
+  public record Checkers(List<PublicKey> active, @Nullable PublicKey spare) {}
 
   public CheckerSelection(ChainStore chains, PeerDirectory directory, ReplicaSettings settings) {
     this.chains = chains;
@@ -25,7 +34,7 @@ public final class CheckerSelection {
     this.everyVoterChecks = settings.everyVoterChecks();
   }
 
-  public List<PublicKey> selectCheckers(PublicKey leader) {
+  public Checkers selectCheckers(PublicKey leader) {
     Configuration configuration = chains.getChain(chains.getOwnClusterId()).getConfiguration();
     List<Voter> voters = configuration.voters();
     int checkerCount = everyVoterChecks ? voters.size() : configuration.getWeakQuorumSize();
@@ -37,6 +46,12 @@ public final class CheckerSelection {
         checkers.add(voter.getIdentityKey());
       }
     }
-    return checkers;
+    // With f = 1, two checkers and the leader are a quorum that waits for no attestation.
+    boolean hasSpare =
+        !everyVoterChecks
+            && configuration.getFaultTolerance() > 1
+            && checkers.size() == checkerCount;
+    PublicKey spare = hasSpare ? checkers.removeLast() : null;
+    return new Checkers(checkers, spare);
   }
 }

@@ -109,7 +109,10 @@ public final class RequestRouter {
   }
 
   private void sendRelay(List<Request> requests) {
-    sendBundles(requests, checkers.selectCheckers(directory.getIdentityKey()), /* checked= */ true);
+    sendBundles(
+        requests,
+        checkers.selectCheckers(directory.getIdentityKey()).active(),
+        /* checked= */ true);
   }
 
   private void sendUnchecked(List<Request> requests) {

@@ -37,6 +37,11 @@ public final class RequestAttestations {
   private static final long MAX_TIMEOUT_MICROS = 300_000;
   private static final int TIMEOUT_PER_CHECK_TIME = 3;
 
+  /**
+   * The spare checker waits so much less, and its attestation arrives before the others give up.
+   */
+  private static final int SPARE_TIMEOUT_DIVISOR = 4;
+
   /** After this many timeouts in a row, waiting costs more than it saves, so it is suspended. */
   private static final int MAX_TIMEOUT_COUNT = 3;
 
@@ -92,22 +97,25 @@ public final class RequestAttestations {
     if (checkMicros < MIN_CHECK_MICROS) {
       return ownCheck::resume;
     }
-    List<PublicKey> checkers = selection.selectCheckers(leader);
-    if (checkers.contains(directory.getIdentityKey())) {
-      return () -> {
-        if (!ownCheck.resume()) {
-          return false;
-        }
-        if (ownCheck.isComplete()) {
-          sendAttestation(headerHash, configuration, leader, checkers);
-        }
-        return true;
-      };
+    CheckerSelection.Checkers checkers = selection.selectCheckers(leader);
+    BooleanSupplier attestingCheck =
+        () -> {
+          if (!ownCheck.resume()) {
+            return false;
+          }
+          if (ownCheck.isComplete()) {
+            sendAttestation(headerHash, configuration, leader, checkers.active());
+          }
+          return true;
+        };
+    if (checkers.active().contains(directory.getIdentityKey())) {
+      return attestingCheck;
     }
-    startWait(checkers.size() >= configuration.getFaultTolerance(), checkMicros);
+    boolean isSpare = directory.getIdentityKey().equals(checkers.spare());
+    startWait(checkers.active().size() >= configuration.getFaultTolerance(), checkMicros, isSpare);
     return () -> {
       if (!isAttested(headerHash, configuration, leader)) {
-        return !waiting && ownCheck.resume();
+        return !waiting && (isSpare ? attestingCheck.getAsBoolean() : ownCheck.resume());
       }
       timeoutCount = waiting ? 0 : timeoutCount;
       cancelWait();
@@ -128,7 +136,9 @@ public final class RequestAttestations {
     byte[] message = new Attestation(headerHash).toBytes();
     for (Voter voter : configuration.voters()) {
       PublicKey key = voter.getIdentityKey();
-      if (!key.equals(leader) && !checkers.contains(key)) {
+      if (!key.equals(leader)
+          && !key.equals(directory.getIdentityKey())
+          && !checkers.contains(key)) {
         network.send(key, Topic.ATTESTATIONS, message);
       }
     }
@@ -145,19 +155,23 @@ public final class RequestAttestations {
     return attesterCount >= configuration.getWeakQuorumSize();
   }
 
-  private void startWait(boolean enoughCheckers, long checkMicros) {
+  private void startWait(boolean enoughCheckers, long checkMicros, boolean isSpare) {
     long timeoutMicros =
         Math.min(MIN_TIMEOUT_MICROS + TIMEOUT_PER_CHECK_TIME * checkMicros, MAX_TIMEOUT_MICROS);
+    if (isSpare) {
+      timeoutMicros /= SPARE_TIMEOUT_DIVISOR;
+    }
     cancelWait();
     waiting = enoughCheckers && scheduler.getMonotonicNanos() >= suspensionEndNanos;
     timer =
         waiting
-            ? scheduler.schedule(TimeUnit.MICROSECONDS.toNanos(timeoutMicros), this::onTimeout)
+            ? scheduler.schedule(
+                TimeUnit.MICROSECONDS.toNanos(timeoutMicros), () -> onTimeout(isSpare))
             : null;
   }
 
-  private void onTimeout() {
-    diagnostics.countEvent("attestation_timeout");
+  private void onTimeout(boolean isSpare) {
+    diagnostics.countEvent(isSpare ? "spare_check_started" : "attestation_timeout");
     waiting = false;
     if (++timeoutCount >= MAX_TIMEOUT_COUNT) {
       suspensionEndNanos = scheduler.getMonotonicNanos() + SUSPENSION_NANOS;
