@@ -124,7 +124,7 @@ class FileStorageTest {
       store.reset(new MerkleFrontier());
       appendEntries(store, ENTRY_COUNT);
       frontier = store.copyFrontier();
-      storage.getStorage().idIndex().insert(key, 7);
+      storage.getStorage().idIndex().insertConsecutive(List.of(key), 7);
       storage.getStorage().idIndex().flush(new byte[] {9}, () -> {});
     }
     openStorage("target").close();

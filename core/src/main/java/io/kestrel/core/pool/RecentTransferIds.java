@@ -5,7 +5,9 @@ import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The IDs in the own chain's batches that an index look-up may have missed: those that have not
@@ -54,6 +56,14 @@ final class RecentTransferIds {
       return fields.length / FIELDS_PER_KEY;
     }
 
+    List<TransferKey> listKeys() {
+      List<TransferKey> keys = new ArrayList<>(getKeyCount());
+      for (int keyIndex = 0; keyIndex < getKeyCount(); keyIndex++) {
+        keys.add(getKey(keyIndex));
+      }
+      return keys;
+    }
+
     @Override
     protected TransferKey getKey(int keyIndex) {
       int offset = keyIndex * FIELDS_PER_KEY;
@@ -96,9 +106,7 @@ final class RecentTransferIds {
     BatchKeys batch = unexecuted.peekFirst();
     if (batch != null && batch.height == height) {
       batch.firstPosition = firstPosition;
-      for (int keyIndex = 0; keyIndex < batch.getKeyCount(); keyIndex++) {
-        index.insert(batch.getKey(keyIndex), firstPosition + keyIndex);
-      }
+      index.insertConsecutive(batch.listKeys(), firstPosition);
       executed.addLast(unexecuted.removeFirst());
       unexecutedCount -= batch.getKeyCount();
     }

@@ -11,9 +11,10 @@ public interface TransferIdIndex {
   long ABSENT = -1;
 
   /**
-   * Adds a mapping that every later look-up sees. Waits for the disk only when it is far behind.
+   * Maps {@code keys} to consecutive positions, which every later look-up sees. Waits for the disk
+   * only when it is far behind.
    */
-  void insert(TransferKey key, long position);
+  void insertConsecutive(List<TransferKey> keys, long firstPosition);
 
   /** Adds many mappings of the history. Blocks; called by a worker. */
   void insertAll(List<TransferKey> keys, long[] positions);

@@ -5,8 +5,10 @@ import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.disk.WriteQueue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
   /** With more tables than this in memory, an insert waits for the disk. */
   private static final int MAX_TABLE_COUNT = 12;
+
+  private static final int MAX_BACKFILL_TABLE_COUNT = 2;
 
   /** How many keys a worker processes before it lets the replica thread take the lock. */
   private static final int MAX_KEYS_PER_LOCK = 256;
@@ -52,41 +56,28 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
   }
 
   @Override
-  public void insert(TransferKey key, long position) {
-    if (insertIntoTable(key, position) > MAX_TABLE_COUNT) {
-      writeQueue.drain();
-    }
+  public void insertConsecutive(List<TransferKey> keys, long firstPosition) {
+    insertKeys(keys, index -> firstPosition + index, MAX_TABLE_COUNT);
   }
 
-  /** Waits for the disk sooner than {@link #insert}, so that backfill never delays execution. */
+  /** Waits for the disk sooner than execution does, so that backfill never delays that. */
   @Override
   public void insertAll(List<TransferKey> keys, long[] positions) {
     database.awaitCompaction();
-    for (int start = 0; start < keys.size(); start += MAX_KEYS_PER_LOCK) {
-      int tableCount = 0;
-      synchronized (this) {
-        for (int index = start; index < Math.min(keys.size(), start + MAX_KEYS_PER_LOCK); index++) {
-          tableCount = insertIntoTable(keys.get(index), positions[index]);
-        }
-      }
-      if (tableCount > 2) {
-        writeQueue.drain();
-      }
-    }
+    insertKeys(keys, index -> positions[index], MAX_BACKFILL_TABLE_COUNT);
   }
 
   @Override
   public long[] findPositions(List<TransferKey> keys) {
+    long[] keyHashes = hash.computeAll(keys);
     long[] positions = new long[keys.size()];
+    Arrays.fill(positions, ABSENT);
     for (int start = 0; start < keys.size(); start += MAX_KEYS_PER_LOCK) {
-      synchronized (this) {
-        for (int index = start; index < Math.min(keys.size(), start + MAX_KEYS_PER_LOCK); index++) {
-          positions[index] = findInTables(keys.get(index));
-        }
-      }
+      findInTables(keys, keyHashes, start, positions);
     }
+    boolean[] isAbsent = filter.findAbsent(keyHashes);
     for (int index = 0; index < positions.length; index++) {
-      if (positions[index] == ABSENT && filter.mayContain(keys.get(index))) {
+      if (positions[index] == ABSENT && !isAbsent[index]) {
         positions[index] = database.findPosition(keys.get(index));
       }
     }
@@ -113,22 +104,43 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
     }
   }
 
-  /** Inserts a mapping and returns the number of tables. */
-  private synchronized int insertIntoTable(TransferKey key, long position) {
-    IdTable table = tables.getLast();
-    table.insert(key, position);
-    if (table.getSize() == tableCapacity) {
-      submitTable(null);
+  /** Waits for the disk whenever more than {@code maxTableCount} tables are in memory. */
+  private void insertKeys(List<TransferKey> keys, IntToLongFunction positions, int maxTableCount) {
+    long[] keyHashes = hash.computeAll(keys);
+    for (int start = 0; start < keys.size(); start += MAX_KEYS_PER_LOCK) {
+      if (insertIntoTables(keys, keyHashes, start, positions) > maxTableCount) {
+        writeQueue.drain();
+      }
+    }
+  }
+
+  /** Inserts up to {@link #MAX_KEYS_PER_LOCK} keys from {@code start}; returns the table count. */
+  private synchronized int insertIntoTables(
+      List<TransferKey> keys, long[] keyHashes, int start, IntToLongFunction positions) {
+    int end = Math.min(keys.size(), start + MAX_KEYS_PER_LOCK);
+    tables.getLast().prefetchSlots(keyHashes, start, end);
+    for (int index = start; index < end; index++) {
+      IdTable table = tables.getLast();
+      table.insert(keys.get(index), keyHashes[index], positions.applyAsLong(index));
+      if (table.getSize() == tableCapacity) {
+        submitTable(null);
+      }
     }
     return tables.size();
   }
 
-  private long findInTables(TransferKey key) {
-    long position = ABSENT;
-    for (int index = 0; index < tables.size() && position == ABSENT; index++) {
-      position = tables.get(index).findPosition(key);
+  /** Looks up up to {@link #MAX_KEYS_PER_LOCK} keys from {@code start}. */
+  private synchronized void findInTables(
+      List<TransferKey> keys, long[] keyHashes, int start, long[] positions) {
+    int end = Math.min(keys.size(), start + MAX_KEYS_PER_LOCK);
+    for (IdTable table : tables) {
+      table.prefetchSlots(keyHashes, start, end);
+      for (int index = start; index < end; index++) {
+        if (positions[index] == ABSENT) {
+          positions[index] = table.findPosition(keys.get(index), keyHashes[index]);
+        }
+      }
     }
-    return position;
   }
 
   /** Queues the write under the lock, so that a coverage follows all earlier tables. */
@@ -137,9 +149,8 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
     tables.add(new IdTable(hash, table.getSize()));
     writeQueue.submit(
         () -> {
-          List<IdMapping> mappings = table.listSortedMappings();
-          database.write(mappings, coverage);
-          filter.addWritten(mappings);
+          database.write(table.listSortedMappings(), coverage);
+          filter.addWritten(table.computeKeyHashes());
           removeOldestTable();
         });
   }

@@ -40,6 +40,9 @@ final class DatabaseFilter implements AutoCloseable {
   /** Holds the IDs that the scan has passed, and those written since it began. */
   private @Nullable IdFilter nextFilter;
 
+  /** Whether the largest filter would reject almost all absent keys. */
+  private boolean isEffective;
+
   private boolean isClosed;
 
   /** Starts the first scan. The smallest filter has {@code minWordCount} words, a power of two. */
@@ -52,18 +55,19 @@ final class DatabaseFilter implements AutoCloseable {
     startScanIfNeeded();
   }
 
-  boolean mayContain(TransferKey key) {
+  /** Returns for each key whether the database certainly lacks it. */
+  boolean[] findAbsent(long[] keyHashes) {
     IdFilter filter = completeFilter;
-    return filter == null || filter.mayContain(key);
+    return filter == null ? new boolean[keyHashes.length] : filter.findAbsent(keyHashes);
   }
 
   /**
-   * Adds mappings that the database already has. A scan that begins later finds them there; the
-   * caller serves them from memory until this call returns.
+   * Adds keys that the database already has. A scan that begins later finds them there; the caller
+   * serves them from memory until this call returns.
    */
-  synchronized void addWritten(List<IdMapping> mappings) {
-    addKeys(completeFilter, mappings);
-    addKeys(nextFilter, mappings);
+  synchronized void addWritten(long[] keyHashes) {
+    addKeys(completeFilter, keyHashes);
+    addKeys(nextFilter, keyHashes);
     startScanIfNeeded();
   }
 
@@ -78,6 +82,11 @@ final class DatabaseFilter implements AutoCloseable {
 
   private synchronized void startScanIfNeeded() {
     long idCount = database.estimateIdCount();
+    boolean hasRoom = idCount <= (long) MAX_WORD_COUNT * MAX_KEYS_PER_WORD;
+    if (hasRoom != isEffective) {
+      isEffective = hasRoom;
+      database.setFiltered(hasRoom);
+    }
     if (idCount > MAX_ID_COUNT) {
       completeFilter = null;
       return;
@@ -88,10 +97,8 @@ final class DatabaseFilter implements AutoCloseable {
     }
     IdFilter current = completeFilter;
     boolean isLargeEnough = current != null && current.getWordCount() >= wordCount;
-    if (nextFilter == null
-        && !isLargeEnough
-        && idCount <= (long) MAX_WORD_COUNT * MAX_KEYS_PER_WORD) {
-      IdFilter filter = new IdFilter(hash, wordCount);
+    if (nextFilter == null && !isLargeEnough && hasRoom) {
+      IdFilter filter = new IdFilter(wordCount);
       nextFilter = filter;
       scanQueue.submit(() -> scanKeys(filter, null));
     }
@@ -100,7 +107,7 @@ final class DatabaseFilter implements AutoCloseable {
   private void scanKeys(IdFilter filter, @Nullable TransferKey previousKey) {
     List<TransferKey> keys = database.listKeys(previousKey, scanStepKeyCount);
     synchronized (this) {
-      keys.forEach(filter::add);
+      filter.addAll(hash.computeAll(keys));
       if (keys.size() < scanStepKeyCount) {
         completeFilter = filter;
         nextFilter = null;
@@ -110,9 +117,9 @@ final class DatabaseFilter implements AutoCloseable {
     }
   }
 
-  private static void addKeys(@Nullable IdFilter filter, List<IdMapping> mappings) {
+  private static void addKeys(@Nullable IdFilter filter, long[] keyHashes) {
     if (filter != null) {
-      mappings.forEach(mapping -> filter.add(mapping.key()));
+      filter.addAll(keyHashes);
     }
   }
 }

@@ -24,6 +24,9 @@ public interface IdDatabase extends AutoCloseable {
    */
   default void awaitCompaction() {}
 
+  /** Says whether a filter keeps most look-ups away, so that less compaction pays. Thread-safe. */
+  default void setFiltered(boolean isFiltered) {}
+
   long estimateIdCount();
 
   /** Returns the last coverage that was written, or no bytes. Thread-safe. */

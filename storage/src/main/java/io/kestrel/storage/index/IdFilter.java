@@ -2,25 +2,23 @@ package io.kestrel.storage.index;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.kestrel.protocol.transfer.TransferKey;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /**
  * A Bloom filter outside the heap. All bits of a key are in one 64-bit word, so a test costs one
  * cache miss. Additions must not overlap; a test may overlap them, because bits are only ever set.
+ * It takes the {@link IdHash} values of many keys at once, so that their misses overlap.
  */
 final class IdFilter {
   private static final int BITS_SET_PER_KEY = 5;
   private static final int BIT_INDEX_WIDTH = 6;
 
-  private final IdHash hash;
   private final int wordCount;
   private final MemorySegment words;
 
   /** Creates an empty filter; {@code wordCount} is a power of two. */
-  IdFilter(IdHash hash, int wordCount) {
-    this.hash = hash;
+  IdFilter(int wordCount) {
     this.wordCount = wordCount;
     this.words = Arena.ofAuto().allocate(JAVA_LONG, wordCount);
   }
@@ -29,16 +27,21 @@ final class IdFilter {
     return wordCount;
   }
 
-  void add(TransferKey key) {
-    long keyHash = hash.compute(key);
-    long index = getWordIndex(keyHash);
-    words.setAtIndex(JAVA_LONG, index, words.getAtIndex(JAVA_LONG, index) | getBitMask(keyHash));
+  void addAll(long[] keyHashes) {
+    for (long keyHash : keyHashes) {
+      long index = getWordIndex(keyHash);
+      words.setAtIndex(JAVA_LONG, index, words.getAtIndex(JAVA_LONG, index) | getBitMask(keyHash));
+    }
   }
 
-  boolean mayContain(TransferKey key) {
-    long keyHash = hash.compute(key);
-    long mask = getBitMask(keyHash);
-    return (words.getAtIndex(JAVA_LONG, getWordIndex(keyHash)) & mask) == mask;
+  /** Returns for each key whether it is certainly absent. */
+  boolean[] findAbsent(long[] keyHashes) {
+    boolean[] isAbsent = new boolean[keyHashes.length];
+    for (int index = 0; index < keyHashes.length; index++) {
+      long word = words.getAtIndex(JAVA_LONG, getWordIndex(keyHashes[index]));
+      isAbsent[index] = (getBitMask(keyHashes[index]) & ~word) != 0;
+    }
+    return isAbsent;
   }
 
   private long getWordIndex(long keyHash) {

@@ -1,6 +1,8 @@
 package io.kestrel.storage.index;
 
 import io.kestrel.protocol.transfer.TransferKey;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A 64-bit hash of transfer IDs.
@@ -10,6 +12,12 @@ import io.kestrel.protocol.transfer.TransferKey;
 record IdHash(long seed) {
   long compute(TransferKey key) {
     return compute(key.bankId(), key.idHigh(), key.idLow());
+  }
+
+  long[] computeAll(List<TransferKey> keys) {
+    long[] hashes = new long[keys.size()];
+    Arrays.setAll(hashes, index -> compute(keys.get(index)));
+    return hashes;
   }
 
   long compute(long bankId, long idHigh, long idLow) {

@@ -27,10 +27,17 @@ final class IdTable {
 
   private long[] rows;
 
-  /** Each slot is 0 if empty, or else the index just past its row. */
+  /**
+   * Each slot is 0 if empty. Otherwise its bits below the slot count are the row's number plus 1,
+   * and the others are from the key's hash, so that a probe rarely reads another key's row.
+   */
   private int[] slots;
 
   private int rowCount;
+
+  /** Keeps the compiler from removing the reads of {@link #prefetchSlots}. */
+  @SuppressWarnings("unused")
+  private int prefetchedBits;
 
   /** Creates a table that takes {@code expectedSize} mappings without pausing to grow. */
   IdTable(IdHash hash, int expectedSize) {
@@ -44,39 +51,65 @@ final class IdTable {
     return rowCount;
   }
 
+  /** Reads the first slot of many keys, so that the cache misses of their look-ups overlap. */
+  void prefetchSlots(long[] keyHashes, int start, int end) {
+    int bits = 0;
+    for (int index = start; index < end; index++) {
+      bits |= slots[(int) keyHashes[index] & (slots.length - 1)];
+    }
+    prefetchedBits = bits;
+  }
+
   /** Adds a mapping, unless the key is present. */
-  void insert(TransferKey key, long position) {
+  void insert(TransferKey key, long keyHash, long position) {
     if (rowCount * ROW_LENGTH == rows.length) {
       doubleCapacity();
     }
-    int slot = findSlot(key.bankId(), key.idHigh(), key.idLow());
+    int slot = findSlot(key, keyHash);
     if (slots[slot] == 0) {
       int row = rowCount++ * ROW_LENGTH;
       rows[row + BANK_ID] = key.bankId();
       rows[row + ID_HIGH] = key.idHigh();
       rows[row + ID_LOW] = key.idLow();
       rows[row + POSITION] = position;
-      slots[slot] = row + ROW_LENGTH;
+      slots[slot] = getTag(keyHash) | rowCount;
     }
   }
 
-  long findPosition(TransferKey key) {
-    int rowEnd = slots[findSlot(key.bankId(), key.idHigh(), key.idLow())];
-    return rowEnd == 0 ? TransferIdIndex.ABSENT : rows[rowEnd - ROW_LENGTH + POSITION];
+  long findPosition(TransferKey key, long keyHash) {
+    int slot = findSlot(key, keyHash);
+    return slots[slot] == 0 ? TransferIdIndex.ABSENT : rows[getRow(slot) + POSITION];
   }
 
-  /** Returns a view in key order, which creates each mapping on access. No insert may follow. */
+  long[] computeKeyHashes() {
+    long[] keyHashes = new long[rowCount];
+    for (int index = 0; index < rowCount; index++) {
+      int row = index * ROW_LENGTH;
+      keyHashes[index] = hash.compute(rows[row + BANK_ID], rows[row + ID_HIGH], rows[row + ID_LOW]);
+    }
+    return keyHashes;
+  }
+
+  /** Returns a copy in key order, which creates each mapping on access. */
   List<IdMapping> listSortedMappings() {
     int[] sortedRows = sortRowsByKey();
+    // The cache misses overlap in this short loop, which they would not in the reader's.
+    long[] copy = new long[sortedRows.length * ROW_LENGTH];
+    for (int index = 0; index < sortedRows.length; index++) {
+      System.arraycopy(rows, sortedRows[index], copy, index * ROW_LENGTH, ROW_LENGTH);
+    }
     return new AbstractList<>() {
       @Override
       public IdMapping get(int index) {
-        return new IdMapping(getKey(sortedRows[index]), rows[sortedRows[index] + POSITION]);
+        int row = index * ROW_LENGTH;
+        TransferKey key =
+            new TransferKey((int) copy[row + BANK_ID], copy[row + ID_HIGH], copy[row + ID_LOW]);
+        return new IdMapping(key, copy[row + POSITION]);
       }
 
       @Override
       public int size() {
-        return sortedRows.length;
+        return copy.length / ROW_LENGTH;
       }
     };
   }
@@ -142,32 +175,42 @@ final class IdTable {
     return Long.compareUnsigned(rows[row + field], rows[otherRow + field]) < 0;
   }
 
-  private TransferKey getKey(int row) {
-    return new TransferKey((int) rows[row + BANK_ID], rows[row + ID_HIGH], rows[row + ID_LOW]);
-  }
-
   /** Returns the slot that holds the key, or the empty slot where it belongs. */
-  private int findSlot(long bankId, long idHigh, long idLow) {
+  private int findSlot(TransferKey key, long keyHash) {
     int mask = slots.length - 1;
-    int slot = (int) hash.compute(bankId, idHigh, idLow) & mask;
-    while (slots[slot] != 0) {
-      int row = slots[slot] - ROW_LENGTH;
-      if (rows[row + ID_LOW] == idLow
-          && rows[row + ID_HIGH] == idHigh
-          && rows[row + BANK_ID] == bankId) {
-        break;
-      }
+    int tag = getTag(keyHash);
+    int slot = (int) keyHash & mask;
+    while (slots[slot] != 0 && ((slots[slot] & ~mask) != tag || !hasKey(getRow(slot), key))) {
       slot = (slot + 1) & mask;
     }
     return slot;
   }
 
+  private boolean hasKey(int row, TransferKey key) {
+    return rows[row + ID_LOW] == key.idLow()
+        && rows[row + ID_HIGH] == key.idHigh()
+        && rows[row + BANK_ID] == key.bankId();
+  }
+
+  private int getTag(long keyHash) {
+    return (int) (keyHash >>> Integer.SIZE) & -slots.length;
+  }
+
+  private int getRow(int slot) {
+    return ((slots[slot] & (slots.length - 1)) - 1) * ROW_LENGTH;
+  }
+
   private void doubleCapacity() {
     rows = Arrays.copyOf(rows, 2 * rows.length);
     slots = new int[2 * slots.length];
-    for (int row = 0; row < rowCount * ROW_LENGTH; row += ROW_LENGTH) {
-      slots[findSlot(rows[row + BANK_ID], rows[row + ID_HIGH], rows[row + ID_LOW])] =
-          row + ROW_LENGTH;
+    int mask = slots.length - 1;
+    long[] keyHashes = computeKeyHashes();
+    for (int index = 0; index < rowCount; index++) {
+      int slot = (int) keyHashes[index] & mask;
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      slots[slot] = getTag(keyHashes[index]) | (index + 1);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -29,6 +30,10 @@ public final class RocksIdDatabase implements IdDatabase {
 
   /** A look-up tests the filter of each file in level 0, and of one file in each other level. */
   private static final int MAX_UNMERGED_FILE_COUNT = 12;
+
+  // The numbers of sorted runs at which a merge starts. The first is RocksDB's default.
+  private static final int UNFILTERED_RUN_COUNT = 4;
+  private static final int FILTERED_RUN_COUNT = 10;
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_POLL_COUNT = 100;
@@ -111,6 +116,20 @@ public final class RocksIdDatabase implements IdDatabase {
         poll++) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
+  }
+
+  @Override
+  public void setFiltered(boolean isFiltered) {
+    var runCount =
+        MutableColumnFamilyOptions.builder()
+            .setLevel0FileNumCompactionTrigger(
+                isFiltered ? FILTERED_RUN_COUNT : UNFILTERED_RUN_COUNT)
+            .build();
+    callDatabase(
+        () -> {
+          database.setOptions(runCount);
+          return runCount;
+        });
   }
 
   private long countUnmergedFiles() {

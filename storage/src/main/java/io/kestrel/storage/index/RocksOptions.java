@@ -3,6 +3,7 @@ package io.kestrel.storage.index;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
@@ -10,6 +11,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 
@@ -32,6 +34,9 @@ final class RocksOptions implements AutoCloseable {
   /** The limiter settles between a twentieth of this and all of it, as the backlog requires. */
   private static final long MAX_COMPACTION_BYTES_PER_SECOND = 400L << 20;
 
+  /** No key is ever replaced, so the merge of all runs that this triggers would free no space. */
+  private static final int MAX_AMPLIFICATION_PERCENT = 10_000;
+
   private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
 
   private final RateLimiter rateLimiter =
@@ -43,6 +48,7 @@ final class RocksOptions implements AutoCloseable {
           /* autoTune= */ true);
   private final Cache cache = new LRUCache(BLOCK_CACHE_BYTES, 2, false, 0.9);
   private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+  private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
   private final Options options = new Options();
 
   RocksOptions() {
@@ -60,6 +66,8 @@ final class RocksOptions implements AutoCloseable {
         .setTableFormatConfig(table)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setCompactionOptionsUniversal(
+            compaction.setMaxSizeAmplificationPercent(MAX_AMPLIFICATION_PERCENT))
         // A merge of the largest runs takes minutes, and must not block that of the newest.
         .setMaxBackgroundJobs(3)
         .setTargetFileSizeBase(TABLE_FILE_BYTES)
@@ -73,6 +81,8 @@ final class RocksOptions implements AutoCloseable {
         .setAllowFAllocate(false)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0);
+    // All replicas of a cluster compact at the same time, and ordering must not wait for a core.
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   Options getOptions() {
@@ -82,6 +92,7 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    compaction.close();
     filter.close();
     cache.close();
     rateLimiter.close();

@@ -15,7 +15,8 @@ class IdTableTest {
   @Property(tries = 200)
   void behavesLikeASortedMap(@ForAll long seed, @ForAll @IntRange(max = 1000) int insertCount) {
     Random random = new Random(seed);
-    IdTable table = new IdTable(new IdHash(seed), 0);
+    IdHash hash = new IdHash(seed);
+    IdTable table = new IdTable(hash, 0);
     Map<TransferKey, Long> expected = new TreeMap<>();
     for (long position = 0; position < insertCount; position++) {
       TransferKey key =
@@ -23,9 +24,9 @@ class IdTableTest {
               ? new TransferKey(random.nextInt() >> random.nextInt(32), random.nextLong(), 0)
               : new TransferKey(
                   random.nextInt(-1, 3), random.nextInt(-5, 5), random.nextInt(-9, 9));
-      assertThat(table.findPosition(key))
+      assertThat(table.findPosition(key, hash.compute(key)))
           .isEqualTo(expected.getOrDefault(key, TransferIdIndex.ABSENT));
-      table.insert(key, position);
+      table.insert(key, hash.compute(key), position);
       expected.putIfAbsent(key, position);
     }
 

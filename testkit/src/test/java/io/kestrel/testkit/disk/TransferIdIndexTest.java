@@ -43,7 +43,7 @@ class TransferIdIndexTest {
     if (harness.random.nextBoolean()) {
       index.insertAll(createKeys(start, end), LongStream.range(start, end).toArray());
     } else {
-      createKeys(start, end).forEach(key -> index.insert(key, key.idLow()));
+      index.insertConsecutive(createKeys(start, end), start);
     }
     if (harness.random.nextBoolean()) {
       index.flush(new ByteWriter().writeInt(end).toByteArray(), () -> durableCount = end);
