@@ -37,7 +37,7 @@ final class CsvReader {
   private final SpreadsheetAmounts.@Nullable Separator decimalSeparator;
 
   /** With a batch name: how many rows had the content of the row with each first ID. */
-  private final IdTable occurrenceCounts = new IdTable();
+  private final TransferIdMap occurrenceCounts = new TransferIdMap();
 
   CsvReader(@Nullable String batchName, SpreadsheetAmounts.@Nullable Separator decimalSeparator) {
     this.batchName = batchName;

@@ -40,7 +40,7 @@ final class InstructionSpool implements Closeable {
   private final DataInputStream input =
       new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
   private final ByteWriter encoder = new ByteWriter();
-  private final IdTable linesById = new IdTable();
+  private final TransferIdMap linesById = new TransferIdMap();
   private final List<String> errors = new ArrayList<>();
   private int instructionCount;
 
@@ -78,7 +78,7 @@ final class InstructionSpool implements Closeable {
               .formatted(transfer.payerAccount()));
     }
     int earlierLine = linesById.putValue(transfer.id(), line);
-    if (earlierLine != IdTable.ABSENT) {
+    if (earlierLine != TransferIdMap.ABSENT) {
       throw new IllegalArgumentException(
           "the ID is that of line %d; remove the copy, or give it its own ID to pay both"
               .formatted(earlierLine));

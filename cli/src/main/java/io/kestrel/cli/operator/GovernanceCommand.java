@@ -62,7 +62,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
           session.getAdministrator().signCommand(command, collectKeys(session, operators));
       int missingCount = operators.getThreshold() - signed.signatures().size();
       if (proposalFile != null) {
-        writeProposal(new Proposal(session.getNetworkId(), signed), proposalFile, missingCount);
+        writeProposal(
+            new CommandProposal(session.getNetworkId(), signed), proposalFile, missingCount);
       } else if (missingCount > 0) {
         throw new InputException(
             "signatureCount=%d, expected threshold=%d; add --sign-with KEY_FILE, or --propose FILE to collect signatures from other machines"
@@ -105,7 +106,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return operators.getPublicKeysList().contains(publicKey);
   }
 
-  private void writeProposal(Proposal proposal, Path file, int missingCount) throws IOException {
+  private void writeProposal(CommandProposal proposal, Path file, int missingCount)
+      throws IOException {
     proposal.create(file);
     options.output.print(
         proposal.summarize(),

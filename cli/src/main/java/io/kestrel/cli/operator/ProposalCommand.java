@@ -23,7 +23,7 @@ public final class ProposalCommand {
   void showProposal(
       @Parameters(paramLabel = "FILE", description = "The proposal.") Path file,
       @Mixin OutputOptions output) {
-    Proposal proposal = Proposal.read(file);
+    CommandProposal proposal = CommandProposal.read(file);
     output.print(proposal.summarize(), proposal.describe());
   }
 
@@ -41,7 +41,8 @@ public final class ProposalCommand {
           Path keyFile,
       @Mixin OutputOptions output)
       throws IOException {
-    Proposal proposal = Proposal.read(file).addSignature(KeyFiles.readPrivateKey(keyFile));
+    CommandProposal proposal =
+        CommandProposal.read(file).addSignature(KeyFiles.readPrivateKey(keyFile));
     proposal.replace(file);
     output.print(proposal.summarize(), proposal.describe());
   }
@@ -59,7 +60,8 @@ public final class ProposalCommand {
       @Mixin CommandSubmitter submitter,
       @Mixin OperatorOptions options)
       throws IOException, InterruptedException {
-    Proposal proposal = files.stream().map(Proposal::read).reduce(Proposal::merge).orElseThrow();
+    CommandProposal proposal =
+        files.stream().map(CommandProposal::read).reduce(CommandProposal::merge).orElseThrow();
     try (OperatorSession session = options.openSession()) {
       if (!proposal.networkId().equals(session.getNetworkId())) {
         throw new InputException(

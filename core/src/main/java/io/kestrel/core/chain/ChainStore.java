@@ -135,7 +135,7 @@ public final class ChainStore {
           "certified %s does not extend %s"
               .formatted(certified.getHeader(), chain.getTip().header()));
     }
-    link(chain, certified, log.storeCertified(certified), scheduler.getMonotonicNanos());
+    appendLink(chain, certified, log.storeCertified(certified), scheduler.getMonotonicNanos());
   }
 
   /**
@@ -145,7 +145,7 @@ public final class ChainStore {
   public void appendReplayed(CertifiedBatch certified, LogLocation location) {
     Chain chain = chains.get(certified.getHeader().clusterId());
     if (chain != null && chain.isExtendedBy(certified.getHeader())) {
-      link(chain, certified, location, scheduler.getMonotonicNanos() - LONG_AGO_NANOS);
+      appendLink(chain, certified, location, scheduler.getMonotonicNanos() - LONG_AGO_NANOS);
     } else if (chain == null || certified.getHeader().height() <= chain.getBaseHeight()) {
       coveredBatches
           .computeIfAbsent(certified.getHeader().clusterId(), _ -> new TreeMap<>())
@@ -216,7 +216,7 @@ public final class ChainStore {
     log.prune(address, getHeight(ownClusterId));
   }
 
-  private void link(
+  private void appendLink(
       Chain chain, CertifiedBatch certified, LogLocation location, long arrivalNanos) {
     Batch batch = certified.batch();
     BatchHeader header = batch.getHeader();

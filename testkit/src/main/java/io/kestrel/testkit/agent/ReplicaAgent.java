@@ -13,7 +13,7 @@ import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.ServerHooks;
-import io.kestrel.testkit.agent.Instruction.Impairments;
+import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.emulation.EmulatedNetwork;
 import io.kestrel.testkit.emulation.Histograms;
@@ -82,7 +82,7 @@ final class ReplicaAgent implements ServerHooks {
     return api;
   }
 
-  Observation executeInstruction(Instruction instruction, Map<String, Long> eventCounts) {
+  Observation executeInstruction(AgentInstruction instruction, Map<String, Long> eventCounts) {
     if (instruction.impairments() != null) {
       impairments = instruction.impairments();
       applyImpairments();

@@ -9,7 +9,7 @@ import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.runtime.ReplicaThread;
-import io.kestrel.testkit.agent.Instruction.Impairments;
+import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.baseline.MergeProtocols;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.emulation.LinkConditions;
@@ -28,7 +28,7 @@ public final class ReplicaMain {
 
   public static void main(String[] arguments) throws IOException {
     ControlChannel channel = new ControlChannel(System.in, System.out);
-    Instruction first = channel.readMessage(Instruction.class);
+    AgentInstruction first = channel.readMessage(AgentInstruction.class);
     if (first == null) {
       return;
     }
@@ -64,11 +64,13 @@ public final class ReplicaMain {
   }
 
   private static void serveRunner(
-      ControlChannel channel, Instruction first, ReplicaAgent agent, ReplicaProcess process) {
+      ControlChannel channel, AgentInstruction first, ReplicaAgent agent, ReplicaProcess process) {
     ReplicaThread replicaThread = process.getServer().getReplicaThread();
     try {
-      for (Instruction next = first; next != null; next = channel.readMessage(Instruction.class)) {
-        Instruction instruction = next;
+      for (AgentInstruction next = first;
+          next != null;
+          next = channel.readMessage(AgentInstruction.class)) {
+        AgentInstruction instruction = next;
         Map<String, Long> eventCounts = process.getLog().getCounts();
         channel.writeMessage(
             replicaThread

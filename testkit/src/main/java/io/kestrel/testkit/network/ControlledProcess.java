@@ -1,8 +1,8 @@
 package io.kestrel.testkit.network;
 
+import io.kestrel.testkit.agent.AgentInstruction;
+import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.agent.ControlChannel;
-import io.kestrel.testkit.agent.Instruction;
-import io.kestrel.testkit.agent.Instruction.Impairments;
 import io.kestrel.testkit.agent.Observation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,7 +92,7 @@ final class ControlledProcess {
     try {
       while (true) {
         exchange = nextExchange.getAndSet(new CompletableFuture<>());
-        channel.writeMessage(new Instruction(unsentImpairments.getAndSet(null)));
+        channel.writeMessage(new AgentInstruction(unsentImpairments.getAndSet(null)));
         Observation observation = channel.readMessage(Observation.class);
         if (observation == null) {
           return;

@@ -1,6 +1,6 @@
 package io.kestrel.testkit.network;
 
-import io.kestrel.testkit.agent.Instruction.Impairments;
+import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.agent.Observation;
 import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.emulation.LinkConditions;

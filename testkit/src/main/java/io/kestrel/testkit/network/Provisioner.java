@@ -59,6 +59,16 @@ public final class Provisioner {
     return commands;
   }
 
+  /** Registers the banks, funds every account, and waits until all {@code regions} hold that. */
+  public void provisionAllAccounts(ClientPool clients, List<String> regions)
+      throws InterruptedException {
+    long[] accountIds = LongStream.rangeClosed(1, banks.getCustomerAccountCount()).toArray();
+    long setupSize = provisionNetwork(clients, regions.getFirst(), accountIds);
+    for (String region : regions) {
+      clients.awaitLedgerSize(region, setupSize);
+    }
+  }
+
   /**
    * Registers the banks and funds {@code accountIds}, through the issuer's {@code region}. Returns
    * the size of the ledger up to the last of these entries.

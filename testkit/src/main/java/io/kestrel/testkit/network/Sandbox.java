@@ -6,9 +6,7 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
-import io.kestrel.testkit.fixture.CommandSigner;
 import io.kestrel.testkit.fixture.SeededNetwork;
-import io.kestrel.testkit.traffic.BankDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.stream.LongStream;
 
 /**
  * The processes of {@code kestrel dev}. They are ordinary servers without emulation, and outlive
@@ -135,15 +132,8 @@ public final class Sandbox {
         clients.awaitWritable(region);
       }
       if (!files.isProvisioned()) {
-        BankDirectory banks = files.getBanks();
-        CommandSigner signer = keys.createCommandSigner(genesis);
-        long[] accountIds = LongStream.rangeClosed(1, banks.getCustomerAccountCount()).toArray();
-        long setupSize =
-            new Provisioner(banks, keys, signer)
-                .provisionNetwork(clients, regions.getFirst(), accountIds);
-        for (String region : regions) {
-          clients.awaitLedgerSize(region, setupSize);
-        }
+        new Provisioner(files.getBanks(), keys, keys.createCommandSigner(genesis))
+            .provisionAllAccounts(clients, regions);
         files.markProvisioned();
       }
     }

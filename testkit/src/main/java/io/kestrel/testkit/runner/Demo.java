@@ -40,7 +40,6 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /** A narrated tour on real processes. Every statement that it prints is checked first. */
 public final class Demo {
@@ -125,12 +124,8 @@ public final class Demo {
         .impairReplicas(network, new NetworkState(voters));
     network.startReplicas(voters);
     network.awaitReadiness(voters, TIMEOUT);
-    long[] accountIds = LongStream.rangeClosed(1, banks.getCustomerAccountCount()).toArray();
-    long setupSize =
-        new Provisioner(banks, plan.getKeys(), signer)
-            .provisionNetwork(clients, REGIONS.get(FRANKFURT), accountIds);
+    new Provisioner(banks, plan.getKeys(), signer).provisionAllAccounts(clients, plan.getRegions());
     for (int region = 0; region < banks.getRegionCount(); region++) {
-      clients.awaitLedgerSize(REGIONS.get(region), setupSize);
       banksByRegion.add(clients.openBank(REGIONS.get(region), banks.getFirstBankId(region)));
     }
     print("   %d banks are funded. The delays between regions are emulated.", banks.getBankCount());
@@ -190,7 +185,9 @@ public final class Demo {
     settleTransfer(SINGAPORE, createTransfer(SINGAPORE));
     Transfer transfer = submitUntilRefused(LAGOS);
 
-    print("%n5. Restart them; they catch up unaided, and the bank sends the same transfer again");
+    print(
+        "%n5. Restart them; they catch up by themselves, and the bank sends the same transfer"
+            + " again");
     network.startReplicas(lost);
     network.awaitReadiness(lost, TIMEOUT);
     settleTransfer(LAGOS, transfer);

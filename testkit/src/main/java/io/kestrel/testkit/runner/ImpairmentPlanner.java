@@ -1,6 +1,6 @@
 package io.kestrel.testkit.runner;
 
-import io.kestrel.testkit.agent.Instruction.Impairments;
+import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.emulation.LinkConditions;
 import io.kestrel.testkit.emulation.LinkConditions.Route;
 import io.kestrel.testkit.network.LocalNetwork;

@@ -109,7 +109,7 @@ public final class SimulatedBanks {
         new Submission(bankId, transfer, simulation.getEvents().getNowNanos(), outcome);
     submissions.add(submission);
     openSubmissionCount++;
-    observe(
+    checkOnCompletion(
         outcome,
         result -> {
           openSubmissionCount--;
@@ -269,7 +269,7 @@ public final class SimulatedBanks {
 
   private void readBalance(int bankId) {
     long minSize = verifiedSizeByBankId.getOrDefault(bankId, 0L);
-    observe(
+    checkOnCompletion(
         getClient(bankId).getBalance(bankId),
         verified -> {
           Checkpoint checkpoint = verified.checkpoint();
@@ -340,7 +340,7 @@ public final class SimulatedBanks {
   }
 
   /** Runs {@code check} as an event of its own, since a future would swallow its failure. */
-  private <T> void observe(CompletableFuture<T> future, Consumer<T> check) {
+  private <T> void checkOnCompletion(CompletableFuture<T> future, Consumer<T> check) {
     var _ =
         future.thenAccept(value -> simulation.getEvents().schedule(0, () -> check.accept(value)));
   }

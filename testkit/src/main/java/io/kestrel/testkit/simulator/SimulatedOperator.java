@@ -55,7 +55,7 @@ public final class SimulatedOperator {
     CompletableFuture<?> previous =
         lastCommandByScope.getOrDefault(scope, CompletableFuture.completedFuture(scope));
     lastCommandByScope.put(scope, result);
-    var _ = previous.thenRun(() -> attempt(sign(scope, operations), result));
+    var _ = previous.thenRun(() -> attemptCommand(sign(scope, operations), result));
     var _ =
         result.thenAccept(
             code ->
@@ -116,7 +116,7 @@ public final class SimulatedOperator {
   }
 
   /** Tries a region at random, since any may be down. */
-  private void attempt(SignedCommand command, CompletableFuture<ResultCode> result) {
+  private void attemptCommand(SignedCommand command, CompletableFuture<ResultCode> result) {
     if (command.command().scope() instanceof Scope.RegionScope(int regionId)
         && isRetired(regionId)) {
       result.complete(ResultCode.WRONG_REGION_STATE);
@@ -125,7 +125,7 @@ public final class SimulatedOperator {
     if (isSequenceUsed(command)
         && listCommands(command.command().scope()).stream().noneMatch(command.command()::equals)) {
       // An attempt of an earlier command, which was later rejected, took the sequence number.
-      attempt(sign(command.command().scope(), command.command().operations()), result);
+      attemptCommand(sign(command.command().scope(), command.command().operations()), result);
       return;
     }
     int clusterId = simulation.getRandom().nextInt(simulation.getGenesis().getClusters().size());
@@ -144,7 +144,9 @@ public final class SimulatedOperator {
                     result.complete(rejection);
                   } else {
                     diagnostics.recordEvent("command_retried", "%s", failure);
-                    simulation.getEvents().schedule(RETRY_NANOS, () -> attempt(command, result));
+                    simulation
+                        .getEvents()
+                        .schedule(RETRY_NANOS, () -> attemptCommand(command, result));
                   }
                 });
   }

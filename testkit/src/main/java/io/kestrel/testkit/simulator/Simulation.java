@@ -35,7 +35,7 @@ public final class Simulation {
   private final SimulationSettings settings;
   private final SplittableRandom random;
   private final EventQueue events = new EventQueue();
-  private final EventLog log = new EventLog(events);
+  private final SimulationLog log = new SimulationLog(events);
   private final List<String> regions = new ArrayList<>();
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private final LinkModel links;
@@ -112,17 +112,17 @@ public final class Simulation {
   }
 
   /**
-   * Stops the traffic, and checks that every submission ends, that every running member reaches the
+   * Stops the traffic, and checks that every submission ends, that every running voter reaches the
    * end of the ledger with its whole history, and that their balances are the expected ones.
    */
   public void finish(Duration timeout) {
     banks.stopTraffic();
     runUntil("every submission has an outcome", () -> banks.getOpenSubmissionCount() == 0, timeout);
     runUntil(
-        "every member has the whole ledger",
-        () -> listRunningMembers().stream().allMatch(this::hasWholeLedger),
+        "every voter has the whole ledger",
+        () -> listRunningVoters().stream().allMatch(this::hasWholeLedger),
         timeout);
-    banks.checkFinalState(listRunningMembers());
+    banks.checkFinalState(listRunningVoters());
   }
 
   /** Creates and formats the first voters of a new cluster, without starting them. */
@@ -205,10 +205,8 @@ public final class Simulation {
 
   /** Returns the cluster's voters by {@link #getNewestLedger}, running or not. */
   public List<SimulatedReplica> getVoters(int clusterId) {
-    Configuration configuration = getNewestLedger().getConfiguration(clusterId);
-    return getReplicas(clusterId).stream()
-        .filter(replica -> configuration.findVoterIndex(replica.getMember().identityKey()) >= 0)
-        .toList();
+    Ledger ledger = getNewestLedger();
+    return getReplicas(clusterId).stream().filter(replica -> isVoter(ledger, replica)).toList();
   }
 
   /** Returns the running replica that leads the cluster's latest view, or null. */
@@ -249,7 +247,7 @@ public final class Simulation {
     return events;
   }
 
-  public EventLog getLog() {
+  public SimulationLog getLog() {
     return log;
   }
 
@@ -313,20 +311,18 @@ public final class Simulation {
     return replica;
   }
 
-  private List<SimulatedReplica> listRunningMembers() {
+  private List<SimulatedReplica> listRunningVoters() {
     Ledger ledger = getNewestLedger();
     return replicas.stream()
-        .filter(
-            replica ->
-                replica.isRunning()
-                    && ledger.getTopology().clusterIds().contains(replica.getClusterId()))
-        .filter(
-            replica ->
-                ledger
-                        .getConfiguration(replica.getClusterId())
-                        .findVoterIndex(replica.getMember().identityKey())
-                    >= 0)
+        .filter(SimulatedReplica::isRunning)
+        .filter(replica -> ledger.getTopology().clusterIds().contains(replica.getClusterId()))
+        .filter(replica -> isVoter(ledger, replica))
         .toList();
+  }
+
+  private static boolean isVoter(Ledger ledger, SimulatedReplica replica) {
+    Configuration configuration = ledger.getConfiguration(replica.getClusterId());
+    return configuration.findVoter(replica.getMember().identityKey()) != null;
   }
 
   private boolean hasWholeLedger(SimulatedReplica replica) {

@@ -3,7 +3,7 @@ package io.kestrel.testkit.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.merge.CutMerge;
-import io.kestrel.testkit.agent.Instruction.Impairments;
+import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.emulation.LinkConditions;
 import io.kestrel.testkit.simulator.Simulation;
@@ -27,7 +27,8 @@ class ReplicaAgentTest {
     // The replica erases its key of epoch 0 meanwhile.
     simulation.runFor(Duration.ofSeconds(5));
 
-    agent.executeInstruction(new Instruction(createImpairments(Set.of(Behavior.FORGE))), Map.of());
+    agent.executeInstruction(
+        new AgentInstruction(createImpairments(Set.of(Behavior.FORGE))), Map.of());
     simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(liar.getAttemptCounts().get(Behavior.FORGE)).isPositive();

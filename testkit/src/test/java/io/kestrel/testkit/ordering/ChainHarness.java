@@ -28,10 +28,10 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.disk.SimulatedStorage;
 import io.kestrel.testkit.fixture.SeededNetwork;
-import io.kestrel.testkit.simulator.EventLog;
 import io.kestrel.testkit.simulator.EventQueue;
 import io.kestrel.testkit.simulator.FastSignatureScheme;
 import io.kestrel.testkit.simulator.SimulatedProcess;
+import io.kestrel.testkit.simulator.SimulationLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -62,7 +62,7 @@ final class ChainHarness {
     RandomGenerator random = new SplittableRandom(clusterId);
     EventQueue events = new EventQueue();
     Scheduler idleScheduler = new SimulatedProcess(events, random, _ -> {});
-    Diagnostics diagnostics = new EventLog(events).createDiagnostics("replica");
+    Diagnostics diagnostics = new SimulationLog(events).createDiagnostics("replica");
     storage =
         SimulatedStorage.open(
             disk, diskTasks::add, diskTasks::add, FastSignatureScheme.INSTANCE, random);

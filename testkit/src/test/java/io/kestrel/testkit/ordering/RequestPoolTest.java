@@ -38,10 +38,10 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.disk.SimulatedDisk;
-import io.kestrel.testkit.simulator.EventLog;
 import io.kestrel.testkit.simulator.EventQueue;
 import io.kestrel.testkit.simulator.FastSignatureScheme;
 import io.kestrel.testkit.simulator.SimulatedProcess;
+import io.kestrel.testkit.simulator.SimulationLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -400,7 +400,7 @@ class RequestPoolTest {
             null,
             random,
             signing.scheme(),
-            new EventLog(events).createDiagnostics("pool"));
+            new SimulationLog(events).createDiagnostics("pool"));
     PeerDirectory directory =
         new PeerDirectory(getVoterKey(0), harness.chains, harness.ledger, scheduler);
     ReplicaSettings settings = ReplicaSettings.createDefault(0, List.of());

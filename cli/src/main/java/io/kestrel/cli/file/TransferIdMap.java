@@ -3,7 +3,7 @@ package io.kestrel.cli.file;
 import java.util.UUID;
 
 /** A hash table from IDs to positive numbers, at 20 bytes a slot where a HashMap takes about 90. */
-final class IdTable {
+final class TransferIdMap {
   static final int ABSENT = 0;
 
   /** Keeps IDs that share most of their bits, such as counters, from sharing slots. */

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * Counts the diagnostic events of all simulated processes, and keeps the latest for a failure
  * report.
  */
-public final class EventLog {
+public final class SimulationLog {
   private static final int MAX_LINE_COUNT = 200;
 
   /** Set this system property to print every event as it happens. */
@@ -23,7 +23,7 @@ public final class EventLog {
   private final Map<String, Long> countByName = new HashMap<>();
   private final Deque<Supplier<String>> recentLines = new ArrayDeque<>();
 
-  public EventLog(EventQueue events) {
+  public SimulationLog(EventQueue events) {
     this.events = events;
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param impairments null if they are unchanged
  */
-public record Instruction(@Nullable Impairments impairments) {
+public record AgentInstruction(@Nullable Impairments impairments) {
 
   /** Everything that the runner imposes on a running replica. */
   public record Impairments(

@@ -24,7 +24,7 @@ import java.util.List;
  * A command on its way between operators' machines. The file holds no description, since one could
  * differ from the bytes that get signed; {@link #describe} decodes those bytes.
  */
-record Proposal(Hash networkId, SignedCommand signedCommand) {
+record CommandProposal(Hash networkId, SignedCommand signedCommand) {
   private static final int VERSION = 1;
 
   record Summary(
@@ -36,15 +36,15 @@ record Proposal(Hash networkId, SignedCommand signedCommand) {
       List<PublicKey> signers) {}
 
   /** Reads {@code file}, and checks each signature in it. */
-  static Proposal read(Path file) {
-    return TomlValue.readFile(file, Proposal::parse);
+  static CommandProposal read(Path file) {
+    return TomlValue.readFile(file, CommandProposal::parse);
   }
 
-  private static Proposal parse(TomlValue root) {
+  private static CommandProposal parse(TomlValue root) {
     root.requireKeysAmong(List.of("version", "network_id", "signed_command"));
     root.getChild("version").getInt(VERSION, VERSION);
-    Proposal proposal =
-        new Proposal(
+    CommandProposal proposal =
+        new CommandProposal(
             root.getChild("network_id").parseString(Hash::parseHex, "64 hexadecimal digits"),
             root.getChild("signed_command")
                 .parseString(
@@ -64,12 +64,12 @@ record Proposal(Hash networkId, SignedCommand signedCommand) {
     return signedCommand.command();
   }
 
-  Proposal addSignature(PrivateKey key) {
-    return new Proposal(networkId, signedCommand.addSignature(getSigningContext(), key));
+  CommandProposal addSignature(PrivateKey key) {
+    return new CommandProposal(networkId, signedCommand.addSignature(getSigningContext(), key));
   }
 
   /** Returns this proposal with the signatures of {@code copy} too. */
-  Proposal merge(Proposal copy) {
+  CommandProposal merge(CommandProposal copy) {
     if (!copy.networkId.equals(networkId) || !copy.getCommand().equals(getCommand())) {
       throw new InputException(
           "the files have commandHash=%s and %s, expected copies of one proposal"
@@ -79,7 +79,7 @@ record Proposal(Hash networkId, SignedCommand signedCommand) {
     for (CommandSignature signature : copy.signedCommand.signatures()) {
       merged = merged.addSignature(signature);
     }
-    return new Proposal(networkId, merged);
+    return new CommandProposal(networkId, merged);
   }
 
   void create(Path file) throws IOException {
