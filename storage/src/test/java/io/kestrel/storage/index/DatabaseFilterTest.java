@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class DatabaseFilterTest {
-  private static final TransferKey ABSENT_KEY = new TransferKey(1, 2, 3);
+  private static final long[] ABSENT_KEY_HASHES = {123};
 
   private final CountingDatabase database = new CountingDatabase();
 
@@ -18,7 +18,7 @@ class DatabaseFilterTest {
     database.idCount = 30_000_000;
 
     try (DatabaseFilter filter = openFilter()) {
-      assertThat(filter.mayContain(ABSENT_KEY)).isTrue();
+      assertThat(filter.findAbsent(ABSENT_KEY_HASHES)).containsExactly(false);
     }
     assertThat(database.scanCount).isZero();
   }
@@ -27,12 +27,12 @@ class DatabaseFilterTest {
   void keepsAFilterUntilHalfOfItsAnswersWouldBeFalsePositives() {
     try (DatabaseFilter filter = openFilter()) {
       database.idCount = 30_000_000;
-      filter.addWritten(List.of());
-      assertThat(filter.mayContain(ABSENT_KEY)).isFalse();
+      filter.addWritten(new long[0]);
+      assertThat(filter.findAbsent(ABSENT_KEY_HASHES)).containsExactly(true);
 
       database.idCount = 101_000_000;
-      filter.addWritten(List.of());
-      assertThat(filter.mayContain(ABSENT_KEY)).isTrue();
+      filter.addWritten(new long[0]);
+      assertThat(filter.findAbsent(ABSENT_KEY_HASHES)).containsExactly(false);
     }
     assertThat(database.scanCount).isOne();
   }
