@@ -123,9 +123,9 @@ public final class ReplicaServer implements AutoCloseable {
     Deque<Runnable> closeActions = new ArrayDeque<>();
     try {
       return new ReplicaServer(configuration, hooks, log, closeActions);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException exception) {
       closeActions.forEach(Runnable::run);
-      throw e;
+      throw exception;
     }
   }
 
@@ -192,8 +192,8 @@ public final class ReplicaServer implements AutoCloseable {
     CompletableFuture<T> result = replicaThread.submitQuery(step);
     try {
       CompletableFuture.anyOf(result, replicaThread.getTermination()).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
     }
     return result.join();
   }
@@ -210,12 +210,12 @@ public final class ReplicaServer implements AutoCloseable {
     }
     try {
       return binder.bind(address);
-    } catch (IOException e) {
-      Throwable cause = e.getCause() == null ? e : e.getCause();
+    } catch (IOException exception) {
+      Throwable cause = exception.getCause() == null ? exception : exception.getCause();
       throw new IOException(
           "cannot listen on %s=%s (%s); choose a free port on an address of this machine"
               .formatted(key, hostPort, cause.getMessage()),
-          e);
+          exception);
     }
   }
 }

@@ -10,8 +10,8 @@ public final class AddressConverter implements ITypeConverter<String> {
   public String convert(String text) {
     try {
       return HostPort.parse(text).toString();
-    } catch (IllegalArgumentException e) {
-      throw new TypeConversionException(e.getMessage());
+    } catch (IllegalArgumentException exception) {
+      throw new TypeConversionException(exception.getMessage());
     }
   }
 }

@@ -28,8 +28,8 @@ public final class TimeoutOption {
     try {
       long limitMillis = timeout.plus(GRACE_PERIOD).toMillis();
       return future.copy().orTimeout(limitMillis, TimeUnit.MILLISECONDS).join();
-    } catch (CompletionException e) {
-      Throwable cause = e.getCause() == null ? e : e.getCause();
+    } catch (CompletionException exception) {
+      Throwable cause = exception.getCause() == null ? exception : exception.getCause();
       if (cause instanceof TimeoutException) {
         throw new CommandFailure(
             "no answer within timeout=%dms; check that the replicas run, or raise --timeout"

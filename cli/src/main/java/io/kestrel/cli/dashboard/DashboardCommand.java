@@ -67,11 +67,11 @@ public final class DashboardCommand implements Callable<Integer> {
           genesis,
           profile.region(),
           sessions::getOperator);
-    } catch (SocketException e) {
+    } catch (SocketException exception) {
       throw new InputException(
           "cannot listen on --listen=%s (%s); choose a free port on an address of this machine"
-              .formatted(address, e.getMessage()),
-          e);
+              .formatted(address, exception.getMessage()),
+          exception);
     }
   }
 }

@@ -78,8 +78,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
   private Operation createValidOperation(OperatorSession session) throws IOException {
     try {
       return createOperation(session);
-    } catch (IllegalArgumentException e) {
-      throw new InputException(e);
+    } catch (IllegalArgumentException exception) {
+      throw new InputException(exception);
     }
   }
 

@@ -30,8 +30,8 @@ public final class RegionSessions implements AutoCloseable {
   private OperatorSession openSession(String region) {
     try {
       return new OperatorSession(profile.withRegion(region), timeout);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

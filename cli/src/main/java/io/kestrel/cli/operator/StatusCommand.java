@@ -84,14 +84,14 @@ public final class StatusCommand implements Callable<Integer> {
           .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
           .map(ClusterMembership::getName)
           .toList();
-    } catch (CommandFailure e) {
-      if (e.getCause() instanceof KestrelException cause
+    } catch (CommandFailure exception) {
+      if (exception.getCause() instanceof KestrelException cause
           && cause.getCode() == ErrorCode.UNKNOWN_KEY) {
-        throw e;
+        throw exception;
       }
       options.output.printProgress(
           "Polling the regions of the genesis, since %s did not list the current ones: %s"
-              .formatted(homeRegion, e.getMessage()));
+              .formatted(homeRegion, exception.getMessage()));
       return genesisRegions;
     }
   }
@@ -108,8 +108,8 @@ public final class StatusCommand implements Callable<Integer> {
   private RegionStatus awaitStatus(String region, CompletableFuture<List<ReplicaReport>> poll) {
     try {
       return RegionStatus.summarize(region, options.timeout.await(poll));
-    } catch (CommandFailure e) {
-      return RegionStatus.createUnknown(region, String.valueOf(e.getMessage()));
+    } catch (CommandFailure exception) {
+      return RegionStatus.createUnknown(region, String.valueOf(exception.getMessage()));
     }
   }
 }

@@ -235,8 +235,8 @@ class BackupCommandTest {
           .getSnapshot()
           .frontier()
           .getSize();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

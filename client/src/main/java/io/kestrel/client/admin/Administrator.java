@@ -106,8 +106,8 @@ public final class Administrator {
   private static <T> T await(CompletableFuture<T> future) {
     try {
       return future.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
     }
   }
 }

@@ -63,8 +63,8 @@ record IdentityBinding(Hash networkId, PublicKey identityKey, Signature signatur
     try {
       byte[] bytes = ASN1OctetString.getInstance(extension).getOctets();
       return ByteReader.decode(bytes, IdentityBinding::decode);
-    } catch (DecodeException e) {
-      throw new CertificateException("invalid identity binding: " + e.getMessage());
+    } catch (DecodeException exception) {
+      throw new CertificateException("invalid identity binding: " + exception.getMessage());
     }
   }
 

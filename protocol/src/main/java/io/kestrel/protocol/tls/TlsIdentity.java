@@ -46,11 +46,11 @@ public record TlsIdentity(java.security.PrivateKey privateKey, X509Certificate c
       KeyPair keyPair = generator.generateKeyPair();
       IdentityBinding binding = IdentityBinding.create(signing, identityKey, keyPair.getPublic());
       return new TlsIdentity(keyPair.getPrivate(), createCertificate(keyPair, binding));
-    } catch (GeneralSecurityException | IOException e) {
+    } catch (GeneralSecurityException | IOException exception) {
       throw new IllegalStateException(
           "cannot generate a TLS certificate; the native provider has loadingError="
               + AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError(),
-          e);
+          exception);
     }
   }
 
@@ -59,8 +59,8 @@ public record TlsIdentity(java.security.PrivateKey privateKey, X509Certificate c
       throws SSLPeerUnverifiedException {
     try {
       return IdentityBinding.verify(signing, (X509Certificate) session.getPeerCertificates()[0]);
-    } catch (CertificateException e) {
-      throw new SSLPeerUnverifiedException(e.getMessage());
+    } catch (CertificateException exception) {
+      throw new SSLPeerUnverifiedException(exception.getMessage());
     }
   }
 

@@ -34,8 +34,8 @@ public record MemberFile(String region, Member member, List<PublicKey> signingKe
     try {
       Names.validateName("region", region);
       Names.validateMember(member);
-    } catch (IllegalArgumentException e) {
-      throw new InputException(e);
+    } catch (IllegalArgumentException exception) {
+      throw new InputException(exception);
     }
   }
 

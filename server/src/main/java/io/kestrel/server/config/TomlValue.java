@@ -44,8 +44,8 @@ public final class TomlValue {
     }
     try {
       return reader.apply(parse(text));
-    } catch (InputException e) {
-      throw new InputException(file + ": " + e.getMessage(), e);
+    } catch (InputException exception) {
+      throw new InputException(file + ": " + exception.getMessage(), exception);
     }
   }
 
@@ -53,9 +53,13 @@ public final class TomlValue {
   public static TomlValue parse(String text) {
     try {
       return new TomlValue("", MAPPER.readTree(text));
-    } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : describeLine(text, e.getLocation().getLineNr());
-      throw new InputException("invalid TOML" + line + ": " + e.getOriginalMessage(), e);
+    } catch (JacksonException exception) {
+      String line =
+          exception.getLocation() == null
+              ? ""
+              : describeLine(text, exception.getLocation().getLineNr());
+      throw new InputException(
+          "invalid TOML" + line + ": " + exception.getOriginalMessage(), exception);
     }
   }
 
@@ -92,10 +96,10 @@ public final class TomlValue {
       }
       String text = Files.readString(file);
       return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
-    } catch (CharacterCodingException e) {
-      throw new InputException(file + ": invalid text encoding, expected UTF-8", e);
-    } catch (IOException e) {
-      throw new InputException(file + ": cannot read the file: " + e, e);
+    } catch (CharacterCodingException exception) {
+      throw new InputException(file + ": invalid text encoding, expected UTF-8", exception);
+    } catch (IOException exception) {
+      throw new InputException(file + ": cannot read the file: " + exception, exception);
     }
   }
 
@@ -176,8 +180,8 @@ public final class TomlValue {
     require(node.isString(), expected);
     try {
       return parser.apply(node.stringValue());
-    } catch (RuntimeException e) {
-      throw new InputException(describeMismatch(expected), e);
+    } catch (RuntimeException exception) {
+      throw new InputException(describeMismatch(expected), exception);
     }
   }
 

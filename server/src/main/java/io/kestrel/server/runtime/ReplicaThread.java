@@ -41,8 +41,8 @@ public final class ReplicaThread implements Scheduler, Executor {
   public void execute(Runnable event) {
     try {
       loop.execute(() -> dispatch(event));
-    } catch (RejectedExecutionException e) {
-      fail(e);
+    } catch (RejectedExecutionException exception) {
+      fail(exception);
     }
   }
 

@@ -77,8 +77,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(true);
     try {
       decodeUnreadBuffers();
-    } catch (RuntimeException e) {
-      closeAndNotify(e);
+    } catch (RuntimeException exception) {
+      closeAndNotify(exception);
     }
   }
 

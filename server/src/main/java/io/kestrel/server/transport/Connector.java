@@ -95,8 +95,8 @@ final class Connector {
             InetAddress host = InetAddress.getByName(hostPort.host());
             connect(
                 new InetSocketAddress(host, hostPort.port()), trafficClass, expectedPeer, result);
-          } catch (UnknownHostException | IllegalArgumentException e) {
-            result.tryFailure(e);
+          } catch (UnknownHostException | IllegalArgumentException exception) {
+            result.tryFailure(exception);
           }
         });
   }

@@ -40,8 +40,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       channel.config().setAutoRead(false);
       context.pipeline().replace(this, null, connection);
       channel.deregister().addListener(_ -> result.trySuccess(connection));
-    } catch (SSLException | CertificateException e) {
-      exceptionCaught(context, e);
+    } catch (SSLException | CertificateException exception) {
+      exceptionCaught(context, exception);
     }
   }
 

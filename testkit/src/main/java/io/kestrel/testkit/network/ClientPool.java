@@ -100,9 +100,9 @@ public final class ClientPool implements AutoCloseable {
         if (isFinal.test(value)) {
           return value;
         }
-      } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof KestrelException failure) || isRejection(failure)) {
-          throw new RunFailure("an operator's call failed: " + e.getCause(), e);
+      } catch (ExecutionException exception) {
+        if (!(exception.getCause() instanceof KestrelException failure) || isRejection(failure)) {
+          throw new RunFailure("an operator's call failed: " + exception.getCause(), exception);
         }
       }
       Thread.sleep(RETRY_DELAY);

@@ -50,8 +50,8 @@ public final class PortReservations implements AutoCloseable {
         return loopback.getHostAddress() + ":" + port;
       } catch (BindException _) {
         // The port is in use; the loop tries the next one.
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot reserve loopback port=" + port, e);
+      } catch (IOException exception) {
+        throw new UncheckedIOException("cannot reserve loopback port=" + port, exception);
       }
     }
     throw new RunFailure("no free loopback port from %d to %d".formatted(FIRST_PORT, LAST_PORT));

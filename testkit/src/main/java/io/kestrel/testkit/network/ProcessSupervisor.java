@@ -68,8 +68,8 @@ final class ProcessSupervisor implements AutoCloseable {
       isClosed = true;
       try {
         shell.getOutputStream().close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
       }
     }
     shell.onExit().join();
@@ -82,8 +82,9 @@ final class ProcessSupervisor implements AutoCloseable {
     try {
       shell.getOutputStream().write((verb + " " + process.pid() + "\n").getBytes(US_ASCII));
       shell.getOutputStream().flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException("the supervisor shell, pid=" + shell.pid() + ", is gone", e);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "the supervisor shell, pid=" + shell.pid() + ", is gone", exception);
     }
   }
 }

@@ -42,9 +42,9 @@ public final class Sandbox {
       try {
         startMissingServices(mainClass, started);
         awaitCommits(started);
-      } catch (IOException | InterruptedException | RuntimeException e) {
+      } catch (IOException | InterruptedException | RuntimeException exception) {
         started.values().forEach(process -> process.destroyForcibly().onExit().join());
-        throw e;
+        throw exception;
       }
     }
   }

@@ -53,11 +53,11 @@ public final class Tasks {
         results.add(future.get());
       }
       return results;
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
+    } catch (ExecutionException exception) {
+      switch (exception.getCause()) {
         case IOException cause -> throw cause;
         case RuntimeException cause -> throw cause;
-        case null, default -> throw new IllegalStateException(description + " failed", e);
+        case null, default -> throw new IllegalStateException(description + " failed", exception);
       }
     }
   }

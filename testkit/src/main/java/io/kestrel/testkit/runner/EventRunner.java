@@ -82,8 +82,11 @@ final class EventRunner {
       }
     } catch (InterruptedException _) {
       // The run is over, and the record shows that the event did not complete.
-    } catch (IOException | RuntimeException e) {
-      execution.markFailed(e instanceof RunFailure ? String.valueOf(e.getMessage()) : e.toString());
+    } catch (IOException | RuntimeException exception) {
+      execution.markFailed(
+          exception instanceof RunFailure
+              ? String.valueOf(exception.getMessage())
+              : exception.toString());
     } finally {
       execution.markOver();
     }

@@ -48,11 +48,11 @@ record HostFiles(Path directory) {
                 .formatted(file));
       }
       return manifest;
-    } catch (JacksonException e) {
+    } catch (JacksonException exception) {
       throw new InputException(
           "%s is missing or damaged, expected the output of 'kestrel bench-host': %s"
-              .formatted(file, e.getOriginalMessage()),
-          e);
+              .formatted(file, exception.getOriginalMessage()),
+          exception);
     }
   }
 
