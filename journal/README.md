@@ -81,3 +81,4 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Review of changed tests](test-changes.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
+- [Design review](design-review.md)

@@ -1,0 +1,45 @@
+# Design review
+
+**Question.** What would a new maintainer stumble over? A model that wrote none of the code followed one transfer from `BankClient` through the pool, agreement
+and execution to its receipt, read the guides as a new bank developer and a new operator, and ran scripts over the whole tree. No change below alters behavior.
+
+## Found and fixed
+
+| finding | change |
+| --- | --- |
+| The constructors of `Replica` and `Ordering` had about 100 lines each, and `Ordering` took 14 arguments. | `ReplicatedState` connects the chains, the ledger and the peer directory. `Ordering` takes 8 arguments, and has a method each for the pool, the agreement and the engine. |
+| Every replica had all of `hadoop-common` on its class path, for a Reed-Solomon coder that is off by default. | The distribution holds only the coder: 62 KB instead of 4.9 MB. CI runs erasure-coded seeds from the tarball. |
+| A `SigningContext` was `context` in 94 declarations and `signing` in 38, beside `CallContext` and Netty's contexts. | It is `signing` everywhere. |
+| Unrelated classes shared the names `EventLog`, `IdTable`, `Instruction` and `Proposal`. | `SimulationLog`, `TransferIdMap`, `AgentInstruction`, `CommandProposal` |
+| Figurative names: `EvidenceKeeper`, `judgeRoutes`, `neediest`, `impostor`, `stranger`, `rival`, `victims`, `leaver` and others. | Technical ones. |
+| Seven decorators in the test kit each forwarded a whole interface by hand. | They extend the classes of `testkit.forwarding`. |
+| The admission of a test bank was written four times; the chain time, and the funding of a sample network, twice each. | `EmbeddedNetwork.admitBank`, `ChainStore.getChainTimeMillis`, `Provisioner.provisionAllAccounts` |
+| `TextFileFuzzTest` would have passed if every input, the valid one too, had been refused. | It first requires that the valid file parses. |
+| The SDK's `withRequestLifetime` had no caller and no test. | `RefusalTest` covers it. |
+| `VoteGate` reported a broken invariant as `IllegalStateException`. | It throws `InvariantViolation`, like the other state machines. |
+| Two empty jqwik databases were tracked, one plug-in was configured twice, and `--help` had three layouts of examples. | Removed, and one layout. |
+| docs/promises.md allowed a slow leader 8 batch intervals; the code has allowed 12 since `eac70bb`. docs/testing.md listed 25 of 28 mutations. | Corrected. |
+| The guides did not say where `kestrel` comes from, or that the SDK needs `genesis.bin` from the operators. | Added. |
+| The journal had over 50 entries and no index. | [README.md](README.md) |
+
+## Searches that found nothing
+
+- **Long methods.** Apart from the two constructors, none had over 70 lines.
+- **Dead code.** Every class and method has a caller, and every tuning key is read. Each package states its job. Each switch that is off by default says what it gains and when to turn it on.
+- **Tests without an assertion.** A script listed 21. Each waits for a condition that fails on a timeout, or runs under the simulator's checkers.
+- **Copies.** A search by shape gave 514 pairs of 6 lines or more, of which 8 were the same to the letter. The 60 longest are mostly option declarations, field assignments and record codecs.
+  A search for 26 equal tokens found the copies above.
+
+## Options that were dropped
+
+- **Another Reed-Solomon library.** Backblaze's is the usual choice, but its authors do not publish it on Maven Central.
+- **Making Hadoop an optional dependency.** Any peer can send a chunk, so a missing class would let remote input stop a replica.
+
+## Left as it is
+
+- `TwoPhaseEngine` has over 500 lines. Its parts share the current round, so a split would pass that state back and forth.
+- `Tuning` repeats seven fields of `ReplicaSettings`. Holding a `ReplicaSettings` would need a copy method of the same length.
+- `Principal` and `Failures` exist in both the SDK and the replica, for the two sides of one concept. `Topology` and `LeaderLocator` still name two things each, one of them in the test kit.
+- Boolean fields start with `is` in the SDK and storage, and mostly do not in `core` and `consensus`.
+- Two CSV libraries are in the distribution. Only `kestrel transfer` loads Commons CSV.
+- The TypeScript client, the Python checker, the dashboard's script and most of storage, exchange and sync were searched by script, and not read.
