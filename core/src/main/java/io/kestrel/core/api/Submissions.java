@@ -135,6 +135,7 @@ final class Submissions {
       if (waits.getRowCount() == 0) {
         return;
       }
+      waits.prefetchSlots(marked.request()::getTransferKey, marked.request().getTransferCount());
       for (int index = 0; index < marked.request().getTransferCount(); index++) {
         if (!marked.duplicates().get(index)) {
           onTransferRecorded(marked.request().getTransferKey(index), position++);
@@ -167,6 +168,7 @@ final class Submissions {
   private boolean addWaits(Submission submission) {
     int transferCount = submission.request.getTransferCount();
     boolean withinLimit = true;
+    waits.prefetchSlots(submission::getKey, transferCount);
     for (int index = 0; index < transferCount; index++) {
       TransferKey key = submission.getKey(index);
       int otherCount = 0;

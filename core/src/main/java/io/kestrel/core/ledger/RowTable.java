@@ -26,6 +26,10 @@ final class RowTable {
   /** A linear-probing index of row + 1, at most half full; 0 marks an empty slot. */
   private int[] slots = new int[2];
 
+  /** Keeps the compiler from removing the reads ahead in {@link #findRows}. */
+  @SuppressWarnings("unused")
+  private long prefetchedBits;
+
   RowTable(int columnCount) {
     this.columnCount = columnCount;
   }
@@ -48,11 +52,18 @@ final class RowTable {
     for (int index = 0; index < count; index++) {
       rows[index] = slots[computeFirstSlot(keys[index])] - 1;
     }
+    // A row may span two cache lines, and the caller reads both.
+    long bits = 0;
     for (int index = 0; index < count; index++) {
-      if (rows[index] != NO_ROW && getValue(rows[index], KEY) != keys[index]) {
-        rows[index] = findRow(keys[index]);
+      int row = rows[index];
+      if (row != NO_ROW) {
+        bits |= getValue(row, columnCount - 1);
+        if (getValue(row, KEY) != keys[index]) {
+          rows[index] = findRow(keys[index]);
+        }
       }
     }
+    prefetchedBits = bits;
   }
 
   long getValue(int row, int column) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * disagree on it. See journal/bank-signature-checks.md.
  */
 public final class CheckerSelection {
+  /** A large cluster has more than f checkers, because the slowest of many is often late. */
+  private static final int FAULTS_PER_EXTRA_CHECKER = 5;
+
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final boolean everyVoterChecks;
@@ -37,7 +40,10 @@ public final class CheckerSelection {
   public Checkers selectCheckers(PublicKey leader) {
     Configuration configuration = chains.getChain(chains.getOwnClusterId()).getConfiguration();
     List<Voter> voters = configuration.voters();
-    int checkerCount = everyVoterChecks ? voters.size() : configuration.getWeakQuorumSize();
+    int checkerCount =
+        everyVoterChecks
+            ? voters.size()
+            : countActiveCheckers(configuration.getFaultTolerance()) + 1;
     int leaderIndex = configuration.findVoterIndex(leader);
     List<PublicKey> checkers = new ArrayList<>(checkerCount);
     for (int step = 1; step < voters.size() && checkers.size() < checkerCount; step++) {
@@ -46,12 +52,13 @@ public final class CheckerSelection {
         checkers.add(voter.getIdentityKey());
       }
     }
-    // With f = 1, two checkers and the leader are a quorum that waits for no attestation.
-    boolean hasSpare =
-        !everyVoterChecks
-            && configuration.getFaultTolerance() > 1
-            && checkers.size() == checkerCount;
+    boolean hasSpare = checkers.size() == checkerCount;
     PublicKey spare = hasSpare ? checkers.removeLast() : null;
     return new Checkers(checkers, spare);
+  }
+
+  /** With f = 1, two checkers and the leader are a quorum that waits for no attestation. */
+  private static int countActiveCheckers(int faultTolerance) {
+    return Math.max(2, faultTolerance + faultTolerance / FAULTS_PER_EXTRA_CHECKER);
   }
 }

@@ -76,6 +76,12 @@ final class RecentTransferIds {
     this.occurrences = new TransferKeyTable<>(hashSeed);
   }
 
+  /** Speeds up the queries for {@code keys} that follow. */
+  void prefetchKeys(List<TransferKey> keys) {
+    mapBatches();
+    occurrences.prefetchSlots(keys::get, keys.size());
+  }
+
   boolean contains(TransferKey key) {
     return findSlot(key) != TransferKeyTable.NO_SLOT;
   }
@@ -133,18 +139,18 @@ final class RecentTransferIds {
       unmapped.removeFirst();
       return;
     }
-    for (int keyIndex = 0; keyIndex < batch.getKeyCount(); keyIndex++) {
-      occurrences.removeKey(batch, batch.getKey(keyIndex));
+    occurrences.removeKeys(batch);
+  }
+
+  private void mapBatches() {
+    while (!unmapped.isEmpty()) {
+      BatchKeys batch = unmapped.removeFirst();
+      occurrences.addKeys(batch, batch.getKeyCount());
     }
   }
 
   private int findSlot(TransferKey key) {
-    while (!unmapped.isEmpty()) {
-      BatchKeys batch = unmapped.removeFirst();
-      for (int keyIndex = 0; keyIndex < batch.getKeyCount(); keyIndex++) {
-        occurrences.addKey(batch, keyIndex);
-      }
-    }
+    mapBatches();
     return occurrences.findSlot(key);
   }
 }

@@ -201,6 +201,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
    */
   public BitSet markDuplicates(PendingRequest pending, Set<TransferKey> batchKeys) {
     BitSet duplicates = new BitSet(0);
+    recentIds.prefetchKeys(pending.keys);
     for (int index = 0; index < pending.keys.size(); index++) {
       if (isRecorded(pending, index) || !batchKeys.add(pending.keys.get(index))) {
         duplicates.set(index);
@@ -385,6 +386,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   /** Adds to the look-up's result the IDs that have executed since. */
   private long[] findCurrentPositions(PendingRequest pending) {
     long[] positions = pending.positions.clone();
+    recentIds.prefetchKeys(pending.keys);
     for (int index = 0; index < positions.length; index++) {
       if (positions[index] == TransferIdIndex.ABSENT) {
         positions[index] = recentIds.findPosition(pending.keys.get(index));

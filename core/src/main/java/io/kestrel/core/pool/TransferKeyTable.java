@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,10 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
   private long[] rows = new long[MIN_SLOT_COUNT];
   private int rowCount;
 
+  /** Keeps the compiler from removing the reads of {@link #prefetchHashes}. */
+  @SuppressWarnings("unused")
+  private long prefetchedBits;
+
   /** {@code hashSeed} must be secret, because banks choose their IDs. */
   public TransferKeyTable(long hashSeed) {
     this.hashSeed = hashSeed;
@@ -56,19 +61,35 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
     return rowCount;
   }
 
+  /** Reads the first slot of {@code count} keys, so that their look-ups' cache misses overlap. */
+  public void prefetchSlots(IntFunction<TransferKey> keys, int count) {
+    var _ = prefetchHashes(keys, count);
+  }
+
   /** Adds the key at {@code index} of {@code list}, also if the table has an equal one. */
   public void addKey(T list, int index) {
-    KeyList keys = list;
-    if (keys.rowCount++ == 0) {
-      keys.listNumber = assignListNumber(list);
+    addRow(list, index, computeHash(list.getKey(index)));
+  }
+
+  /** Adds the first {@code count} keys of {@code list}. */
+  public void addKeys(T list, int count) {
+    int[] hashes = prefetchHashes(list::getKey, count);
+    for (int index = 0; index < count; index++) {
+      addRow(list, index, hashes[index]);
     }
-    if (index >>> INDEX_BITS != 0) {
-      throw new InvariantViolation("index=" + index + ", expected below 2^" + INDEX_BITS);
-    }
-    long hash = computeHash(keys.getKey(index));
-    insertRow(hash << HASH_SHIFT | (long) keys.listNumber << INDEX_BITS | index);
-    if (++rowCount > rows.length / 2) {
-      resizeTable(rows.length * 2);
+  }
+
+  /** Removes the keys that {@link #addKeys} added, all of which must still be present. */
+  public void removeKeys(T list) {
+    int[] hashes = prefetchHashes(list::getKey, list.getRowCount());
+    for (int index = 0; index < hashes.length; index++) {
+      long row = createRow(list, index, hashes[index]);
+      int slot = hashes[index] & (rows.length - 1);
+      while (rows[slot] != row) {
+        InvariantViolation.check(rows[slot] != EMPTY_ROW, "a key of the list is not in the table");
+        slot = getSlotAfter(slot);
+      }
+      removeSlot(slot);
     }
   }
 
@@ -122,6 +143,37 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
     if (--rowCount < rows.length / MAX_SLOTS_PER_ROW && rows.length > MIN_SLOT_COUNT) {
       resizeTable(rows.length / 2);
     }
+  }
+
+  private int[] prefetchHashes(IntFunction<TransferKey> keys, int count) {
+    int[] hashes = new int[count];
+    for (int index = 0; index < count; index++) {
+      hashes[index] = computeHash(keys.apply(index));
+    }
+    long bits = 0;
+    for (int hash : hashes) {
+      bits |= rows[hash & (rows.length - 1)];
+    }
+    prefetchedBits = bits;
+    return hashes;
+  }
+
+  private void addRow(T list, int index, int hash) {
+    KeyList keys = list;
+    if (keys.rowCount++ == 0) {
+      keys.listNumber = assignListNumber(list);
+    }
+    if (index >>> INDEX_BITS != 0) {
+      throw new InvariantViolation("index=" + index + ", expected below 2^" + INDEX_BITS);
+    }
+    insertRow(createRow(list, index, hash));
+    if (++rowCount > rows.length / 2) {
+      resizeTable(rows.length * 2);
+    }
+  }
+
+  private static long createRow(KeyList list, int index, long hash) {
+    return hash << HASH_SHIFT | (long) list.listNumber << INDEX_BITS | index;
   }
 
   private int assignListNumber(T list) {

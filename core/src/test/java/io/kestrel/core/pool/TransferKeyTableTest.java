@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,23 @@ class TransferKeyTableTest {
       expected.forEach(
           (key, lists) ->
               assertThat(findOccurrences(key)).containsExactlyInAnyOrderElementsOf(lists));
+    }
+  }
+
+  @Test
+  void removesAWholeListAndKeepsTheEqualKeysOfAnother() {
+    List<TransferKey> keys =
+        IntStream.range(0, 5_000).mapToObj(id -> new TransferKey(1, 0, id)).toList();
+    Keys removed = new Keys(keys);
+    Keys kept = new Keys(keys.reversed());
+    table.addKeys(removed, keys.size());
+    table.addKeys(kept, keys.size());
+
+    table.removeKeys(removed);
+
+    assertThat(removed.getRowCount()).isZero();
+    for (int index = 0; index < keys.size(); index++) {
+      assertThat(findOccurrences(kept.getKey(index))).containsExactly(new Occurrence(kept, index));
     }
   }
 
