@@ -104,6 +104,33 @@
               </target>
             </configuration>
           </execution>
+          <execution>
+            <!--
+              Otherwise each process extracts its own copies, which share no memory and no cache
+              line with those of other processes. A killed process also leaves them behind.
+            -->
+            <id>unpack-native-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <unzip dest="${project.build.directory}/native">
+                  <restrict>
+                    <path refid="maven.runtime.classpath"/>
+                    <name regex="rocksdbjni|AmazonCorretto|netty-.*native.*"/>
+                  </restrict>
+                  <patternset>
+                    <include name="librocksdbjni-${rocksdb.platform}.*"/>
+                    <include name="**/libamazonCorrettoCryptoProvider.*"/>
+                    <include name="META-INF/native/libnetty_*.so"/>
+                  </patternset>
+                  <flattenmapper/>
+                </unzip>
+              </target>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -46,6 +46,10 @@
       <directory>${project.build.directory}/repacked</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
   </fileSets>
 
   <dependencySets>
@@ -74,19 +78,6 @@
         <include>org.apache.commons:*</include>
         <include>commons-*:*</include>
       </includes>
-    </dependencySet>
-    <dependencySet>
-      <!-- Otherwise each process extracts its own copy, and a killed one leaves it behind. -->
-      <outputDirectory>lib/native</outputDirectory>
-      <includes>
-        <include>org.rocksdb:rocksdbjni</include>
-      </includes>
-      <unpack>true</unpack>
-      <unpackOptions>
-        <includes>
-          <include>librocksdbjni-${rocksdb.platform}.*</include>
-        </includes>
-      </unpackOptions>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -12,7 +12,7 @@ final class FailureDetector {
   /** Limits the timeout to 8 times its base value. */
   private static final int MAX_BACKOFF_LEVEL = 14;
 
-  private static final int TICKS_PER_TIMEOUT = 8;
+  private static final int MIN_TICKS_PER_TIMEOUT = 7;
   private static final int RETRANSMISSIONS_PER_TIMEOUT = 4;
   private static final int GRACE_DIVISOR = 16;
   private static final int PROBE_DIVISOR = 50;
@@ -51,7 +51,7 @@ final class FailureDetector {
   }
 
   long getTickNanos() {
-    return baseTimeoutNanos / TICKS_PER_TIMEOUT;
+    return Math.min(Scheduler.TICK_NANOS, baseTimeoutNanos / MIN_TICKS_PER_TIMEOUT);
   }
 
   long getRetransmissionNanos() {

@@ -14,12 +14,14 @@ import java.util.stream.Stream;
 /** The JVM options that {@code bin/kestrel server} uses, for programs that start replicas. */
 public final class ServerJvmOptions {
   private static final String RESOURCE_NAME = "server.jvm-options";
+  private static final Pattern INHERITED_OPTION =
+      Pattern.compile("^-XX:AOTCache=|^-Dcom\\.amazon\\.corretto\\.");
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   private ServerJvmOptions() {}
 
   /**
-   * Returns the options of the file, this JVM's native library path and AOT cache, and the user's
+   * Returns the options of the file, this JVM's native libraries and AOT cache, and the user's
    * overrides.
    */
   public static List<String> listOptions() {
@@ -28,7 +30,7 @@ public final class ServerJvmOptions {
             readResource().lines().filter(line -> !line.startsWith("#")),
             Stream.of("-Djava.library.path=" + System.getProperty("java.library.path")),
             ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(option -> option.startsWith("-XX:AOTCache=")),
+                .filter(INHERITED_OPTION.asPredicate()),
             WHITESPACE.splitAsStream(overrides))
         .flatMap(options -> options)
         .filter(option -> !option.isBlank())

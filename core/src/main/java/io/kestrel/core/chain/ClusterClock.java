@@ -23,7 +23,7 @@ public final class ClusterClock {
   private static final long TOLERANCE_MILLIS = 10_000;
 
   /** The most that one batch advances chain time without the wall clocks. */
-  private static final long MAX_SLEW_MILLIS = 250;
+  private static final long MAX_SLEW_MILLIS = 500;
 
   /**
    * Under load a batch is proposed as soon as its parent arrives, so the time since then omits most

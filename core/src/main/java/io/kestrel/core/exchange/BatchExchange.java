@@ -17,6 +17,7 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class BatchExchange implements BatchFetcher, ChainListener, ExecutionListener {
-  private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  /** While a batch is missing, the followers are maintained this often, besides at each tick. */
+  private static final long REPAIR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final SigningContext signing;
@@ -52,6 +55,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   private final VerificationPolicy policy;
   private final NavigableMap<Integer, ChainFollower> followers = new TreeMap<>();
   private boolean cutAppended;
+  private boolean repairScheduled;
 
   public BatchExchange(
       WideAreaPayloads payloads,
@@ -80,7 +84,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   public void start() {
     publisher.start();
     chains.addListener(this);
-    timing.schedulePeriodically(MAINTENANCE_INTERVAL_NANOS, this::maintainFollowers);
+    environment.scheduler().schedulePeriodically(Scheduler.TICK_NANOS, this::onTick);
     environment.scheduler().schedulePeriodically(CLEANUP_INTERVAL_NANOS, this::forgetUnknownPeers);
   }
 
@@ -128,6 +132,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   public void onPeerDisconnected(PublicKey peer) {
     if (directory.findPeer(peer) != null) {
       followers.values().forEach(follower -> follower.onPeerFailed(peer));
+      scheduleRepair();
     }
   }
 
@@ -178,6 +183,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     }
     if (status.cold()) {
       followers.values().forEach(follower -> follower.onPeerCold(sender));
+      scheduleRepair();
     }
   }
 
@@ -192,6 +198,27 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     cutAppended = false;
     for (Chain chain : chains.getChains()) {
       getFollower(chain.getClusterId()).maintainVerifier();
+    }
+  }
+
+  private void onTick() {
+    timing.onTick();
+    maintainFollowers();
+    publisher.onTick();
+  }
+
+  private void scheduleRepair() {
+    long delayNanos = timing.scalePeriod(REPAIR_INTERVAL_NANOS);
+    if (!repairScheduled && delayNanos < Scheduler.TICK_NANOS) {
+      repairScheduled = true;
+      environment
+          .scheduler()
+          .schedule(
+              delayNanos,
+              () -> {
+                repairScheduled = false;
+                maintainFollowers();
+              });
     }
   }
 
@@ -229,6 +256,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
         congestion,
         timing,
         this::isBusy,
+        this::scheduleRepair,
         environment);
   }
 }

@@ -35,6 +35,7 @@ final class BatchPublisher implements ChainListener {
   static final int MAX_FETCHES_PER_PEER = 8;
   private static final long LOCAL_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long REMOTE_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long IDLE_STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ChainStore chains;
   private final ReplicaLog log;
@@ -53,6 +54,8 @@ final class BatchPublisher implements ChainListener {
 
   private final Map<Integer, Map<PublicKey, Lease>> batchLeasesByClusterId = new TreeMap<>();
   private final Map<PublicKey, Integer> fetchCountByPeer = new HashMap<>();
+
+  private long tickCount;
 
   private record Lease(Content content, long endNanos) {}
 
@@ -79,9 +82,6 @@ final class BatchPublisher implements ChainListener {
   void start() {
     chains.addListener(this);
     sendStatus(directory.getLocalPeers());
-    scheduler.schedulePeriodically(
-        LOCAL_STATUS_INTERVAL_NANOS, () -> sendStatus(directory.getLocalPeers()));
-    timing.schedulePeriodically(REMOTE_STATUS_INTERVAL_NANOS, this::serveLeases);
   }
 
   void sendStatus(Collection<PublicKey> peers) {
@@ -140,6 +140,9 @@ final class BatchPublisher implements ChainListener {
 
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
+    if (payload.hasLedgerRecords()) {
+      timing.recordActivity();
+    }
     Map<PublicKey, Lease> leases =
         batchLeasesByClusterId.getOrDefault(chain.getClusterId(), Map.of());
     List<PublicKey> chunkSubscribers = new ArrayList<>();
@@ -162,13 +165,25 @@ final class BatchPublisher implements ChainListener {
     }
   }
 
-  private void serveLeases() {
+  /** Ends the expired leases, and sends the statuses that are due. */
+  void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
     statusLeases.values().removeIf(endNanos -> endNanos < nowNanos);
     for (Map<PublicKey, Lease> leases : batchLeasesByClusterId.values()) {
       leases.values().removeIf(lease -> lease.endNanos() < nowNanos);
     }
-    sendStatus(statusLeases.keySet());
+    tickCount++;
+    if (isStatusDue(LOCAL_STATUS_INTERVAL_NANOS)) {
+      sendStatus(directory.getLocalPeers());
+    }
+    if (isStatusDue(timing.scalePeriod(REMOTE_STATUS_INTERVAL_NANOS))) {
+      sendStatus(statusLeases.keySet());
+    }
+  }
+
+  private boolean isStatusDue(long activeIntervalNanos) {
+    long intervalNanos = timing.isIdle() ? IDLE_STATUS_INTERVAL_NANOS : activeIntervalNanos;
+    return tickCount % (intervalNanos / Scheduler.TICK_NANOS) == 0;
   }
 
   /** Returns whether an answer to a fetch has reached one of its limits. */

@@ -48,6 +48,7 @@ final class ChainFollower {
   private final CongestionDetector congestion;
   private final ExchangeTiming timing;
   private final Predicate<PublicKey> isBusy;
+  private final Runnable onBatchMissing;
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
   private final @Nullable ChunkReceiver chunks;
@@ -76,6 +77,7 @@ final class ChainFollower {
       CongestionDetector congestion,
       ExchangeTiming timing,
       Predicate<PublicKey> isBusy,
+      Runnable onBatchMissing,
       Environment environment) {
     this.clusterId = clusterId;
     this.chains = chains;
@@ -87,6 +89,7 @@ final class ChainFollower {
     this.congestion = congestion;
     this.timing = timing;
     this.isBusy = isBusy;
+    this.onBatchMissing = onBatchMissing;
     this.verifier = new ChainVerifier(clusterId, signing, chains, policy, environment);
     this.subscriptions =
         new ChainSubscriptions(clusterId, roles, congestion, directory, environment);
@@ -97,8 +100,12 @@ final class ChainFollower {
   }
 
   void recordClaim(PublicKey peer, long height) {
-    if (!peer.equals(directory.getIdentityKey())) {
-      claims.record(peer, height, chains.getHeight(clusterId), scheduler.getMonotonicNanos());
+    long heldHeight = chains.getHeight(clusterId);
+    if (height > heldHeight && !peer.equals(directory.getIdentityKey())) {
+      claims.record(peer, height, heldHeight, scheduler.getMonotonicNanos());
+      if (height > verifier.getReceivedHeight()) {
+        onBatchMissing.run();
+      }
     }
   }
 
@@ -207,7 +214,7 @@ final class ChainFollower {
     verifier.maintain();
     Chain chain = chains.getChain(clusterId);
     int rank = roles.computeRank(directory.getIdentityKey());
-    subscriptions.maintain(chain, rank, nowNanos);
+    subscriptions.maintain(chain, rank, timing.isIdle(), nowNanos);
     if (fetch != null && nowNanos > fetch.deadlineNanos()) {
       if (!directory.isLocalPeer(fetch.source()))
         remoteFetchBatchCount = Math.max(remoteFetchBatchCount / 4, MIN_REMOTE_FETCH_BATCH_COUNT);
@@ -225,6 +232,9 @@ final class ChainFollower {
         verifier.verifyDeferred();
         startFetch(source, chain.getHeight(), nowNanos);
       }
+    }
+    if (fetch != null || claims.hasClaimAbove(verifier.getReceivedHeight())) {
+      onBatchMissing.run();
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChainSubscriptions {
   private static final long RENEWAL_NANOS = BatchPublisher.LEASE_NANOS / 4;
+  private static final long IDLE_RENEWAL_NANOS = BatchPublisher.LEASE_NANOS / 2;
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SENDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
   private static final long MAX_SENDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
@@ -140,7 +141,7 @@ final class ChainSubscriptions {
     }
   }
 
-  void maintain(Chain chain, int rank, long nowNanos) {
+  void maintain(Chain chain, int rank, boolean idle, long nowNanos) {
     boolean receives = roles.isReceiver(rank);
     boolean watches = !roles.isOwnChain() && rank <= roles.getWatcherCount();
     if (receives != receiving) {
@@ -166,7 +167,7 @@ final class ChainSubscriptions {
       sender = null;
     }
     if (nowNanos >= renewalNanos) {
-      renewalNanos = nowNanos + RENEWAL_NANOS;
+      renewalNanos = nowNanos + (idle ? IDLE_RENEWAL_NANOS : RENEWAL_NANOS);
       subscribe(sender, receiving ? roles.getContent() : Content.NOTHING);
       subscribe(backup, Content.BATCHES);
     }

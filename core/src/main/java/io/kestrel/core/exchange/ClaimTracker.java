@@ -89,6 +89,15 @@ final class ClaimTracker {
     return best;
   }
 
+  boolean hasClaimAbove(long height) {
+    for (Claim claim : claims.values()) {
+      if (claim.latestHeight > height) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void recordSuccess(PublicKey peer, boolean fullAnswer) {
     Claim claim = claims.get(peer);
     if (claim != null) {

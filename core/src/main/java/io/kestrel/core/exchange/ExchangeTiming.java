@@ -5,7 +5,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Adapts the exchange's timers to a large network; up to five small clusters it changes nothing.
+ * Adapts the exchange's timers to an idle network, and to one of more than five small clusters.
  *
  * <p>Each fetch and backup adds copies of batches. With many chains, a replica that waits for a
  * core finds some of them late all the time, and those copies would then keep it overloaded. So it
@@ -16,13 +16,16 @@ final class ExchangeTiming {
   private static final int TOLERANCE_PER_LAG = 4;
   private static final int MAX_TOLERANCE_FACTOR = 12;
   private static final int MAX_PERIOD_FACTOR = 4;
+  private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** The peak lag loses one part in this many with each timer that fires. */
+  /** The peak lag loses one part in this many with each tick. */
   private static final int LAG_DECAY_COUNT = 64;
 
   private final PeerDirectory directory;
   private final Scheduler scheduler;
+  private long tickDueNanos = Long.MAX_VALUE;
   private long peakLagNanos;
+  private long activeUntilNanos = Long.MIN_VALUE;
 
   ExchangeTiming(PeerDirectory directory, Scheduler scheduler) {
     this.directory = directory;
@@ -35,21 +38,29 @@ final class ExchangeTiming {
     return Math.min(minNanos + TOLERANCE_PER_LAG * peakLagNanos, MAX_TOLERANCE_FACTOR * minNanos);
   }
 
-  /** Repeats a task whose cost grows with the network, at a period that grows too. */
-  void schedulePeriodically(long basePeriodNanos, Runnable task) {
-    long periodNanos =
-        Math.min(directory.scaleInterval(basePeriodNanos), MAX_PERIOD_FACTOR * basePeriodNanos);
-    long dueNanos = scheduler.getMonotonicNanos() + periodNanos;
-    scheduler.schedule(
-        periodNanos,
-        () -> {
-          long lagNanos = scheduler.getMonotonicNanos() - dueNanos;
-          peakLagNanos =
-              Math.max(
-                  Math.min(lagNanos, TimeUnit.SECONDS.toNanos(1)),
-                  peakLagNanos - peakLagNanos / LAG_DECAY_COUNT);
-          task.run();
-          schedulePeriodically(basePeriodNanos, task);
-        });
+  /** Lengthens the period of a task whose cost grows with the network. */
+  long scalePeriod(long basePeriodNanos) {
+    return Math.min(directory.scaleInterval(basePeriodNanos), MAX_PERIOD_FACTOR * basePeriodNanos);
+  }
+
+  /** Notes a batch with ledger records, of any chain. */
+  void recordActivity() {
+    activeUntilNanos = scheduler.getMonotonicNanos() + IDLE_DELAY_NANOS;
+  }
+
+  /** Returns whether the chains carry only heartbeats, whose repair no client waits for. */
+  boolean isIdle() {
+    return scheduler.getMonotonicNanos() >= activeUntilNanos;
+  }
+
+  /** Measures how late this tick is. */
+  void onTick() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    long lagNanos = tickDueNanos == Long.MAX_VALUE ? 0 : nowNanos - tickDueNanos;
+    tickDueNanos = nowNanos + Scheduler.TICK_NANOS;
+    peakLagNanos =
+        Math.max(
+            Math.min(lagNanos, TimeUnit.SECONDS.toNanos(1)),
+            peakLagNanos - peakLagNanos / LAG_DECAY_COUNT);
   }
 }

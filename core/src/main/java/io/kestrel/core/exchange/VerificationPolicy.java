@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VerificationPolicy {
   /** While the coordinator works, a cut usually lists a batch within this time. */
-  static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   /**
    * With {@link #MAX_DEFERRED_PAYLOAD_BYTES}, this bounds what a replica buffers between two valid

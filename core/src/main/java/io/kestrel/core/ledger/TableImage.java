@@ -1,5 +1,6 @@
 package io.kestrel.core.ledger;
 
+import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
@@ -10,6 +11,8 @@ import io.kestrel.protocol.codec.Encodable;
  * encoded as the significant bytes of its XOR with the same column of the previous row.
  */
 final class TableImage implements Encodable {
+  private static final int MAX_VALUE_BYTES = 1 + Long.BYTES;
+
   private final int columnCount;
   private final int rowCount;
   private final long[][] pages;
@@ -51,22 +54,32 @@ final class TableImage implements Encodable {
   public void encode(ByteWriter writer) {
     writer.writeInt(rowCount);
     long[] previousValues = new long[columnCount];
-    for (int row = 0; row < rowCount; row++) {
+    byte[] buffer = new byte[RowTable.ROWS_PER_PAGE * columnCount * MAX_VALUE_BYTES];
+    for (int row = 0; row < rowCount; row += RowTable.ROWS_PER_PAGE) {
+      int valueCount = Math.min(RowTable.ROWS_PER_PAGE, rowCount - row) * columnCount;
       long[] page = pages[row >>> RowTable.PAGE_SHIFT];
-      for (int column = 0; column < columnCount; column++) {
-        long value = page[RowTable.computeOffset(row, column, columnCount)];
-        writeSignificantBytes(writer, value ^ previousValues[column]);
-        previousValues[column] = value;
-      }
+      writer.writeRaw(buffer, 0, encodePage(page, valueCount, previousValues, buffer));
     }
   }
 
-  private static void writeSignificantBytes(ByteWriter writer, long value) {
-    int byteCount = countSignificantBytes(value);
-    writer.writeByte(byteCount);
-    for (int index = byteCount - 1; index >= 0; index--) {
-      writer.writeByte((int) (value >>> (index * Byte.SIZE)));
+  /**
+   * Returns the encoded size. Each value is stored as 8 bytes, and the next overwrites the rest.
+   */
+  private int encodePage(long[] page, int valueCount, long[] previousValues, byte[] buffer) {
+    int size = 0;
+    for (int offset = 0; offset < valueCount; offset += columnCount) {
+      for (int column = 0; column < columnCount; column++) {
+        long difference = page[offset + column] ^ previousValues[column];
+        previousValues[column] = page[offset + column];
+        int byteCount = countSignificantBytes(difference);
+        buffer[size++] = (byte) byteCount;
+        if (byteCount > 0) {
+          BigEndian.putLong(buffer, size, difference << (Long.SIZE - byteCount * Byte.SIZE));
+          size += byteCount;
+        }
+      }
     }
+    return size;
   }
 
   private static long readSignificantBytes(ByteReader reader) {

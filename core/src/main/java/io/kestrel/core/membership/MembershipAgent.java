@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class MembershipAgent implements ExecutionListener {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long TICK_NANOS = 2 * Scheduler.TICK_NANOS;
 
   /** Reports wait for a cut this recent, because an old state may misjudge what is missing. */
   private static final long MAX_CUT_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -104,8 +104,25 @@ public final class BatchBuilder {
         || epochChanges.findDue(chain.getConfiguration()) != null) {
       return lastBuildNanos + (followingCuts ? intervalNanos * 3 / 2 : intervalNanos);
     }
-    return lastBuildNanos
-        + (isIsolated(chain) ? ISOLATED_HEARTBEAT_NANOS : settings.heartbeatIntervalNanos());
+    return lastBuildNanos + computeHeartbeatDelayNanos(chain, plan);
+  }
+
+  /**
+   * The coordinator's heartbeat is the shorter one, so that the other clusters' heartbeats are
+   * their acceptances of it. An empty batch then waits for one timer before it is ordered, not for
+   * two.
+   */
+  private long computeHeartbeatDelayNanos(Chain chain, MergePlan plan) {
+    long heartbeatNanos = settings.heartbeatIntervalNanos();
+    if (isIsolated(chain)) {
+      return ISOLATED_HEARTBEAT_NANOS;
+    }
+    if (!isAcceptingCuts(chain, plan)) {
+      return heartbeatNanos * 9 / 10;
+    }
+    return plan.merge().acceptedCut().equals(chain.getTip().header().merge().acceptedCut())
+        ? heartbeatNanos
+        : getFullImportIntervalNanos();
   }
 
   /** Returns the child of the tip, or null if it cannot be built yet. */
@@ -120,7 +137,7 @@ public final class BatchBuilder {
         protocol.createPlan(
             parent,
             ComplaintTally.findComplainedTerm(control.complaints(), configuration),
-            nowNanos - lastFullImportNanos >= settings.heartbeatIntervalNanos());
+            nowNanos - lastFullImportNanos >= getFullImportIntervalNanos());
     if (plan == null) {
       return null;
     }
@@ -166,6 +183,11 @@ public final class BatchBuilder {
    */
   long getOldestRecordNanos(Chain chain) {
     return Math.min(requests.getOldestArrivalNanos(), controlRecords.getOldestArrivalNanos(chain));
+  }
+
+  /** Returns the time after which a batch imports every chain again. */
+  long getFullImportIntervalNanos() {
+    return settings.heartbeatIntervalNanos() / 2;
   }
 
   long getBaseIntervalNanos() {

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * healthy. It also asks for the preferred coordinator's next term once that one has recovered.
  */
 public final class CoordinatorMonitor implements ChainListener {
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long REPEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long ORDERING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int BACKLOG_TIMEOUT_COUNT = 4;
@@ -98,7 +97,7 @@ public final class CoordinatorMonitor implements ChainListener {
   public void start() {
     termStartNanos = scheduler.getMonotonicNanos();
     chains.addListener(this);
-    scheduler.schedulePeriodically(CHECK_INTERVAL_NANOS, this::checkCoordinator);
+    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, this::checkCoordinator);
   }
 
   @Override

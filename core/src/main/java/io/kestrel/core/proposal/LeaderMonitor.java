@@ -17,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  * leader that is suspected, and return to normal after a quiet period.
  */
 public final class LeaderMonitor {
-  static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int WINDOW_SAMPLE_COUNT = 60;
+  private static final int WINDOW_SAMPLE_COUNT = 30;
   private static final int SLOW_BATCH_INTERVAL_COUNT = 12;
   private static final int MAX_BACKOFF_EXPONENT = 4;
   private static final long BACKOFF_DECAY_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -89,7 +88,7 @@ public final class LeaderMonitor {
     String reason = null;
     if (builtAfterNanos - omissionLimitNanos > Math.max(recordNanos, leaderStartNanos)) {
       reason = "it leaves out a request, a control record or a change of epoch";
-    } else if (builtAfterNanos - omissionLimitNanos - settings.heartbeatIntervalNanos()
+    } else if (builtAfterNanos - omissionLimitNanos - builder.getFullImportIntervalNanos()
         > Math.max(expectedImportsNanos, leaderStartNanos)) {
       reason = "it leaves out imports " + expectedImports;
     } else if (isPersistentlySlow(

@@ -105,7 +105,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     requests.setChangeListener(this::scheduleStep);
     controlRecords.setChangeListener(this::scheduleStep);
     validator.setChangeListener(validation::resume);
-    scheduler.schedulePeriodically(LeaderMonitor.SAMPLE_INTERVAL_NANOS, this::monitorLeader);
+    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, this::monitorLeader);
     runStep();
   }
 

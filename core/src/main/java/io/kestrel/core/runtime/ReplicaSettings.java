@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param seedAddresses peer addresses to try when no replica that the data directory knows answers
  * @param batchIntervalNanos the least time between two batches that this replica proposes
- * @param heartbeatIntervalNanos the time between batches of a cluster without work
+ * @param heartbeatIntervalNanos the longest time between batches of a cluster without work
  * @param leaderTimeoutNanos the first timeout for a leader's next batch; it grows on failure
  * @param orderingTimeoutNanos how long a batch may stay unordered before this replica complains
  * @param backfillBytesPerSecond the most history that this replica fetches, and the most it serves
@@ -33,7 +33,7 @@ public record ReplicaSettings(
         clusterId,
         seedAddresses,
         TimeUnit.MILLISECONDS.toNanos(10),
-        TimeUnit.MILLISECONDS.toNanos(250),
+        TimeUnit.MILLISECONDS.toNanos(500),
         TimeUnit.MILLISECONDS.toNanos(750),
         TimeUnit.MILLISECONDS.toNanos(1400),
         250_000_000,

@@ -13,17 +13,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUp {
   /** Ticks, and not a clock, measure a stall, so that a pause of the process does not count. */
-  private static final int STALL_TICK_COUNT = 8;
+  private static final int STALL_TICK_COUNT = 10;
 
-  private static final int PRUNED_LOG_STALL_TICK_COUNT = 2;
+  /** Longer than the time between the cuts of an idle network. */
+  private static final int PRUNED_LOG_STALL_TICK_COUNT = 4;
 
   /** A search has a round in each of its first ticks, and then one in this many. */
-  private static final int SLOW_ROUND_TICK_COUNT = 4;
+  private static final int SLOW_ROUND_TICK_COUNT = 5;
 
-  private static final int FAST_SEARCH_TICK_COUNT = 40;
+  private static final int FAST_SEARCH_TICK_COUNT = 50;
 
   /** How long a voter with an empty disk searches its own cluster alone. */
-  private static final int EMPTY_DISK_LOCAL_TICK_COUNT = 20;
+  private static final int EMPTY_DISK_LOCAL_TICK_COUNT = 25;
 
   private final SnapshotManager snapshots;
   private final SnapshotSchedule schedule;

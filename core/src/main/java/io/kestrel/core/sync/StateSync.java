@@ -21,7 +21,6 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps a replica's state transferable and its history whole: the owner of {@link Topic#SYNC} and
@@ -35,7 +34,7 @@ import java.util.concurrent.TimeUnit;
  * </ol>
  */
 public final class StateSync implements ExecutionListener {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long TICK_NANOS = 2 * Scheduler.TICK_NANOS;
 
   private final Genesis genesis;
   private final Scheduler scheduler;

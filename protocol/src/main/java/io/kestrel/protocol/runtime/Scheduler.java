@@ -5,6 +5,12 @@ package io.kestrel.protocol.runtime;
  * machine's thread, and never inside the call that scheduled it.
  */
 public interface Scheduler {
+  /**
+   * The period of the timers that also run on an idle replica, or a divisor of it. Timers that fire
+   * together share a wake-up, which costs more than most of their tasks.
+   */
+  long TICK_NANOS = 100_000_000;
+
   /** Returns a time that never decreases, for timeouts. Its origin is arbitrary. */
   long getMonotonicNanos();
 

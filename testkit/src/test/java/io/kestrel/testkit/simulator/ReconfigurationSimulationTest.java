@@ -222,6 +222,8 @@ class ReconfigurationSimulationTest extends MembershipScenario {
             .allMatch(failure -> failure.isRejectedWith(ResultCode.SEQUENCE_USED));
       }
     }
+    // A joiner votes before the ledger has executed the batch that promotes it.
+    runUntil("the join's entry", () -> simulation.getVoters(FRANKFURT).size() > 4);
     simulation.finish(TIMEOUT);
     assertThat(simulation.getVoters(FRANKFURT)).hasSize(5);
     assertThat(getLeader(FRANKFURT)).isEqualTo(leader);
