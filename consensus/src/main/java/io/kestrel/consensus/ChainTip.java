@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +17,12 @@ public record ChainTip(
     BatchHeader header,
     Hash headerHash,
     @Nullable Certificate certificate,
-    Configuration nextConfiguration) {}
+    Configuration nextConfiguration) {
+
+  /** Returns the leader of the next height, unless the view changes first. */
+  public PublicKey getExpectedLeader() {
+    long view =
+        certificate == null || header.nextConfigurationHash() != null ? 0 : certificate.view();
+    return nextConfiguration.voters().get(nextConfiguration.getLeaderIndex(view)).getIdentityKey();
+  }
+}

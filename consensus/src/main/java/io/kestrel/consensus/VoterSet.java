@@ -15,7 +15,6 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.membership.VoterSignature;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,6 @@ final class VoterSet {
   private final SigningContext signing;
   private final Configuration configuration;
   private final Map<PublicKey, Integer> indexByIdentityKey = new HashMap<>();
-  private final List<Integer> leaderRotation = new ArrayList<>();
   private final int ownIndex;
   private final @Nullable PrivateKey signingKey;
 
@@ -40,13 +38,8 @@ final class VoterSet {
     this.signing = signing;
     this.configuration = configuration;
     List<Voter> voters = configuration.voters();
-    boolean hasEligibleLeader = voters.stream().anyMatch(Voter::canLead);
-    for (int offset = 0; offset < voters.size(); offset++) {
-      int index = (configuration.firstLeaderIndex() + offset) % voters.size();
+    for (int index = 0; index < voters.size(); index++) {
       indexByIdentityKey.put(voters.get(index).getIdentityKey(), index);
-      if (voters.get(index).canLead() || !hasEligibleLeader) {
-        leaderRotation.add(index);
-      }
     }
     this.ownIndex = indexByIdentityKey.getOrDefault(ownKey, NOT_A_VOTER);
     this.signingKey = ownIndex == NOT_A_VOTER ? null : host.findSigningKey(configuration);
@@ -75,7 +68,7 @@ final class VoterSet {
   }
 
   int getLeaderIndex(long view) {
-    return leaderRotation.get((int) (view % leaderRotation.size()));
+    return configuration.getLeaderIndex(view);
   }
 
   /** Returns whether this replica is a voter and holds its key for the epoch. */

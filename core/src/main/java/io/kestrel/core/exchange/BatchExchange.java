@@ -244,8 +244,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   }
 
   private ChainFollower createFollower(int clusterId) {
-    ChainRoles roles =
-        new ChainRoles(clusterId, chains.getOwnClusterId(), directory, warmUp, routing);
+    ChainRoles roles = new ChainRoles(clusterId, chains, directory, warmUp, routing);
     return new ChainFollower(
         clusterId,
         signing,

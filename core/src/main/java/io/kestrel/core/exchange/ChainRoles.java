@@ -1,5 +1,7 @@
 package io.kestrel.core.exchange;
 
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
@@ -11,22 +13,28 @@ import org.jspecify.annotations.Nullable;
  * chain: the first, or as many as the routing says, receive its batches and spread them, and the
  * ranks up to f watch other senders' heights. Replicas may briefly disagree on ranks, which costs a
  * second copy or a fetch.
+ *
+ * <p>The coordinator's chain is ranked from the local leader, which accepts each cut in a proposal.
+ * It so learns of the cut without a local message, and spreads it in the same write as the
+ * proposal.
  */
 final class ChainRoles {
   private final int clusterId;
   private final int ownClusterId;
+  private final ChainStore chains;
   private final PeerDirectory directory;
   private final WarmUpTracker warmUp;
   private final PayloadRouting routing;
 
   ChainRoles(
       int clusterId,
-      int ownClusterId,
+      ChainStore chains,
       PeerDirectory directory,
       WarmUpTracker warmUp,
       PayloadRouting routing) {
     this.clusterId = clusterId;
-    this.ownClusterId = ownClusterId;
+    this.ownClusterId = chains.getOwnClusterId();
+    this.chains = chains;
     this.directory = directory;
     this.warmUp = warmUp;
     this.routing = routing;
@@ -46,11 +54,13 @@ final class ChainRoles {
     if (warmUp.isAwaitingReports()) {
       return voters.size();
     }
+    int leaderIndex = findAcceptingLeaderIndex(voters);
     int rank = 0;
     // The first pass counts the warm relays, and the second the cold ones.
     for (int step = 0; step < 2 * voters.size(); step++) {
-      // Counting down from the end keeps the duty away from the first leader.
-      PublicKey voter = voters.get(Math.floorMod(-1 - clusterId - step, voters.size()));
+      // Counting down from the end keeps the other chains away from the first leader.
+      int index = leaderIndex < 0 ? -1 - clusterId - step : leaderIndex + step;
+      PublicKey voter = voters.get(Math.floorMod(index, voters.size()));
       if (warmUp.isCold(voter) == (step >= voters.size())) {
         if (voter.equals(replica)) {
           break;
@@ -81,10 +91,22 @@ final class ChainRoles {
 
   /** Returns a voter of {@code senderClusterId}; different local replicas get different ones. */
   @Nullable PublicKey selectSender(int senderClusterId, int attempt) {
-    List<PublicKey> senders = directory.getRelays(senderClusterId);
+    return selectSender(directory.getRelays(senderClusterId), attempt);
+  }
+
+  /** Returns one of {@code senders}, or null if there is none. */
+  @Nullable PublicKey selectSender(List<PublicKey> senders, int attempt) {
     int ownIndex = directory.getVoters(ownClusterId).indexOf(directory.getIdentityKey());
     return senders.isEmpty()
         ? null
         : senders.get(Math.floorMod(ownIndex + ownClusterId + attempt, senders.size()));
+  }
+
+  /** Returns the local leader's index in {@code voters} if this is a chain of cuts, or -1. */
+  private int findAcceptingLeaderIndex(List<PublicKey> voters) {
+    Chain ownChain = chains.findOwnChain();
+    return ownChain == null || isOwnChain() || !chains.getChain(clusterId).getTip().header().isCut()
+        ? -1
+        : voters.indexOf(ownChain.getTip().getExpectedLeader());
   }
 }

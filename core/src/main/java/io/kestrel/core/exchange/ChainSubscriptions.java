@@ -8,6 +8,8 @@ import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,9 @@ final class ChainSubscriptions {
   private final CongestionDetector congestion;
   private final PeerDirectory directory;
   private final Network network;
+  private final Scheduler scheduler;
   private final Diagnostics diagnostics;
+  private final LeaderPreference leaderPreference = new LeaderPreference();
   private final RouteScore senderScore = new RouteScore();
   private final RouteScore backupScore = new RouteScore();
   private final RouteScore preferredScore = new RouteScore();
@@ -46,6 +50,7 @@ final class ChainSubscriptions {
   private @Nullable PublicKey previousSender;
   private @Nullable PublicKey backup;
   private boolean receiving;
+  private boolean senderLeads;
   private boolean backupFromCoordinator;
   private int senderAttempt;
   private int coordinatorAttempt;
@@ -69,6 +74,7 @@ final class ChainSubscriptions {
     this.congestion = congestion;
     this.directory = directory;
     this.network = environment.network();
+    this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
   }
 
@@ -162,7 +168,7 @@ final class ChainSubscriptions {
       startWindow(chain.getHeight(), nowNanos);
     }
     if (receives || watches) {
-      maintainSender(chain, nowNanos);
+      maintainSender(chain, rank, nowNanos);
     } else {
       sender = null;
     }
@@ -173,7 +179,7 @@ final class ChainSubscriptions {
     }
   }
 
-  private void maintainSender(Chain chain, long nowNanos) {
+  private void maintainSender(Chain chain, int rank, long nowNanos) {
     // Chains have heartbeats, so one that does not grow has a faulty sender or has lost its quorum.
     long lastArrivalNanos = chain.getLastLink().getArrivalNanos();
     if (sender != null
@@ -184,9 +190,20 @@ final class ChainSubscriptions {
     } else if (lastArrivalNanos > senderStartNanos) {
       senderTimeoutNanos = SENDER_TIMEOUT_NANOS;
     }
-    if (sender == null || !directory.getRelays(clusterId).contains(sender)) {
+    List<PublicKey> relays = directory.getRelays(clusterId);
+    PublicKey leader = chain.getTip().getExpectedLeader();
+    senderLeads =
+        rank == 0
+            && !roles.isOwnChain()
+            && relays.contains(leader)
+            && leaderPreference.isPreferred(leader, nowNanos);
+    if (sender == null || !relays.contains(sender) || sender.equals(leader) != senderLeads) {
       previousSender = sender == null ? previousSender : sender;
-      sender = roles.selectSender(clusterId, senderAttempt);
+      sender =
+          senderLeads
+              ? leader
+              : roles.selectSender(
+                  relays.stream().filter(relay -> !relay.equals(leader)).toList(), senderAttempt);
       senderStartNanos = nowNanos;
       renewalNanos = nowNanos;
       startWindow(chain.getHeight(), nowNanos);
@@ -243,6 +260,9 @@ final class ChainSubscriptions {
 
   private void replaceSender() {
     diagnostics.countEvent("batch_sender_replaced");
+    if (senderLeads && sender != null) {
+      leaderPreference.recordFailure(sender, scheduler.getMonotonicNanos());
+    }
     previousSender = sender;
     sender = null;
     senderAttempt++;

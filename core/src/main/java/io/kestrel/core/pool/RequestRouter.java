@@ -30,10 +30,12 @@ public final class RequestRouter {
   private final BundleQueue relayQueue;
   private final BundleQueue uncheckedQueue;
 
+  /** {@code pacedIntervalNanos} gives the current time between batches. */
   public RequestRouter(
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       CheckerSelection checkers,
+      LongSupplier pacedIntervalNanos,
       ReplicaSettings settings,
       Network network,
       Scheduler scheduler) {
@@ -43,7 +45,7 @@ public final class RequestRouter {
     this.checkers = checkers;
     this.network = network;
     long intervalNanos = settings.batchIntervalNanos();
-    relayIntervalNanos = () -> directory.scaleInterval(intervalNanos) / 3;
+    relayIntervalNanos = () -> pacedIntervalNanos.getAsLong() / 3;
     relayQueue = new BundleQueue(scheduler, relayIntervalNanos, this::sendRelay);
     uncheckedQueue =
         new BundleQueue(

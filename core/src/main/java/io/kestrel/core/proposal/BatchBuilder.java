@@ -4,7 +4,6 @@ import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ImportRules;
@@ -63,7 +62,7 @@ public final class BatchBuilder {
       ChainStore chains,
       CutExecutor executor,
       Ledger ledger,
-      PeerDirectory directory,
+      BatchPacer pacer,
       RequestPool requests,
       ControlRecordPool controlRecords,
       EpochChangeRules epochChanges,
@@ -81,7 +80,7 @@ public final class BatchBuilder {
     this.scheduler = scheduler;
     this.importRules = new ImportRules(chains);
     this.protocol = executor.getProtocol();
-    this.pacer = new BatchPacer(settings.batchIntervalNanos(), directory);
+    this.pacer = pacer;
     this.lastBuildNanos = scheduler.getMonotonicNanos() - settings.heartbeatIntervalNanos();
     this.lastFullImportNanos = lastBuildNanos;
   }
@@ -102,7 +101,7 @@ public final class BatchBuilder {
     }
     if (getOldestRecordNanos(chain) != Long.MAX_VALUE
         || epochChanges.findDue(chain.getConfiguration()) != null) {
-      return lastBuildNanos + (followingCuts ? intervalNanos * 3 / 2 : intervalNanos);
+      return lastBuildNanos + (followingCuts ? pacer.getCutTimeoutNanos() : intervalNanos);
     }
     return lastBuildNanos + computeHeartbeatDelayNanos(chain, plan);
   }

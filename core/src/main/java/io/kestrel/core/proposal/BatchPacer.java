@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * wait for a core, so the interval grows with the difference, which frees the cores. With cores to
  * spare it stays near its base value, however slow the cluster's links and disks are.
  */
-final class BatchPacer {
+public final class BatchPacer {
   private static final int STRETCH_PER_EXCESS = 2;
   private static final int MAX_STRETCH = 5;
 
@@ -24,7 +24,7 @@ final class BatchPacer {
   private long meanAgreementNanos;
   private long fastestAgreementNanos;
 
-  BatchPacer(long configuredIntervalNanos, PeerDirectory directory) {
+  public BatchPacer(long configuredIntervalNanos, PeerDirectory directory) {
     this.configuredIntervalNanos = configuredIntervalNanos;
     this.directory = directory;
   }
@@ -40,7 +40,16 @@ final class BatchPacer {
     return directory.scaleInterval(configuredIntervalNanos);
   }
 
-  long getIntervalNanos() {
+  /**
+   * Returns how long records wait for the next cut, so that they leave with its acceptance. The
+   * coordinator is usually the larger cluster, whose interval has grown by more than this one's.
+   */
+  long getCutTimeoutNanos() {
+    long baseNanos = getBaseIntervalNanos();
+    return baseNanos * 3 / 2 + 3 * (getIntervalNanos() - baseNanos);
+  }
+
+  public long getIntervalNanos() {
     long baseNanos = getBaseIntervalNanos();
     long excessNanos = meanAgreementNanos - fastestAgreementNanos;
     // The longer interval of a large network already leaves room for a slow agreement.

@@ -16,6 +16,7 @@ import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.RequestRouter;
 import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.proposal.BatchBuilder;
+import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.proposal.CoordinatorMonitor;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EpochKeys;
@@ -47,6 +48,7 @@ final class Ordering {
   private final ReplicaSettings settings;
   private final Environment environment;
   private final ReplicatedState state;
+  private final BatchPacer pacer;
   private final CoordinatorMonitor coordinatorMonitor;
 
   Ordering(
@@ -72,6 +74,7 @@ final class Ordering {
             ledger, chains, state.executor, directory, coverage, environment.scheduler());
     evidence =
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
+    pacer = new BatchPacer(settings.batchIntervalNanos(), directory);
     CheckerSelection checkers = new CheckerSelection(chains, directory, settings);
     attestations = new RequestAttestations(checkers, directory, environment);
     requests = createRequestPool(storage.idIndex(), coverage, checkers);
@@ -117,6 +120,7 @@ final class Ordering {
             state.directory,
             this::findLeader,
             checkers,
+            pacer::getIntervalNanos,
             settings,
             environment.network(),
             environment.scheduler());
@@ -140,7 +144,7 @@ final class Ordering {
             state.chains,
             state.executor,
             state.ledger,
-            state.directory,
+            pacer,
             requests,
             controlRecords,
             epochChanges,

@@ -81,6 +81,22 @@ public record Configuration(int clusterId, long epoch, List<Voter> voters, int f
     return voter == null ? null : voter.signingKey();
   }
 
+  /**
+   * Returns the leader of {@code view}. The voters that can lead take turns, or all if none can.
+   */
+  public int getLeaderIndex(long view) {
+    int eligibleCount = 0;
+    for (Voter voter : voters) {
+      eligibleCount += voter.canLead() ? 1 : 0;
+    }
+    int remainingTurns = Math.floorMod(view, eligibleCount == 0 ? voters.size() : eligibleCount);
+    for (int index = firstLeaderIndex; ; index = (index + 1) % voters.size()) {
+      if ((eligibleCount == 0 || voters.get(index).canLead()) && remainingTurns-- == 0) {
+        return index;
+      }
+    }
+  }
+
   public Configuration withFirstLeaderIndex(int index) {
     return new Configuration(clusterId, epoch, voters, index);
   }

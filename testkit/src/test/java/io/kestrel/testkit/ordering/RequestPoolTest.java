@@ -420,6 +420,7 @@ class RequestPoolTest {
                 directory,
                 () -> leader,
                 new CheckerSelection(harness.chains, directory, settings),
+                settings::batchIntervalNanos,
                 settings,
                 new RecordingNetwork(),
                 scheduler),

@@ -141,15 +141,34 @@ class ExchangeSimulationTest {
     ExchangeScenario scenario = new ExchangeScenario(SimulationSettings.create(1, 4, 4, 4));
     Simulation simulation = scenario.simulation;
     simulation.runFor(Duration.ofSeconds(30));
-    SimulatedReplica joiner = simulation.getOperator().addMember(1);
+    SimulatedReplica joiner = simulation.getOperator().addMember(0);
     scenario.observeReplica(joiner);
-    simulation.runUntil("the learner votes", () -> simulation.getVoters(1).size() == 5, TIMEOUT);
+    simulation.runUntil("the learner votes", () -> simulation.getVoters(0).size() == 5, TIMEOUT);
+    simulation.getOperator().addMember(0);
+    simulation.runUntil("the next one votes", () -> simulation.getVoters(0).size() == 6, TIMEOUT);
     simulation.runFor(Duration.ofSeconds(5));
 
-    // The last voter is first in line for the coordinator's chain.
+    // The last voter but one is first in line for the chain of clusterId=1.
     assertThat(recordTransmissions(scenario)).noneMatch(sent -> sent.involves(joiner));
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(recordTransmissions(scenario)).anyMatch(sent -> sent.involves(joiner));
+  }
+
+  @Test
+  void cutsTravelFromLeaderToLeaderAlsoAfterLeaderChanges() {
+    ExchangeScenario scenario = new ExchangeScenario(SimulationSettings.create(1, 4, 4));
+    Simulation simulation = scenario.simulation;
+    for (int clusterId = 0; clusterId < 2; clusterId++) {
+      simulation.findLeader(clusterId).kill();
+      simulation.runFor(Duration.ofSeconds(8));
+
+      assertThat(recordTransmissions(scenario))
+          .allMatch(
+              sent -> sent.sender().equals(simulation.findLeader(sent.sender().getClusterId())))
+          .filteredOn(sent -> sent.sender().getClusterId() == 0)
+          .extracting(Transmission::receiver)
+          .containsOnly(simulation.findLeader(1));
+    }
   }
 
   @Test
