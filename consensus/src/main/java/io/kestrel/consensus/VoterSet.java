@@ -113,7 +113,9 @@ final class VoterSet {
   /** Sends {@code message} to the other voters whose index {@code isRecipient} accepts. */
   void multicast(AgreementMessage message, IntPredicate isRecipient) {
     byte[] bytes = null;
-    for (int index = 0; index < getVoterCount(); index++) {
+    // The voters after a leader check its requests for the others, so they receive first.
+    for (int step = 1; step <= getVoterCount(); step++) {
+      int index = (ownIndex + step) % getVoterCount();
       if (index != ownIndex && isRecipient.test(index)) {
         if (bytes == null) {
           bytes = message.toBytes();

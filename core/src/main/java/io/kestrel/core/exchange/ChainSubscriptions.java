@@ -30,7 +30,7 @@ final class ChainSubscriptions {
   /**
    * A backup outlasts a failed route by this long, or a liar could repeat the delay every window.
    */
-  private static final long BACKUP_HOLD_NANOS = TimeUnit.SECONDS.toNanos(30);
+  static final long BACKUP_HOLD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** The same for a route that only at times leaves a gap, or makes a cut wait. */
   private static final long SHORT_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  * the other voters. A leader that has failed as the sender is tried again after a doubling backoff.
  */
 final class LeaderPreference {
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** Each retry lets a lying leader delay one batch, so it is as rare as the end of a backup. */
+  private static final long MIN_BACKOFF_NANOS = ChainSubscriptions.BACKUP_HOLD_NANOS;
+
   private static final long MAX_BACKOFF_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private @Nullable PublicKey failedLeader;
