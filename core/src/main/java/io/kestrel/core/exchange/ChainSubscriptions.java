@@ -99,9 +99,14 @@ final class ChainSubscriptions {
     }
   }
 
-  /** Subscribes to {@code source}, which had a batch that did not arrive in time. */
+  /**
+   * Subscribes to {@code source}, which had a batch that did not arrive in time. A remote source
+   * replaces a local backup, since no local peer had that batch.
+   */
   void addBackup(PublicKey source, long height, long nowNanos) {
-    if (backup == null && !(receiving && source.equals(sender))) {
+    boolean isNeeded =
+        backup == null || (directory.isLocalPeer(backup) && !directory.isLocalPeer(source));
+    if (isNeeded && !(receiving && source.equals(sender))) {
       startBackup(source, height, nowNanos);
     }
   }
@@ -230,8 +235,10 @@ final class ChainSubscriptions {
     } else if (backupFromCoordinator && !preferredIsFast) {
       holdBackupBriefly(nowNanos);
     }
-    // The coordinator's copy only has to precede its cut, so it may well be the later one.
-    boolean backupIsSlow = !backupFromCoordinator && backupScore.getTimelyCount() < batchCount / 2;
+    // The coordinator's copy only has to precede its cut, so it may well be the later one. So may
+    // any backup while the preferred route works, or a liar could end the hold with one window.
+    boolean backupIsSlow =
+        !backupFromCoordinator && !preferredIsFast && backupScore.getTimelyCount() < batchCount / 2;
     // A voter's preferred route for its own chain is the agreement itself, so it tries that again.
     if (roles.isOwnChain() || backupIsSlow || (preferredIsFast && nowNanos >= backupHoldEndNanos)) {
       backup = null;
