@@ -11,10 +11,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the followers that check a leader's requests for the others: the first f responsive,
- * complete voters after the leader, who with the leader are as many as safety needs. The next one
- * is a spare, which checks only if they are late. The choice affects speed alone, and replicas may
- * disagree on it. See journal/bank-signature-checks.md.
+ * Chooses the followers that check a leader's requests for the others: at least the first f
+ * responsive, complete voters after the leader, who with the leader are as many as safety needs.
+ * The next one is a spare, which checks only if they are late. The choice affects speed alone, and
+ * replicas may disagree on it. See journal/bank-signature-checks.md.
  */
 public final class CheckerSelection {
   /** A large cluster has more than f checkers, because the slowest of many is often late. */

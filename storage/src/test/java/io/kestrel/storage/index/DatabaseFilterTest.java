@@ -37,6 +37,17 @@ class DatabaseFilterTest {
     assertThat(database.scanCount).isOne();
   }
 
+  @Test
+  void databaseCompactsLessOnlyWhileTheLargestFilterHasRoom() {
+    try (DatabaseFilter filter = openFilter()) {
+      assertThat(database.isFiltered).isTrue();
+
+      database.idCount = 30_000_000;
+      filter.addWritten(new long[0]);
+      assertThat(database.isFiltered).isFalse();
+    }
+  }
+
   private DatabaseFilter openFilter() {
     WriteQueue scanQueue = new WriteQueue(_ -> {});
     DatabaseFilter filter = new DatabaseFilter(database, new IdHash(1), 64, scanQueue);
@@ -48,6 +59,12 @@ class DatabaseFilterTest {
   private static final class CountingDatabase implements IdDatabase {
     long idCount;
     int scanCount;
+    boolean isFiltered;
+
+    @Override
+    public void setFiltered(boolean isFiltered) {
+      this.isFiltered = isFiltered;
+    }
 
     @Override
     public List<TransferKey> listKeys(@Nullable TransferKey previousKey, int maxCount) {
