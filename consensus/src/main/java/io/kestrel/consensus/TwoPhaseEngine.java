@@ -190,6 +190,9 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
       return;
     }
     detector.onCommit();
+    if (routing.requiresCertificateBroadcast() && votingRound.hasProposal()) {
+      withholding.recordRound(votingRound.hasCommitCertificate());
+    }
     votingRound.onHeightCertified(tip);
     if (tip.nextConfiguration().epoch() != round.epoch()) {
       enterEpoch();
@@ -329,9 +332,6 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
       onStatus(senderIndex, status);
     }
     Round current = votingRound.getRound();
-    if (senderIndex == votingRound.getLeaderIndex() && routing.requiresCertificateBroadcast()) {
-      withholding.onLeaderMessage(message);
-    }
     if (round.height() > current.height()) {
       futureMessages.addEntry(new FutureMessageBuffer.Entry(sender, message, sizeBytes));
       // A message of the next height can overtake the last votes on a proposal; that is no gap.

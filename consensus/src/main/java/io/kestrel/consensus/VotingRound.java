@@ -90,6 +90,10 @@ final class VotingRound {
     return proposal != null;
   }
 
+  boolean hasCommitCertificate() {
+    return commitTally.findCertificate() != null;
+  }
+
   boolean mayVote() {
     return voters.canSign() && gate.mayVote(round);
   }
