@@ -15,9 +15,17 @@ def run_command(arguments):
     )
     parser.add_argument("workload_file", type=Path)
     parser.add_argument("output_directory", type=Path)
+    parser.add_argument(
+        "--external-events",
+        type=Path,
+        metavar="FILE",
+        help="a TOML file of the faults that were injected from outside the runner",
+    )
     options = parser.parse_args(arguments)
     try:
-        violations, summary = check_run(options.workload_file, options.output_directory)
+        violations, summary = check_run(
+            options.workload_file, options.output_directory, options.external_events
+        )
     except (OSError, RecordError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

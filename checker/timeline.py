@@ -53,8 +53,8 @@ def get_recovery_end(event):
 
 
 class Timeline:
-    def __init__(self, workload, report):
-        self.events = list_events(workload, report)
+    def __init__(self, workload, report, external_events=()):
+        self.events = [*list_events(workload, report), *external_events]
         self.genesis_counts = workload.get("topology", {}).get("replicas", DEFAULT_REPLICAS)
         times_s = {-workload.get("warmup_s", 0), workload["duration_s"], math.inf}
         for event in self.events:

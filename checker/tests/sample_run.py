@@ -131,7 +131,10 @@ class SampleRun:
             for bank, refused_s in enumerate((stall_s, outage_s, ())):
                 self.submit_transfer(bank, second, is_refused=second in refused_s)
         members = self.voter_names + list_genesis_voters("lagos") + list_genesis_voters("sydney")
-        self.replicas = [dict(id=name, member=True, byzantine=False) for name in members]
+        self.replicas = [
+            dict(id=name, region=name.rpartition("-")[0], member=True, byzantine=False)
+            for name in members
+        ]
         self.events = [
             dict(action="replace", region="frankfurt", replicas=[], started_s=1, completed_s=2),
             dict(action="kill", region="lagos", replicas=["a", "b"], started_s=10, completed_s=30),

@@ -9,6 +9,7 @@ from pathlib import Path
 from uuid import UUID
 
 from checker.__main__ import run_command
+from checker.record import RecordError
 from checker.run import check_run
 from checker.tests.sample_run import (
     CREDIT_LIMIT,
@@ -239,6 +240,61 @@ class AvailabilityTest(RecordTest):
         self.sample = SampleRun(outage_s=set(range(10, 30)) - {20})
         self.sample.submissions[3 * 20 + 1]["completed_us"] = 31_000_000
         self.assert_violates(Promise.AVAILABILITY)
+
+
+class ExternalEventTest(RecordTest):
+    """Frankfurt refuses its transfers from 10 s to 30 s, which the workload does not explain."""
+
+    def setUp(self):
+        super().setUp()
+        self.sample = SampleRun(stall_s=range(10, 30), outage_s=())
+        self.sample.events[1]["replicas"] = ["a"]
+
+    def check_with_event(self, **changes):
+        outage = dict(action="kill", region="frankfurt", at_s=10, duration_s=20)
+        options = outage | dict(replicas=["frankfurt-2", "frankfurt-3"]) | changes
+        lines = [f"{key} = {value!r}" for key, value in options.items() if value is not None]
+        events_file = self.directory / "events.toml"
+        events_file.write_text("\n".join(["[[events]]", *lines]))
+        self.sample.write_files(self.directory)
+        violations, _ = check_run(self.directory / "workload.toml", self.directory, events_file)
+        return set(violations.counts)
+
+    def test_rejects_stall_without_event(self):
+        self.assert_violates(Promise.AVAILABILITY)
+
+    def test_accepts_stall_during_outage(self):
+        self.assertEqual(self.check_with_event(), set())
+
+    def test_accepts_stall_during_partition(self):
+        partition = dict(action="partition", sides=[["frankfurt"], ["lagos", "sydney"]])
+        self.assertEqual(self.check_with_event(**partition, region=None, replicas=None), set())
+
+    def test_rejects_stall_while_quorum_remains(self):
+        self.assertEqual(self.check_with_event(replicas=["frankfurt-2"]), {Promise.AVAILABILITY})
+
+    def test_rejects_stall_that_outlasts_outage(self):
+        self.assertEqual(self.check_with_event(duration_s=4), {Promise.AVAILABILITY})
+
+    def test_rejects_receipt_during_outage(self):
+        self.assertEqual(self.check_with_event(duration_s=25), {Promise.AVAILABILITY})
+
+    def test_rejects_lost_transfer_despite_outage(self):
+        self.sample.entries.pop()
+        self.assertIn(Promise.RECEIPTS, self.check_with_event())
+
+    def test_rejects_malformed_event(self):
+        for changes in (
+            dict(action="lie"),
+            dict(duration_s=None),
+            dict(duration_s="20"),
+            dict(count=2),
+            dict(disk="new"),
+            dict(region="paris"),
+            dict(replicas=["frankfurt-2", "lagos-1"]),
+        ):
+            with self.subTest(changes), self.assertRaises(RecordError):
+                self.check_with_event(**changes)
 
 
 class ReportTest(RecordTest):
