@@ -21,16 +21,17 @@ public final class AdmissionPolicy {
   }
 
   /**
-   * Returns the key that must have signed, or null if the bank or its key is unknown or its home is
-   * elsewhere. A revoked key counts: voters execute a revocation at different times, so only
-   * execution can apply it consistently.
+   * Returns the key that must have signed, or null if the bank is unknown or its home is elsewhere,
+   * or the key is unknown or revoked. Voters execute a revocation at different times, so a request
+   * may still be certified shortly after it; execution then fails its transfers.
    */
   @Nullable PublicKey findSigningKey(RequestHeader request) {
     Bank bank = ledger.findBank(request.bankId());
     if (bank == null || bank.homeClusterId() != clusterId || request.clusterId() != clusterId) {
       return null;
     }
-    return bank.findKey(request.keyId());
+    PublicKey key = bank.findKey(request.keyId());
+    return key == null || bank.isKeyRevoked(request.keyId()) ? null : key;
   }
 
   /** Returns why a client's request is refused at {@code chainTimeMillis}, or null. */

@@ -229,7 +229,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
               && pending.arrivalNanos > lastArrivalNanos)) {
         return selected;
       }
-      if (isProposable(pending) && pending.request.getHeader().expiryMillis() >= timestampMillis) {
+      if (isProposable(pending)
+          && !isKeyRevoked(pending)
+          && pending.request.getHeader().expiryMillis() >= timestampMillis) {
         MarkedRequest marked =
             new MarkedRequest(pending.request, markDuplicates(pending, batchKeys));
         if (marked.getEntryCount() > 0) {
@@ -400,6 +402,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return pending.state != PendingRequest.State.CHECKING
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)
+            || isKeyRevoked(pending)
             || !hasNewTransfer(pending));
   }
 
@@ -423,6 +426,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private boolean isRecorded(PendingRequest pending, int index) {
     return pending.positions[index] != TransferIdIndex.ABSENT
         || recentIds.contains(pending.keys.get(index));
+  }
+
+  private boolean isKeyRevoked(PendingRequest pending) {
+    return admission.findSigningKey(pending.request.getHeader()) == null;
   }
 
   private boolean isExpired(PendingRequest pending) {

@@ -1,5 +1,7 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.MembershipEntry;
@@ -22,7 +24,11 @@ final class EntryChecker {
   private final Map<Integer, Long> epochByClusterId = new HashMap<>();
   private final Map<Long, Long> balanceByAccount = new HashMap<>();
   private final Set<Transfer> signedTransfers = new HashSet<>();
+  private final Set<RegistryOperation.RevokeBankKey> revocations = new HashSet<>();
   private List<Integer> activeClusterIds;
+
+  /** The key of the current request, which only its first entry names. */
+  private int keyId;
 
   EntryChecker(Genesis genesis) {
     activeClusterIds = genesis.getTopology().clusterIds();
@@ -55,7 +61,16 @@ final class EntryChecker {
       case TransferEntry transfer -> checkTransfer(position, transfer);
       case MembershipEntry _ -> epochByClusterId.put(clusterId, epoch + 1);
       case TopologyEntry change -> activeClusterIds = change.topology().clusterIds();
-      case CommandEntry _ -> {}
+      case CommandEntry command -> recordRevocations(command);
+    }
+  }
+
+  private void recordRevocations(CommandEntry entry) {
+    for (Operation operation : entry.signedCommand().command().operations()) {
+      if (entry.result() == ResultCode.OK
+          && operation instanceof RegistryOperation.RevokeBankKey revocation) {
+        revocations.add(revocation);
+      }
     }
   }
 
@@ -74,9 +89,13 @@ final class EntryChecker {
         "position=%d repeats the ID of position=%s",
         position,
         String.valueOf(earlier));
+    if (entry.request() != null) {
+      keyId = entry.request().header().keyId();
+    }
     // A bank's one account has the bank's ID.
     boolean payable =
-        transfer.payerAccount() == entry.bankId()
+        !revocations.contains(new RegistryOperation.RevokeBankKey(entry.bankId(), keyId))
+            && transfer.payerAccount() == entry.bankId()
             && transfer.payeeAccount() != entry.bankId()
             && transfer.amount() > 0
             && transfer.amount()

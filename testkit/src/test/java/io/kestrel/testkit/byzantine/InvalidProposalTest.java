@@ -10,6 +10,8 @@ import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.RestartNonce;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
@@ -40,6 +42,7 @@ class InvalidProposalTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final int HOME_BANK = SimulatedBanks.getFirstBankId(0);
+  private static final int SECOND_HOME_BANK = HOME_BANK + 1;
   private static final int REMOTE_BANK = SimulatedBanks.getFirstBankId(1);
 
   /** The voters cannot tell that such a batch will never be valid, so they abstain. */
@@ -53,6 +56,7 @@ class InvalidProposalTest {
     FORGED_BANK_SIGNATURE("has an invalid signature"),
     FORGED_BANK_SIGNATURE_IN_LARGE_BATCH("has an invalid signature"),
     BANK_OF_ANOTHER_REGION(NO_REJECTION),
+    REVOKED_KEY(NO_REJECTION),
     REPLAYED_REQUEST("has duplicate marks"),
     REQUEST_TWICE_IN_BATCH("has duplicate marks"),
     NEW_TRANSFER_MARKED_DUPLICATE("has duplicate marks"),
@@ -88,6 +92,11 @@ class InvalidProposalTest {
       simulation.runFor(Duration.ofSeconds(1));
     } else if (defect == Defect.ALTERED_CONFIGURATION) {
       simulation.getOperator().addMember(0);
+    } else if (defect == Defect.REVOKED_KEY) {
+      var revocation = List.of(new RegistryOperation.RevokeBankKey(SECOND_HOME_BANK, 0));
+      simulation.await(
+          "a revocation", simulation.getOperator().submit(Scope.NETWORK, revocation), TIMEOUT);
+      simulation.runFor(Duration.ofSeconds(1));
     }
 
     liar.substituteProposal(batch -> addDefect(defect, batch));
@@ -189,6 +198,13 @@ class InvalidProposalTest {
           List.of(
               signRequest(
                   REMOTE_BANK, simulation.getKeys().getBankKey(REMOTE_BANK), expiryMillis, key));
+      case REVOKED_KEY ->
+          List.of(
+              signRequest(
+                  SECOND_HOME_BANK,
+                  simulation.getKeys().getBankKey(SECOND_HOME_BANK),
+                  expiryMillis,
+                  key));
       case REPLAYED_REQUEST ->
           List.of(new MarkedRequest(liar.getObserver().findCertifiedRequest(), new BitSet()));
       case REQUEST_TWICE_IN_BATCH -> Collections.nCopies(2, valid.get());

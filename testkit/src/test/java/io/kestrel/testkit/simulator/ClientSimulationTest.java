@@ -168,6 +168,28 @@ class ClientSimulationTest {
     assertThat(listPositions(entry -> entry.result() == ResultCode.KEY_REVOKED)).isEmpty();
   }
 
+  @Test
+  void keyThatIsRevokedUnderLoadDelaysNoOtherBank() {
+    var revocation =
+        simulation
+            .getOperator()
+            .submit(Scope.NETWORK, List.of(new RegistryOperation.RevokeBankKey(1, 0)));
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      // A revoked key cannot read, so some outcomes are unknown, which SimulatedBanks forbids.
+      Transfer transfer = banks.createTransfer(1);
+      banks.recordSigned(transfer);
+      outcomes.add(banks.getClient(1).submit(transfer));
+      simulation.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(await(revocation)).isEqualTo(ResultCode.OK);
+    assertThat(banks.awaitReceipts(List.of(0), TIMEOUT)).isLessThan(Duration.ofSeconds(1));
+    assertThat(await(outcomes.getLast())).isInstanceOf(Outcome.Refused.class);
+    assertThat(listPositions(entry -> entry.bankId() == 1)).isNotEmpty();
+    simulation.finish(TIMEOUT);
+  }
+
   private Signer createSigner(int keyNumber) {
     return Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(keyNumber));
   }
