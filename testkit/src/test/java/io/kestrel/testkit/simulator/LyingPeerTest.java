@@ -23,8 +23,10 @@ import io.kestrel.testkit.simulator.InterceptedNetwork.SendRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,33 @@ class LyingPeerTest {
     cut.cancel();
 
     simulation.runUntil("the replica votes", () -> getOrderingStatus(lagging).voting(), TIMEOUT);
+  }
+
+  @Test
+  void relayThatWithholdsFromMorePeersDelaysReceiptsOnlyOnce() {
+    // The last voter has rank 0 for the coordinator's chain, and the one before it rank 1.
+    List<SimulatedReplica> voters = simulation.getReplicas(1);
+    ScriptedPeer liar = new ScriptedPeer(voters.getLast());
+    Set<PublicKey> targets = new HashSet<>();
+    liar.rule =
+        (peer, topic, message) -> {
+          if (!targets.contains(peer)
+              || !(decodeExchange(topic, message) instanceof BatchDelivery)) {
+            liar.send(peer, topic, message);
+          }
+        };
+    simulation.start().getBanks().startTraffic(100);
+    simulation.runFor(Duration.ofSeconds(3));
+    targets.add(voters.get(2).getMember().identityKey());
+    simulation.runFor(Duration.ofSeconds(3));
+
+    voters.forEach(voter -> targets.add(voter.getMember().identityKey()));
+    simulation.runFor(Duration.ofMillis(700));
+
+    for (int round = 0; round < 10; round++) {
+      assertThat(simulation.getBanks().awaitReceipts(List.of(1), TIMEOUT))
+          .isLessThan(Duration.ofMillis(250));
+    }
   }
 
   @Test
