@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * A TOML file that says who a client is and where it connects. Paths are relative to the file.
  *
  * @param bankId null for an auditor or an operator
+ * @param stateFile by default beside the profile: each command is a new process, whose reads could
+ *     otherwise go backward
  */
 public record ClientProfile(
     Path genesisFile,
@@ -27,18 +29,18 @@ public record ClientProfile(
     @Nullable Integer bankId,
     int keyId,
     List<String> seedAddresses,
-    @Nullable Path stateFile) {
+    Path stateFile) {
   private static final int MAX_SEED_COUNT = 64;
   private static final List<String> KEYS =
       List.of("genesis", "region", "key_file", "bank_id", "key_id", "seed_addresses", "state_file");
 
   /** Reads a profile, or throws {@link InputException} with the file and the key at fault. */
   public static ClientProfile read(Path file) {
-    Path directory = requireNonNull(file.toAbsolutePath().getParent());
-    return TomlValue.readFile(file, root -> parse(root, directory));
+    return TomlValue.readFile(file, root -> parse(root, file.toAbsolutePath()));
   }
 
-  private static ClientProfile parse(TomlValue root, Path directory) {
+  private static ClientProfile parse(TomlValue root, Path file) {
+    Path directory = requireNonNull(file.getParent());
     root.requireKeysAmong(KEYS);
     TomlValue bankId = root.getChild("bank_id");
     TomlValue stateFile = root.getChild("state_file");
@@ -55,7 +57,7 @@ public record ClientProfile(
                     seeds.getElements(0, MAX_SEED_COUNT).stream()
                         .map(TomlValue::getAddress)
                         .toList()),
-        stateFile.isMissing() ? null : stateFile.getPath(directory));
+        stateFile.isMissing() ? Path.of(file + ".state") : stateFile.getPath(directory));
   }
 
   public ClientProfile withRegion(String regionName) {
@@ -71,9 +73,11 @@ public record ClientProfile(
   public RegionConnection openConnection(ClientSettings settings) {
     Genesis genesis = GenesisFile.read(genesisFile);
     try {
-      RegionConnection.Builder builder =
-          RegionConnection.builder(genesis, region).seedAddresses(seedAddresses).settings(settings);
-      return (stateFile == null ? builder : builder.stateFile(stateFile)).open();
+      return RegionConnection.builder(genesis, region)
+          .seedAddresses(seedAddresses)
+          .settings(settings)
+          .stateFile(stateFile)
+          .open();
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }
