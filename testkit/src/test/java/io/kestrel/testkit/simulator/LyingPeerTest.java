@@ -127,9 +127,9 @@ class LyingPeerTest {
 
   @Test
   void relayThatWithholdsFromMorePeersDelaysReceiptsOnlyOnce() {
-    // The last voter has rank 0 for the coordinator's chain, and the one before it rank 1.
+    // The leader has rank 0 for the coordinator's chain, and the next voter rank 1.
     List<SimulatedReplica> voters = simulation.getReplicas(1);
-    ScriptedPeer liar = new ScriptedPeer(voters.getLast());
+    ScriptedPeer liar = new ScriptedPeer(voters.getFirst());
     Set<PublicKey> targets = new HashSet<>();
     liar.rule =
         (peer, topic, message) -> {
@@ -140,7 +140,7 @@ class LyingPeerTest {
         };
     simulation.start().getBanks().startTraffic(100);
     simulation.runFor(Duration.ofSeconds(3));
-    targets.add(voters.get(2).getMember().identityKey());
+    targets.add(voters.get(1).getMember().identityKey());
     simulation.runFor(Duration.ofSeconds(3));
 
     voters.forEach(voter -> targets.add(voter.getMember().identityKey()));
