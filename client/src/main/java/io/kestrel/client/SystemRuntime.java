@@ -12,15 +12,18 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** The threads, sockets and log of a connection in a real process. */
-final class SystemRuntime implements Diagnostics {
+/**
+ * The threads, sockets and log of a connection in a real process. A process with many connections
+ * to one network can open several on one runtime, and so on one thread.
+ */
+public final class SystemRuntime implements Diagnostics, AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger("io.kestrel.client");
   private static final long WORKER_IDLE_SECONDS = 5;
 
   private final GrpcTransport transport;
   private final ThreadPoolExecutor workers;
 
-  SystemRuntime(Hash networkId) {
+  public SystemRuntime(Hash networkId) {
     transport = new GrpcTransport(new SigningContext(Ed25519.INSTANCE, networkId));
     int threadCount = Runtime.getRuntime().availableProcessors();
     // The queue holds at most one page of proofs per cluster and one save.
@@ -35,7 +38,8 @@ final class SystemRuntime implements Diagnostics {
     workers.allowCoreThreadTimeOut(true);
   }
 
-  ClientRuntime createClientRuntime() {
+  /** Returns the argument of {@link RegionConnection.Builder#open(ClientRuntime)}. */
+  public ClientRuntime createClientRuntime() {
     return new ClientRuntime(
         transport.createScheduler(),
         transport.getExecutor(),
@@ -46,8 +50,9 @@ final class SystemRuntime implements Diagnostics {
         this);
   }
 
-  /** Stops the connection's thread. Idle workers exit by themselves. */
-  void close() {
+  /** Stops the thread, after its connections have been closed. Idle workers exit by themselves. */
+  @Override
+  public void close() {
     transport.close();
   }
 

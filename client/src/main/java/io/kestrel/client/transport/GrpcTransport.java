@@ -17,8 +17,11 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcTransport implements FrameTransport, AutoCloseable {
   private static final int MAX_FRAME_BYTES = 16 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+  private static final int MAX_SSL_CONTEXT_COUNT = 256;
 
   /** Lets the channels finish closing; the loop exits once it has been idle for this long. */
   private static final long SHUTDOWN_QUIET_PERIOD_MILLIS = 100;
@@ -40,6 +44,9 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   private final SigningContext signing;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
+
+  /** By the expected identity key. Creating a signing costs more than a handshake. */
+  private final Map<@Nullable PublicKey, SslContext> sslContexts = new HashMap<>();
 
   public GrpcTransport(SigningContext signing) {
     this.signing = signing;
@@ -68,7 +75,7 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
         NettyChannelBuilder.forAddress(hostPort.host(), hostPort.port())
             .eventLoopGroup(eventLoopGroup)
             .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-            .sslContext(createSslContext(identityKey))
+            .sslContext(getSslContext(identityKey))
             // The identity key authenticates the replica, and gRPC rejects some valid host names.
             .overrideAuthority("kestrel")
             .directExecutor()
@@ -81,13 +88,26 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
     return GrpcStream.open(channel, eventLoop, signing, listener);
   }
 
+  private SslContext getSslContext(@Nullable PublicKey identityKey) {
+    if (sslContexts.size() == MAX_SSL_CONTEXT_COUNT) {
+      sslContexts.clear();
+    }
+    return sslContexts.computeIfAbsent(identityKey, this::createSslContext);
+  }
+
   private SslContext createSslContext(@Nullable PublicKey identityKey) {
     try {
-      return GrpcSslContexts.forClient()
-          .trustManager(new IdentityTrustManager(signing, identityKey))
-          .endpointIdentificationAlgorithm(null)
-          .protocols("TLSv1.3")
-          .build();
+      SslContext sslContext =
+          GrpcSslContexts.forClient()
+              .trustManager(new IdentityTrustManager(signing, identityKey))
+              .endpointIdentificationAlgorithm(null)
+              .protocols("TLSv1.3")
+              .build();
+      // A resumed TLS session would bypass the trust manager.
+      if (sslContext.sessionContext() instanceof OpenSslSessionContext sessions) {
+        sessions.setSessionCacheEnabled(false);
+      }
+      return sslContext;
     } catch (SSLException exception) {
       throw new IllegalStateException("TLS 1.3 is not available on this platform", exception);
     }

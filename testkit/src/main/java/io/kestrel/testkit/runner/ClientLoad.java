@@ -10,6 +10,7 @@ import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.history.AnsweredRead;
 import io.kestrel.testkit.history.FeedCredits;
 import io.kestrel.testkit.history.SubmissionTable;
+import io.kestrel.testkit.network.BankConnections;
 import io.kestrel.testkit.network.ClientPool;
 import io.kestrel.testkit.network.Polling;
 import io.kestrel.testkit.traffic.BankDirectory;
@@ -23,10 +24,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
- * The banks that this machine runs: one {@link LoadGenerator} per region, and a few connections.
+ * The banks that this machine runs: one {@link LoadGenerator} per region, and their connections.
  */
 final class ClientLoad implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
@@ -41,6 +43,7 @@ final class ClientLoad implements AutoCloseable {
   /** The pool at index i has each region's i-th connection. */
   private final List<ClientPool> pools = new CopyOnWriteArrayList<>();
 
+  private final BankConnections bankConnections;
   private final Map<Integer, SubmissionTable> submissionsByRegion = new TreeMap<>();
   private final List<LoadGenerator> generators = new ArrayList<>();
   private final List<FeedFollower> followers = new ArrayList<>();
@@ -57,6 +60,7 @@ final class ClientLoad implements AutoCloseable {
         ClientSettings.DEFAULT
             .withMaxTransfersPerRequest(workload.traffic().maxTransfersPerRequest())
             .withTimeout(runLength.plus(NetworkSetup.STEP_TIMEOUT));
+    bankConnections = new BankConnections(plan.network(), settings);
 
     plan.listRegionsWithBanks().parallelStream()
         .filter(region -> role.runsBanks().test(plan.network().getRegions().get(region)))
@@ -79,17 +83,21 @@ final class ClientLoad implements AutoCloseable {
     BankDirectory directory = plan.traffic().getBanks();
     for (int region : submissionsByRegion.keySet()) {
       SubmissionTable table = getOrPlanSubmissions(region);
-      int connectionCount = countConnections(region);
+      boolean hasConnectionPerBank = plan.workload().traffic().connectionPerBank();
+      int connectionCount = hasConnectionPerBank ? 1 : countConnections(region);
       long ledgerSize = awaitConnections(table.getRegion(), connectionCount, setupSize);
       int firstBankId = directory.getFirstBankId(region);
       List<BankClient> banks =
-          IntStream.range(0, directory.getBankCount(region))
-              .mapToObj(
-                  rank ->
-                      pools
-                          .get(rank % connectionCount)
-                          .openBank(table.getRegion(), firstBankId + rank))
-              .toList();
+          hasConnectionPerBank
+              ? bankConnections.openBanks(
+                  table.getRegion(), firstBankId, directory.getBankCount(region))
+              : IntStream.range(0, directory.getBankCount(region))
+                  .mapToObj(
+                      rank ->
+                          pools
+                              .get(rank % connectionCount)
+                              .openBank(table.getRegion(), firstBankId + rank))
+                  .toList();
       generators.add(new LoadGenerator(table, plan.traffic().planReads(region), banks));
       IntStream.range(0, banks.size())
           .filter(plan.workload().traffic()::hasFeed)
@@ -180,7 +188,7 @@ final class ClientLoad implements AutoCloseable {
     for (Thread thread : threads) {
       thread.join();
     }
-    pools.forEach(ClientPool::close);
+    closeConnections();
     Polling.waitUntil(this::isFinished, CLOSE_TIMEOUT);
   }
 
@@ -197,8 +205,9 @@ final class ClientLoad implements AutoCloseable {
   /** Returns the numbers of requests and of transfers that the banks have signed so far. */
   SigningCounts countSigned() {
     List<ClientStatistics> statistics =
-        pools.stream()
-            .flatMap(pool -> pool.getOpenConnections().stream())
+        Stream.concat(
+                pools.stream().flatMap(pool -> pool.getOpenConnections().stream()),
+                bankConnections.getOpenConnections().stream())
             .map(RegionConnection::getStatistics)
             .toList();
     return new SigningCounts(
@@ -209,7 +218,12 @@ final class ClientLoad implements AutoCloseable {
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
+    closeConnections();
+  }
+
+  private void closeConnections() {
     pools.forEach(ClientPool::close);
+    bankConnections.close();
   }
 
   record SigningCounts(long requestCount, long transferCount) {}

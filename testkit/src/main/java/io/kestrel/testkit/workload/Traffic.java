@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param regionShares each genesis region's share of the rate, in topology order; the sum is 1
  * @param feedShare the share of each region's banks that read their feed
+ * @param connectionPerBank whether each bank has its own SDK connection
  */
 public record Traffic(
     RateCurve rate,
@@ -20,7 +21,8 @@ public record Traffic(
     double conflictShare,
     double overdraftShare,
     double readsPerSecond,
-    double feedShare) {
+    double feedShare,
+    boolean connectionPerBank) {
 
   /** The layout of transfer IDs. */
   public enum IdKind {
@@ -46,7 +48,8 @@ public record Traffic(
         conflictShare,
         overdraftShare,
         readsPerSecond,
-        feedShare);
+        feedShare,
+        connectionPerBank);
   }
 
   /** Returns whether the bank of this rank in its region reads its feed. Rank 0 is the busiest. */

@@ -171,7 +171,8 @@ public final class WorkloadParser {
             "conflict_share",
             "overdraft_share",
             "reads_per_s",
-            "feed_share"));
+            "feed_share",
+            "connection_per_bank"));
     return new Traffic(
         table
             .getChild("rate")
@@ -190,7 +191,8 @@ public final class WorkloadParser {
         table.getChild("conflict_share").getNumber(0, 1, 0),
         table.getChild("overdraft_share").getNumber(0, 1, 0),
         table.getChild("reads_per_s").getNumber(0, 1_000_000, 0),
-        table.getChild("feed_share").getNumber(0, 1, 0));
+        table.getChild("feed_share").getNumber(0, 1, 0),
+        table.getChild("connection_per_bank").readOrDefault(false, TomlValue::getBoolean));
   }
 
   private static RateCurve parseRateCurve(TomlValue array) {
