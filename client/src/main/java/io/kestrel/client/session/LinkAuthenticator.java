@@ -43,6 +43,10 @@ final class LinkAuthenticator {
     return principals.get(Math.floorMod(candidateIndex++, principals.size()));
   }
 
+  boolean hasAcceptedPrincipal() {
+    return acceptedPrincipal != null;
+  }
+
   boolean isAnnounced(Principal principal) {
     return announcedPrincipals.contains(principal);
   }

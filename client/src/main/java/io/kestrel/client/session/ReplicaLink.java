@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.kestrel.client.transport.FrameListener;
 import io.kestrel.client.transport.FrameStream;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfigurationProofs;
@@ -18,6 +19,7 @@ import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
@@ -48,12 +50,17 @@ public final class ReplicaLink implements FrameListener {
 
   private static final int PROTOCOL_VERSION = 1;
 
-  // A replica pushes its state every 250 ms, and a tick is 100 ms.
+  private static final int MIN_PUSH_INTERVAL_MILLIS = 250;
+  private static final int MAX_PUSH_INTERVAL_MILLIS = 2_500;
+
+  // A tick is 100 ms. Silence counts from the last frame, less the excess of the announced interval
+  // over the minimum.
   private static final int UNRESPONSIVE_TICK_COUNT = 6;
   private static final int STALE_STATE_TICK_COUNT = 15;
   private static final int CONNECT_TICK_COUNT = 25;
   private static final int DISCONNECT_TICK_COUNT = 80;
   private static final int MAX_RECONNECT_TICK_COUNT = 10;
+  private static final int AUTHENTICATE_TICK_COUNT = 20;
 
   private static final CallListener IGNORING_LISTENER =
       new CallListener() {
@@ -78,6 +85,8 @@ public final class ReplicaLink implements FrameListener {
   private @Nullable Failure lastDisconnect;
   private long stateArrivalNanos;
   private int silentTickCount;
+  private int excessTickCount;
+  private int anonymousTickCount;
   private int feedSilentTickCount = UNRESPONSIVE_TICK_COUNT;
   private int reconnectTickCount;
 
@@ -131,6 +140,12 @@ public final class ReplicaLink implements FrameListener {
     return current == null ? 0 : Math.max(0, current.getChainTimeMillis() + ageMillis);
   }
 
+  boolean mayHaveEpochAfter(Configuration known) {
+    return state == null
+        || known.clusterId() >= state.getClusterEpochsCount()
+        || state.getClusterEpochs(known.clusterId()) > known.epoch();
+  }
+
   boolean acceptsWrites() {
     ReplicaState current = getState();
     return current != null && !current.hasWriteRefusal();
@@ -162,6 +177,14 @@ public final class ReplicaLink implements FrameListener {
       connect();
     } else if (silentTickCount >= DISCONNECT_TICK_COUNT) {
       onClosed("it has sent nothing for " + silentTickCount * Router.TICK_MILLIS + " ms");
+    } else if (authenticator != null && !authenticator.hasAcceptedPrincipal()) {
+      // A replica closes a stream without a principal, and this one may carry no call for long.
+      if (++anonymousTickCount % AUTHENTICATE_TICK_COUNT == 0) {
+        startCall(
+            null,
+            ClientFrame.newBuilder().setAuthenticate(Authenticate.getDefaultInstance()),
+            IGNORING_LISTENER);
+      }
     }
   }
 
@@ -243,13 +266,7 @@ public final class ReplicaLink implements FrameListener {
 
   private void handlePush(ServerFrame frame) {
     switch (frame.getBodyCase()) {
-      case STATE -> {
-        state = frame.getState();
-        stateArrivalNanos = environment.getNowNanos();
-        silentTickCount = 0;
-        reconnectTickCount = 0;
-        pushHandler.onState(this);
-      }
+      case STATE -> acceptState(frame.getState());
       case RECEIPTS -> dispatchEntries(frame.getReceipts());
       case FEED -> {
         feedSilentTickCount = 0;
@@ -262,8 +279,20 @@ public final class ReplicaLink implements FrameListener {
     }
   }
 
+  private void acceptState(ReplicaState pushed) {
+    state = pushed;
+    stateArrivalNanos = environment.getNowNanos();
+    int intervalMillis = Math.min(pushed.getPushIntervalMillis(), MAX_PUSH_INTERVAL_MILLIS);
+    int excessMillis =
+        Math.max(intervalMillis, MIN_PUSH_INTERVAL_MILLIS) - MIN_PUSH_INTERVAL_MILLIS;
+    excessTickCount = (int) ((excessMillis + Router.TICK_MILLIS - 1) / Router.TICK_MILLIS);
+    silentTickCount = -excessTickCount;
+    reconnectTickCount = 0;
+    pushHandler.onState(this);
+  }
+
   private void dispatchEntries(ProvenEntries entries) {
-    silentTickCount = 0;
+    silentTickCount = -excessTickCount;
     Certified<Checkpoint> checkpoint = null;
     for (CallRange callRange : entries.getRangesList()) {
       Call call = calls.get(callRange.getCallId());
@@ -347,6 +376,7 @@ public final class ReplicaLink implements FrameListener {
     stream = null;
     authenticator = null;
     state = null;
+    excessTickCount = 0;
     lastDisconnect = failure;
     silentTickCount = 0;
     reconnectTickCount = Math.min(2 * reconnectTickCount + 1, MAX_RECONNECT_TICK_COUNT);

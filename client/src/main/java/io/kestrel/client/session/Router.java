@@ -187,9 +187,20 @@ public final class Router {
       seeds.close();
     }
     if (tick % REFRESH_TICK_COUNT == 0) {
-      listActiveClusters().forEach(cluster -> refreshConfiguration(cluster.getClusterId()));
+      listActiveClusters().forEach(this::refreshIfBehind);
     }
     reportChange();
+  }
+
+  /** Asks only the replicas whose state does not rule out that they have a newer configuration. */
+  private void refreshIfBehind(ClusterRecord cluster) {
+    int clusterId = cluster.getClusterId();
+    configurationFollower.fetchProofs(
+        clusterId,
+        () ->
+            listProofSources(clusterId).stream()
+                .filter(link -> link.mayHaveEpochAfter(trustedState.getConfiguration(clusterId)))
+                .toList());
   }
 
   /** A session fetches its own cluster's proofs from its own links, so those are left out. */

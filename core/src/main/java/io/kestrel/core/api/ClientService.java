@@ -13,7 +13,6 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
@@ -26,8 +25,8 @@ import java.util.function.Supplier;
 
 /** Serves the client protocol from one replica's executed state. Used on the replica thread. */
 public final class ClientService implements SessionAcceptor, ExecutionListener {
-  /** The period of status pushes, and the unit of every limit that is named in ticks. */
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** The shortest period of state pushes, and the unit of every limit that is named in ticks. */
+  static final int TICK_MILLIS = 250;
 
   /** The parts of the replica that clients read and write through. */
   public record Backend(
@@ -46,7 +45,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   private final CallRouter router;
   private final SessionTable sessions;
   private long executedTimeMillis;
-  private boolean pushedWriteRefusal;
+  private boolean refusesWrites;
 
   public ClientService(
       SigningContext signing, Backend backend, ReplicaStorage storage, Environment environment) {
@@ -95,7 +94,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   /** Starts the timers, once the replica has recovered its state and started its network. */
   public void start() {
     advanceCheckpoint();
-    scheduler.schedulePeriodically(TICK_NANOS, this::onTick);
+    scheduler.schedulePeriodically(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
   }
 
   /** Sets the source of {@code OperatorStatus.details_json}, which runs on the replica thread. */
@@ -142,8 +141,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     }
     advanceCheckpoint();
     router.steps().onExecutionAdvanced();
-    if (endsNetworkEpoch || pushedWriteRefusal == (state.findWriteRefusal() == null)) {
-      pushState();
+    if (updateWriteRefusal() || endsNetworkEpoch) {
+      sessions.pushStateChange();
     }
   }
 
@@ -157,10 +156,9 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   private void onTick() {
     certifier.onTick();
-    sessions.onTick();
     router.submissions().failExpired(executedTimeMillis);
     router.feeds().maintain();
-    pushState();
+    sessions.onTick(updateWriteRefusal());
   }
 
   private void advanceCheckpoint() {
@@ -175,20 +173,21 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     router.feeds().maintain();
   }
 
-  private void pushState() {
-    ReplicaState replicaState = state.describeReplica();
-    pushedWriteRefusal = replicaState.hasWriteRefusal();
-    sessions.broadcast(ServerFrame.newBuilder().setState(replicaState), _ -> true);
+  /** Returns whether the replica has begun or ceased to refuse writes since the last call. */
+  private boolean updateWriteRefusal() {
+    boolean wasRefusing = refusesWrites;
+    refusesWrites = state.findWriteRefusal() != null;
+    return refusesWrites != wasRefusing;
   }
 
   /** Saves clients a round trip before they can verify the new epoch's first receipts. */
   private void pushConfigurationProof(long endedEpoch) {
     if (!sessions.isEmpty()) {
-      sessions.broadcast(
+      sessions.broadcastDeferred(
           ServerFrame.newBuilder()
               .setConfigurationProofs(
-                  router.configurations().readNewestProof(state.getClusterId(), endedEpoch)),
-          session -> !session.credentials.isEmpty());
+                  router.configurations().readNewestProof(state.getClusterId(), endedEpoch))
+              .build());
     }
   }
 }

@@ -24,6 +24,8 @@ final class ClientSession {
   final ProofQueue feed;
 
   private int unauthenticatedTicks;
+  private int elapsedTicks;
+  private int intervalTicks;
 
   ClientSession(
       Outbox outbox,
@@ -47,15 +49,27 @@ final class ClientSession {
     return credentials.getPermissions();
   }
 
+  int getIntervalTicks() {
+    return intervalTicks;
+  }
+
   void onWritable() {
     outbox.onWritable();
     resumeQueues();
   }
 
-  void onTick() {
-    outbox.onTick();
+  /** Counts a tick, and returns whether the interval that the last state announced has ended. */
+  boolean countTick() {
+    return ++elapsedTicks >= intervalTicks;
+  }
+
+  /** Applies the timeouts to the ticks that have elapsed, and starts the next interval. */
+  void startInterval(int tickCount) {
+    outbox.onTicks(elapsedTicks);
     resumeQueues();
-    unauthenticatedTicks = credentials.isEmpty() ? unauthenticatedTicks + 1 : 0;
+    unauthenticatedTicks = credentials.isEmpty() ? unauthenticatedTicks + elapsedTicks : 0;
+    elapsedTicks = 0;
+    intervalTicks = tickCount;
     if (unauthenticatedTicks > MAX_UNAUTHENTICATED_TICKS) {
       outbox.closeWithFailure(
           ErrorCode.UNAUTHENTICATED, "the session has had no valid principal for 60 s");

@@ -1,6 +1,7 @@
 package io.kestrel.core.api;
 
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.WriteAvailability;
@@ -82,6 +83,10 @@ final class ExecutedState {
             .setEpoch(getEpoch())
             .setLedgerSize(getSize())
             .setNetworkEpoch(ledger.getTopology().networkEpoch());
+    for (ClusterState cluster : ledger.getClusters()) {
+      Configuration configuration = cluster.findConfiguration();
+      state.addClusterEpochs(configuration == null ? 0 : configuration.epoch());
+    }
     Failure refusal = findWriteRefusal();
     return (refusal == null ? state : state.setWriteRefusal(refusal)).build();
   }

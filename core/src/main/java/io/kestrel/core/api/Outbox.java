@@ -4,6 +4,8 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Diagnostics;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** The sending side of one session, and the owner of its closed state. */
 final class Outbox {
@@ -14,6 +16,7 @@ final class Outbox {
 
   private final FrameSink sink;
   private final Diagnostics diagnostics;
+  private final Queue<ServerFrame> deferredFrames = new ArrayDeque<>(1);
   private int unreadFrameCount;
   private int unwritableTicks;
   private boolean closed;
@@ -39,8 +42,16 @@ final class Outbox {
     if (unreadFrameCount > MAX_UNREAD_FRAME_COUNT) {
       closeSlowConsumer();
     } else {
+      while (!deferredFrames.isEmpty()) {
+        sink.send(deferredFrames.remove());
+      }
       sink.send(frame.build());
     }
+  }
+
+  /** Sends {@code frame} ahead of the next one, which is the next periodic state at the latest. */
+  void sendDeferred(ServerFrame frame) {
+    deferredFrames.add(frame);
   }
 
   void sendFailure(long callId, Failure failure) {
@@ -52,8 +63,8 @@ final class Outbox {
     unwritableTicks = 0;
   }
 
-  void onTick() {
-    unwritableTicks = sink.isWritable() ? 0 : unwritableTicks + 1;
+  void onTicks(int tickCount) {
+    unwritableTicks = sink.isWritable() ? 0 : unwritableTicks + tickCount;
     if (unwritableTicks > MAX_UNWRITABLE_TICKS) {
       closeSlowConsumer();
     }

@@ -13,15 +13,13 @@ import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SessionChallenge;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** The open sessions of one replica, and the principals that they have authenticated. */
 final class SessionTable {
   static final int PROTOCOL_VERSION = 1;
-  static final int MAX_SESSION_COUNT = 4_096;
+  static final int MAX_SESSION_COUNT = 20_000;
 
   private final PublicKey identityKey;
   private final SigningContext signing;
@@ -30,6 +28,7 @@ final class SessionTable {
   private final EntryStore store;
   private final Environment environment;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
+  private final StatePusher statePusher;
 
   /** Only a key that the ledger lists adds one, so the ledger's registry bounds their number. */
   private final Map<String, Principal> principals = new HashMap<>();
@@ -47,6 +46,8 @@ final class SessionTable {
     this.certifier = certifier;
     this.store = store;
     this.environment = environment;
+    this.statePusher =
+        new StatePusher(router.state(), environment.scheduler(), sessions, this::removeSession);
   }
 
   Session openSession(FrameSink sink) {
@@ -67,7 +68,7 @@ final class SessionTable {
     } else {
       sessions.add(session);
       session.outbox.send(ServerFrame.newBuilder().setHello(createHello(challenge)));
-      session.outbox.send(ServerFrame.newBuilder().setState(router.state().describeReplica()));
+      statePusher.pushFirstState(session);
     }
     return new TransportHandle(session);
   }
@@ -76,26 +77,28 @@ final class SessionTable {
     return sessions.isEmpty();
   }
 
-  /** Pushes a frame that a client can do without, so sessions with a backlog are skipped. */
-  void broadcast(ServerFrame.Builder frame, Predicate<ClientSession> isRecipient) {
-    for (ClientSession session : List.copyOf(sessions)) {
-      if (session.outbox.isWritable() && isRecipient.test(session)) {
-        session.outbox.send(frame);
+  /**
+   * Pushes a frame to each authenticated session, ahead of its next frame. A client can do without
+   * it, so sessions with a backlog are skipped.
+   */
+  void broadcastDeferred(ServerFrame frame) {
+    for (ClientSession session : sessions) {
+      if (session.outbox.isWritable() && !session.credentials.isEmpty()) {
+        session.outbox.sendDeferred(frame);
       }
     }
+  }
+
+  void pushStateChange() {
+    statePusher.pushChange();
   }
 
   void removeRevokedCredentials() {
     sessions.forEach(session -> session.credentials.removeRevoked());
   }
 
-  void onTick() {
-    for (ClientSession session : List.copyOf(sessions)) {
-      session.onTick();
-      if (session.outbox.isClosed()) {
-        removeSession(session);
-      }
-    }
+  void onTick(boolean hasStateChanged) {
+    statePusher.onTick(hasStateChanged);
   }
 
   private Principal getOrAddPrincipal(String name) {

@@ -16,10 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 
-/**
- * The gRPC server. Its connections and calls run on the replica thread, so a frame reaches its
- * session without a thread hand-off; only accepting runs on the background loop.
- */
+/** The gRPC server. It accepts on the background loop, and {@link ApiLoopGroup} does the rest. */
 public final class ApiEndpoint implements AutoCloseable {
   private static final int MAX_STREAMS_PER_CONNECTION = 16;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
@@ -28,8 +25,10 @@ public final class ApiEndpoint implements AutoCloseable {
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 20;
   private static final int KEEPALIVE_SECONDS = 20;
   private static final int STREAMLESS_TIMEOUT_SECONDS = 30;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final ConnectionLimiter limiter;
+  private final ApiLoopGroup connectionLoops;
   private final Server server;
 
   /** Starts listening on {@code address}. */
@@ -41,17 +40,19 @@ public final class ApiEndpoint implements AutoCloseable {
       SessionAcceptor acceptor,
       Diagnostics diagnostics)
       throws IOException {
-    limiter = new ConnectionLimiter(diagnostics);
+    limiter = new ConnectionLimiter(loops.getReplicaLoop(), diagnostics);
+    connectionLoops = new ApiLoopGroup(loops.getReplicaLoop());
+    SessionEventQueue events = new SessionEventQueue(loops.getReplicaLoop(), replicaThread);
     ServerServiceDefinition service =
         ServerServiceDefinition.builder(KestrelGrpc.SERVICE_NAME)
             .addMethod(
                 SessionMethod.DESCRIPTOR,
-                (call, _) -> SessionStream.open(call, acceptor, replicaThread, limiter))
+                (call, _) -> SessionStream.open(call, acceptor, events, limiter))
             .build();
     server =
         NettyServerBuilder.forAddress(address)
             .bossEventLoopGroup(loops.getBackgroundLoop())
-            .workerEventLoopGroup(loops.getReplicaLoop())
+            .workerEventLoopGroup(connectionLoops)
             .channelFactory(this::createServerChannel)
             .withChildOption(ChannelOption.ALLOCATOR, limiter.getAllocator())
             .directExecutor()
@@ -90,5 +91,8 @@ public final class ApiEndpoint implements AutoCloseable {
   @Override
   public void close() {
     server.shutdownNow();
+    connectionLoops
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 }

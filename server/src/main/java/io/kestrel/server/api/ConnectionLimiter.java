@@ -7,19 +7,20 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.net.SocketAddress;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what clients take from ordering, which shares their thread and the process's direct
- * memory: the rate of handshakes, the number of connections, and the size of all their buffers. It
- * is a handler of the listening channel.
+ * Bounds what clients take from ordering, which shares a thread with some of them and the process's
+ * direct memory: the rate of handshakes, the number of connections, and the size of all their
+ * buffers. It is a handler of the listening channel.
  */
 final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final int MAX_CONNECTION_COUNT = 20_000;
@@ -28,17 +29,21 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** Above this, connections without a principal are closed, so they never fill the rest. */
   private static final int EVICTION_BUFFER_BYTES = 64 << 20;
 
-  /** The delay after each accepted connection. Further ones wait in the kernel's backlog. */
-  private static final long ACCEPT_INTERVAL_MICROS = 2_000;
+  // The delay after each accepted connection, by its thread. Further ones wait in the kernel's
+  // backlog.
+  private static final long REPLICA_LOOP_ACCEPT_INTERVAL_MICROS = 2_000;
+  private static final long API_LOOP_ACCEPT_INTERVAL_MICROS = 500;
 
+  private final EventLoop replicaLoop;
   private final Diagnostics diagnostics;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final PooledByteBufAllocator allocator = new PooledByteBufAllocator(true);
 
-  /** By remote address. Used on the replica thread. */
-  private final Map<SocketAddress, Channel> unauthenticatedChannels = new HashMap<>();
+  /** By remote address. */
+  private final Map<SocketAddress, Channel> unauthenticatedChannels = new ConcurrentHashMap<>();
 
-  ConnectionLimiter(Diagnostics diagnostics) {
+  ConnectionLimiter(EventLoop replicaLoop, Diagnostics diagnostics) {
+    this.replicaLoop = replicaLoop;
     this.diagnostics = diagnostics;
   }
 
@@ -49,7 +54,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   /** Notes that a session of the connection from {@code remoteAddress} has a principal. */
   void markAuthenticated(@Nullable SocketAddress remoteAddress) {
-    unauthenticatedChannels.remove(remoteAddress);
+    if (remoteAddress != null) {
+      unauthenticatedChannels.remove(remoteAddress);
+    }
   }
 
   int getConnectionCount() {
@@ -59,24 +66,29 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     ChannelConfig listenerConfig = context.channel().config().setAutoRead(false);
-    var _ =
-        context
-            .executor()
-            .schedule(
-                () -> listenerConfig.setAutoRead(true),
-                ACCEPT_INTERVAL_MICROS,
-                TimeUnit.MICROSECONDS);
     Channel channel = (Channel) accepted;
     if (connectionCount.get() >= MAX_CONNECTION_COUNT) {
       diagnostics.recordRejection(
           "api_connection_refused", "connectionCount=%d is at its limit", MAX_CONNECTION_COUNT);
       channel.unsafe().closeForcibly();
+      resumeAccepting(listenerConfig, context.channel().eventLoop());
       return;
     }
     connectionCount.incrementAndGet();
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     channel.pipeline().addFirst(new BufferLimiter());
     context.fireChannelRead(channel);
+    resumeAccepting(listenerConfig, channel.eventLoop());
+  }
+
+  /** Uses the timer of the loop that runs the handshake, so a busy loop gets fewer of them. */
+  private void resumeAccepting(ChannelConfig listenerConfig, EventLoop loop) {
+    long delayMicros =
+        loop.equals(replicaLoop)
+            ? REPLICA_LOOP_ACCEPT_INTERVAL_MICROS
+            : API_LOOP_ACCEPT_INTERVAL_MICROS;
+    var _ =
+        loop.schedule(() -> listenerConfig.setAutoRead(true), delayMicros, TimeUnit.MICROSECONDS);
   }
 
   /** Returns whether the clients' buffers exceed {@code limitBytes}. */
@@ -94,7 +106,10 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         allocator.pinnedDirectMemory(),
         limitBytes);
     // From the head of the pipeline: gRPC would wait for the open streams to end.
-    var _ = channel.pipeline().firstContext().close();
+    ChannelHandlerContext head = channel.pipeline().firstContext();
+    if (head != null) {
+      var _ = head.close();
+    }
   }
 
   /**

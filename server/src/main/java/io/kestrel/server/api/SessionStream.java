@@ -9,20 +9,20 @@ import io.kestrel.core.api.Session;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ServerFrame;
-import io.kestrel.server.runtime.ReplicaThread;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects one gRPC stream to its session, on the replica thread. Calls are read only while the
- * client reads its answers; otherwise the HTTP/2 window fills and stops the client.
+ * Connects one gRPC stream to its session. gRPC calls the listener on the connection's thread, and
+ * all else runs on the replica thread. Calls are read only while the client reads its answers;
+ * otherwise the HTTP/2 window fills and stops the client.
  */
 final class SessionStream extends ServerCall.Listener<ClientFrame> implements FrameSink {
   private static final int MAX_UNSENT_BYTES = 1 << 20;
   private static final int FRAMES_PER_REQUEST = 16;
 
   private final ServerCall<ClientFrame, ServerFrame> call;
-  private final ReplicaThread replicaThread;
+  private final SessionEventQueue events;
   private final ConnectionLimiter limiter;
   private @Nullable Session session;
   private boolean authenticated;
@@ -31,46 +31,58 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
 
   private SessionStream(
       ServerCall<ClientFrame, ServerFrame> call,
-      ReplicaThread replicaThread,
+      SessionEventQueue events,
       ConnectionLimiter limiter) {
     this.limiter = limiter;
     this.call = call;
-    this.replicaThread = replicaThread;
+    this.events = events;
   }
 
   static SessionStream open(
       ServerCall<ClientFrame, ServerFrame> call,
       SessionAcceptor acceptor,
-      ReplicaThread replicaThread,
+      SessionEventQueue events,
       ConnectionLimiter limiter) {
-    SessionStream stream = new SessionStream(call, replicaThread, limiter);
+    SessionStream stream = new SessionStream(call, events, limiter);
     call.setOnReadyThreshold(MAX_UNSENT_BYTES);
     call.sendHeaders(new Metadata());
-    replicaThread.dispatch(() -> stream.session = acceptor.openSession(stream));
-    stream.requestFrames();
+    events.submitEvent(
+        0,
+        () -> {
+          stream.session = acceptor.openSession(stream);
+          stream.requestFrames();
+        });
     return stream;
   }
 
   @Override
   public void onMessage(ClientFrame frame) {
-    requestedFrameCount--;
-    if (!ended) {
-      notifySession(target -> deliverFrame(target, frame));
-      requestFrames();
-    }
+    events.submitEvent(
+        frame.getSerializedSize(),
+        () -> {
+          requestedFrameCount--;
+          if (!ended) {
+            notifySession(target -> deliverFrame(target, frame));
+            requestFrames();
+          }
+        });
   }
 
   @Override
   public void onReady() {
-    if (!ended) {
-      notifySession(Session::onWritable);
-      requestFrames();
-    }
+    events.submitEvent(
+        0,
+        () -> {
+          if (!ended) {
+            notifySession(Session::onWritable);
+            requestFrames();
+          }
+        });
   }
 
   @Override
   public void onHalfClose() {
-    close();
+    events.submitEvent(0, this::close);
   }
 
   @Override
@@ -80,8 +92,12 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
 
   @Override
   public void onComplete() {
-    ended = true;
-    notifySession(Session::close);
+    events.submitEvent(
+        0,
+        () -> {
+          ended = true;
+          notifySession(Session::close);
+        });
   }
 
   @Override
@@ -120,9 +136,8 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
   }
 
   private void notifySession(Consumer<Session> event) {
-    Session target = session;
-    if (target != null) {
-      replicaThread.dispatch(() -> event.accept(target));
+    if (session != null) {
+      event.accept(session);
     }
   }
 }

@@ -34,13 +34,16 @@ public final class EventLoops implements AutoCloseable {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
-  private static EventLoopGroup createGroup(String name) {
-    IoHandlerFactory handlerFactory =
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-    return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), handlerFactory);
+  public static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  /** Returns the loop that runs the state machines, the ordering connections and the API. */
+  private static EventLoopGroup createGroup(String name) {
+    return new MultiThreadIoEventLoopGroup(
+        1, new DefaultThreadFactory(name, true), createIoHandlerFactory());
+  }
+
+  /** Returns the loop that runs the state machines, the ordering connections and a few clients. */
   public EventLoop getReplicaLoop() {
     return replicaGroup.next();
   }

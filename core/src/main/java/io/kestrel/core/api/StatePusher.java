@@ -1,0 +1,121 @@
+package io.kestrel.core.api;
+
+import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Pushes the replica's state to its sessions. Every bank of a region has a session with every
+ * voter, so the interval grows with their number, and the pushes leave in slices between which
+ * ordering runs (journal/connected-banks.md).
+ */
+final class StatePusher {
+  private static final int TARGET_PUSHES_PER_TICK = 256;
+
+  /** With this interval a client still refuses writes within 5 s when all its voters hang. */
+  private static final int MAX_INTERVAL_TICKS = 10;
+
+  // One tick has 4,000 pushes, twice what the largest number of sessions needs.
+  private static final int SLICE_SESSION_COUNT = 32;
+  private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final ExecutedState state;
+  private final Scheduler scheduler;
+
+  /** A view of the open sessions. */
+  private final Collection<ClientSession> sessions;
+
+  /** Is told of a session that is found closed when its interval ends. */
+  private final Consumer<ClientSession> closeListener;
+
+  private final SequencedSet<ClientSession> dueSessions = new LinkedHashSet<>();
+  private final SequencedSet<ClientSession> outdatedSessions = new LinkedHashSet<>();
+  private boolean isSliceScheduled;
+
+  StatePusher(
+      ExecutedState state,
+      Scheduler scheduler,
+      Collection<ClientSession> sessions,
+      Consumer<ClientSession> closeListener) {
+    this.closeListener = closeListener;
+    this.state = state;
+    this.scheduler = scheduler;
+    this.sessions = Collections.unmodifiableCollection(sessions);
+  }
+
+  void pushFirstState(ClientSession session) {
+    session.startInterval(computeIntervalTicks());
+    sendState(session, state.describeReplica());
+  }
+
+  /** Pushes the state to the sessions whose interval has ended, or to all if it has changed. */
+  void onTick(boolean hasChanged) {
+    if (hasChanged) {
+      outdatedSessions.addAll(sessions);
+    }
+    for (ClientSession session : sessions) {
+      if (session.countTick()) {
+        dueSessions.add(session);
+      }
+    }
+    pushUnlessScheduled();
+  }
+
+  /** Pushes a changed state to all sessions. Their intervals continue, and so stay staggered. */
+  void pushChange() {
+    outdatedSessions.addAll(sessions);
+    pushUnlessScheduled();
+  }
+
+  private void pushUnlessScheduled() {
+    if (!isSliceScheduled) {
+      pushSlice();
+    }
+  }
+
+  private void pushSlice() {
+    ReplicaState current = state.describeReplica();
+    for (int count = 0; count < SLICE_SESSION_COUNT && hasWaitingSessions(); count++) {
+      ClientSession session;
+      if (dueSessions.isEmpty()) {
+        session = outdatedSessions.removeFirst();
+      } else {
+        session = dueSessions.removeFirst();
+        outdatedSessions.remove(session);
+        session.startInterval(computeIntervalTicks());
+        if (session.outbox.isClosed()) {
+          closeListener.accept(session);
+        }
+      }
+      sendState(session, current);
+    }
+    isSliceScheduled = hasWaitingSessions();
+    if (isSliceScheduled) {
+      var _ = scheduler.schedule(SLICE_INTERVAL_NANOS, this::pushSlice);
+    }
+  }
+
+  private boolean hasWaitingSessions() {
+    return !dueSessions.isEmpty() || !outdatedSessions.isEmpty();
+  }
+
+  private int computeIntervalTicks() {
+    return Math.clamp(Math.ceilDiv(sessions.size(), TARGET_PUSHES_PER_TICK), 1, MAX_INTERVAL_TICKS);
+  }
+
+  /** A client can do without a state, so a session with a backlog is skipped. */
+  private static void sendState(ClientSession session, ReplicaState current) {
+    if (session.outbox.isWritable()) {
+      int intervalMillis = session.getIntervalTicks() * ClientService.TICK_MILLIS;
+      session.outbox.send(
+          ServerFrame.newBuilder()
+              .setState(current.toBuilder().setPushIntervalMillis(intervalMillis)));
+    }
+  }
+}
