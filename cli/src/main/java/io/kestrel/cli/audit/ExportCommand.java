@@ -2,13 +2,12 @@ package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
-import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.export.LedgerCsvWriter;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -47,11 +46,13 @@ final class ExportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Genesis genesis = source.readGenesis();
     Path dataDirectory = source.getDataDirectory();
-    Writer writer = Files.newBufferedWriter(outputFile, StandardOpenOption.CREATE_NEW);
+    OutputStream file = Files.newOutputStream(outputFile, StandardOpenOption.CREATE_NEW);
     long entryCount;
-    try (writer;
+    try (file;
         ProgressBar progress = output.startProgressBar("export")) {
-      entryCount = writeRows(dataDirectory, new LedgerCsvWriter(genesis, writer), progress);
+      LedgerCsvWriter csv = new LedgerCsvWriter(genesis, file);
+      entryCount = writeRows(dataDirectory, csv, progress);
+      csv.flush();
     } catch (IOException | RuntimeException exception) {
       // A truncated export would pass for a shorter ledger.
       Files.delete(outputFile);
@@ -69,7 +70,7 @@ final class ExportCommand implements Callable<Integer> {
         dataDirectory,
         (position, bytes) -> {
           try {
-            csv.writeEntry(position, Entry.fromBytes(bytes));
+            csv.writeEntry(bytes);
           } catch (IOException exception) {
             throw new UncheckedIOException(exception);
           }

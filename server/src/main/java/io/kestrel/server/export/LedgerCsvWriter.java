@@ -1,100 +1,88 @@
 package io.kestrel.server.export;
 
-import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.EntryOrigin;
-import io.kestrel.protocol.entry.MembershipEntry;
-import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.EntryKind;
+import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.TopologyEntry;
-import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.protocol.genesis.Topology;
-import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
- * Writes one CSV row per ledger entry. No cell needs quoting or can be a spreadsheet formula: names
- * are restricted by {@link Names}, and a reference, the only free content, is written in
- * hexadecimal.
+ * Writes a ledger as CSV. Decoding and formatting cost several times more than reading and writing,
+ * so they run on the common pool, in chunks. Not thread-safe.
  */
 public final class LedgerCsvWriter {
-  private static final String HEADER =
-      "position,kind,region,epoch,timestamp_ms,result,bank,transfer_id,payer_account,payee_account,"
-          + "amount,currency,reference_hex,detail\n";
-  private static final String EMPTY_TRANSFER_CELLS = ",,,,,,,,";
+  private static final int CHUNK_ENTRY_BYTES = 128 << 10;
+  private static final int MAX_PENDING_CHUNK_COUNT = 32;
 
-  private final Writer output;
+  private final OutputStream output;
   private final Map<Integer, String> regionNames = new HashMap<>();
-  private final StringBuilder row = new StringBuilder();
+  private final Queue<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
+  private List<byte[]> chunk = new ArrayList<>();
+  private int chunkBytes;
+  private long chunkPosition;
 
-  /** Writes the header row. The caller buffers and closes {@code output}. */
-  public LedgerCsvWriter(Genesis genesis, Writer output) throws IOException {
+  /** Writes the header row. The caller calls {@link #flush}, and closes {@code output}. */
+  public LedgerCsvWriter(Genesis genesis, OutputStream output) throws IOException {
     this.output = output;
     genesis.getClusters().forEach(cluster -> regionNames.put(regionNames.size(), cluster.name()));
-    output.write(HEADER);
+    output.write(CsvRowFormatter.HEADER.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Writes an entry. Call it in ledger order, since entries name the regions that were added. */
-  public void writeEntry(long position, Entry entry) throws IOException {
-    EntryOrigin origin = entry.origin();
-    row.setLength(0);
-    row.append(position).append(',').append(entry.getKind().getName()).append(',');
-    row.append(getRegionName(origin.clusterId())).append(',').append(origin.epoch()).append(',');
-    row.append(origin.timestampMillis()).append(',');
-    switch (entry) {
-      case TransferEntry transfer -> appendTransfer(transfer);
-      case CommandEntry command -> appendOther(command.result(), describeCommand(command));
-      case MembershipEntry membership -> appendOther(ResultCode.OK, describeMembership(membership));
-      case TopologyEntry topology -> {
-        topology
-            .additions()
-            .forEach(added -> regionNames.put(added.configuration().clusterId(), added.name()));
-        appendOther(ResultCode.OK, describeTopology(topology.topology()));
+  /**
+   * Adds the next encoded entry, counting from position 0. The caller must not change the array.
+   */
+  public void writeEntry(byte[] entry) throws IOException {
+    if (EntryLayout.getKind(entry) == EntryKind.TOPOLOGY
+        && Entry.fromBytes(entry) instanceof TopologyEntry topology) {
+      submitChunk();
+      topology
+          .additions()
+          .forEach(added -> regionNames.put(added.configuration().clusterId(), added.name()));
+    }
+    chunk.add(entry);
+    chunkBytes += entry.length;
+    if (chunkBytes >= CHUNK_ENTRY_BYTES) {
+      submitChunk();
+    }
+  }
+
+  /** Writes the rows of all entries that were added. */
+  public void flush() throws IOException {
+    submitChunk();
+    writeChunksBeyond(0);
+  }
+
+  private void submitChunk() throws IOException {
+    long firstPosition = chunkPosition;
+    List<byte[]> entries = chunk;
+    Map<Integer, String> names = Map.copyOf(regionNames);
+    pendingChunks.add(
+        CompletableFuture.supplyAsync(
+            () -> CsvRowFormatter.formatRows(firstPosition, entries, names)));
+    chunkPosition += entries.size();
+    chunk = new ArrayList<>(entries.size());
+    chunkBytes = 0;
+    writeChunksBeyond(MAX_PENDING_CHUNK_COUNT);
+  }
+
+  private void writeChunksBeyond(int pendingCount) throws IOException {
+    while (pendingChunks.size() > pendingCount) {
+      try {
+        output.write(pendingChunks.remove().join());
+      } catch (CompletionException exception) {
+        throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
       }
     }
-    output.append(row.append('\n'));
-  }
-
-  private void appendTransfer(TransferEntry entry) {
-    Transfer transfer = entry.transfer();
-    row.append(entry.result().getName()).append(',').append(entry.bankId()).append(',');
-    row.append(transfer.id()).append(',').append(transfer.payerAccount()).append(',');
-    row.append(transfer.payeeAccount()).append(',').append(transfer.amount()).append(',');
-    row.append(transfer.currency()).append(',');
-    HexFormat.of().formatHex(row, transfer.reference()).append(',');
-  }
-
-  private void appendOther(ResultCode result, String detail) {
-    row.append(result.getName()).append(EMPTY_TRANSFER_CELLS).append(detail);
-  }
-
-  private static String describeCommand(CommandEntry entry) {
-    return entry.getCommand().operations().stream()
-        .map(operation -> operation.getType().name().toLowerCase(Locale.ROOT))
-        .distinct()
-        .collect(Collectors.joining(" "));
-  }
-
-  private static String describeMembership(MembershipEntry entry) {
-    return entry.nextConfiguration().voters().stream()
-        .map(voter -> voter.member().name())
-        .collect(Collectors.joining(" ", "voters ", ""));
-  }
-
-  private String describeTopology(Topology topology) {
-    return topology.clusterIds().stream()
-        .map(this::getRegionName)
-        .collect(Collectors.joining(" ", "regions ", ""));
-  }
-
-  private String getRegionName(int clusterId) {
-    String name = regionNames.get(clusterId);
-    return name != null ? name : Integer.toString(clusterId);
   }
 }

@@ -14,8 +14,8 @@ import io.kestrel.testkit.history.TransferFields;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -56,23 +56,26 @@ record StoredLedger(LedgerTable table, Map<Long, String> rootsBySize) {
   static StoredLedger readAndExport(
       EntrySource source, Genesis genesis, int size, BitSet rootSizes, Path outputDirectory)
       throws IOException {
-    try (Writer output = Files.newBufferedWriter(outputDirectory.resolve("ledger.csv"));
+    try (OutputStream output = Files.newOutputStream(outputDirectory.resolve("ledger.csv"));
         DataOutputStream binary =
             new DataOutputStream(
                 new BufferedOutputStream(
                     Files.newOutputStream(outputDirectory.resolve("ledger.bin"))))) {
       writeWithLength(binary, genesis.toBytes());
       LedgerCsvWriter csv = new LedgerCsvWriter(genesis, output);
-      return read(
-          source,
-          size,
-          rootSizes,
-          (position, bytes) -> {
-            if (position < size) {
-              writeRow(csv, position, Entry.fromBytes(bytes));
-            }
-            writeWithLength(binary, bytes);
-          });
+      StoredLedger ledger =
+          read(
+              source,
+              size,
+              rootSizes,
+              (position, bytes) -> {
+                if (position < size) {
+                  writeRow(csv, bytes);
+                }
+                writeWithLength(binary, bytes);
+              });
+      csv.flush();
+      return ledger;
     }
   }
 
@@ -96,9 +99,9 @@ record StoredLedger(LedgerTable table, Map<Long, String> rootsBySize) {
     }
   }
 
-  private static void writeRow(LedgerCsvWriter csv, long position, Entry entry) {
+  private static void writeRow(LedgerCsvWriter csv, byte[] entry) {
     try {
-      csv.writeEntry(position, entry);
+      csv.writeEntry(entry);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

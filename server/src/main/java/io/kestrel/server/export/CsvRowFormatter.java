@@ -1,0 +1,100 @@
+package io.kestrel.server.export;
+
+import io.kestrel.protocol.entry.CommandEntry;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.EntryOrigin;
+import io.kestrel.protocol.entry.MembershipEntry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TopologyEntry;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.transfer.Transfer;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Formats one CSV row per ledger entry. No cell needs quoting or can be a spreadsheet formula:
+ * names are restricted by {@link Names}, and a reference, the only free content, is written in
+ * hexadecimal.
+ */
+final class CsvRowFormatter {
+  static final String HEADER =
+      "position,kind,region,epoch,timestamp_ms,result,bank,transfer_id,payer_account,payee_account,"
+          + "amount,currency,reference_hex,detail\n";
+  private static final String EMPTY_TRANSFER_CELLS = ",,,,,,,,";
+  private static final int TYPICAL_ROW_BYTES = 192;
+
+  private final Map<Integer, String> regionNames;
+  private final StringBuilder rows;
+
+  private CsvRowFormatter(Map<Integer, String> regionNames, int rowCount) {
+    this.regionNames = regionNames;
+    this.rows = new StringBuilder(rowCount * TYPICAL_ROW_BYTES);
+  }
+
+  /** Returns the rows of consecutive encoded entries. {@code regionNames} is by cluster ID. */
+  static byte[] formatRows(
+      long firstPosition, List<byte[]> entries, Map<Integer, String> regionNames) {
+    CsvRowFormatter formatter = new CsvRowFormatter(regionNames, entries.size());
+    for (int index = 0; index < entries.size(); index++) {
+      formatter.appendRow(firstPosition + index, Entry.fromBytes(entries.get(index)));
+    }
+    return formatter.rows.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private void appendRow(long position, Entry entry) {
+    EntryOrigin origin = entry.origin();
+    rows.append(position).append(',').append(entry.getKind().getName()).append(',');
+    rows.append(getRegionName(origin.clusterId())).append(',').append(origin.epoch()).append(',');
+    rows.append(origin.timestampMillis()).append(',');
+    switch (entry) {
+      case TransferEntry transfer -> appendTransfer(transfer);
+      case CommandEntry command -> appendOther(command.result(), describeCommand(command));
+      case MembershipEntry membership -> appendOther(ResultCode.OK, describeMembership(membership));
+      case TopologyEntry topology ->
+          appendOther(ResultCode.OK, describeTopology(topology.topology()));
+    }
+    rows.append('\n');
+  }
+
+  private void appendTransfer(TransferEntry entry) {
+    Transfer transfer = entry.transfer();
+    rows.append(entry.result().getName()).append(',').append(entry.bankId()).append(',');
+    rows.append(transfer.id()).append(',').append(transfer.payerAccount()).append(',');
+    rows.append(transfer.payeeAccount()).append(',').append(transfer.amount()).append(',');
+    rows.append(transfer.currency()).append(',');
+    HexFormat.of().formatHex(rows, transfer.reference()).append(',');
+  }
+
+  private void appendOther(ResultCode result, String detail) {
+    rows.append(result.getName()).append(EMPTY_TRANSFER_CELLS).append(detail);
+  }
+
+  private static String describeCommand(CommandEntry entry) {
+    return entry.getCommand().operations().stream()
+        .map(operation -> operation.getType().name().toLowerCase(Locale.ROOT))
+        .distinct()
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String describeMembership(MembershipEntry entry) {
+    return entry.nextConfiguration().voters().stream()
+        .map(voter -> voter.member().name())
+        .collect(Collectors.joining(" ", "voters ", ""));
+  }
+
+  private String describeTopology(Topology topology) {
+    return topology.clusterIds().stream()
+        .map(this::getRegionName)
+        .collect(Collectors.joining(" ", "regions ", ""));
+  }
+
+  private String getRegionName(int clusterId) {
+    String name = regionNames.get(clusterId);
+    return name != null ? name : Integer.toString(clusterId);
+  }
+}
