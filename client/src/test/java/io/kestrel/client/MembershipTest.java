@@ -8,6 +8,7 @@ import io.kestrel.client.scripted.ScriptedCluster;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.session.Failures;
 import io.kestrel.protocol.api.Acknowledgement;
+import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
@@ -96,6 +97,30 @@ class MembershipTest extends ScriptedTestBase {
 
     assertThat(await(connection.awaitReady(), Duration.ofSeconds(3)))
         .isEqualTo(getHome().getConfiguration());
+  }
+
+  @Test
+  void fetchesProofsOfAnotherRegionOnlyWhenAStateShowsANewerEpoch() {
+    RegionConnection connection = openConnection(createBuilder());
+    openActiveBank(connection);
+    List<ClientFrame> fetches = new ArrayList<>();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            if (call.hasGetConfigurationProofs()) {
+              fetches.add(call);
+            }
+            return null;
+          });
+    }
+    scheduler.advance(Duration.ofSeconds(20));
+    assertThat(fetches).isEmpty();
+
+    replaceVoter(network.getCluster(1), 0);
+    scheduler.advance(Duration.ofSeconds(20));
+
+    assertThat(fetches).hasSize(1);
+    assertThat(await(connection.getConfiguration(1, 0)).epoch()).isPositive();
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalTest extends ScriptedTestBase {
   private static final Duration LIFETIME = ClientSettings.DEFAULT.requestLifetime();
@@ -46,6 +48,29 @@ class RefusalTest extends ScriptedTestBase {
 
     assertRefused(bank.submit(createTransfer(1)), ErrorCode.UNREACHABLE, Duration.ofMillis(1500));
     assertThat(countReceivedRequests()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void holdsFirstTransferWhileEveryConnectionTakesSevenSeconds(int regionCount) {
+    network = regionCount == 1 ? createNetwork(4) : createNetwork(4, 4);
+    for (int clusterId = 0; clusterId < regionCount; clusterId++) {
+      network
+          .getCluster(clusterId)
+          .getVoters()
+          .forEach(voter -> voter.delaySessions(Duration.ofSeconds(7)));
+    }
+
+    assertSaved(openBank(createBuilder()).submit(createTransfer(1)), Duration.ofSeconds(8));
+  }
+
+  @Test
+  void refusesFirstTransferWithinNineSecondsWhenTheOnlyRegionHangs() {
+    network = createNetwork(4);
+    getHome().getVoters().forEach(ScriptedReplica::hang);
+    BankClient bank = openBank(createBuilder());
+
+    assertRefused(bank.submit(createTransfer(1)), ErrorCode.UNREACHABLE, Duration.ofSeconds(9));
   }
 
   @Test

@@ -123,6 +123,13 @@ public final class ClusterSession {
         && !isWritable();
   }
 
+  /** Returns whether the outage would end if the first connections that are pending succeeded. */
+  boolean isConnecting() {
+    return !isConfirmed()
+        && !isTrueOfCorrectVoter(
+            link -> !link.isFirstConnectionPending() && link.findWriteProblem() != null);
+  }
+
   /** Returns a value of the voters' states that the value of some correct voter reaches. */
   public long computeLowerBound(ToLongFunction<ReplicaState> getValue) {
     return selector.computeLowerBound(

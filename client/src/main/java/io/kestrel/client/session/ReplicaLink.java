@@ -151,6 +151,11 @@ public final class ReplicaLink implements FrameListener {
     return current != null && !current.hasWriteRefusal();
   }
 
+  /** Returns whether the first connection has neither delivered a state nor failed. */
+  boolean isFirstConnectionPending() {
+    return state == null && lastDisconnect == null;
+  }
+
   /**
    * Returns why the replica takes no writes; null if it does, or has just begun its first
    * connection.

@@ -30,6 +30,7 @@ public final class Router {
   private static final int OUTAGE_REFRESH_TICK_COUNT = 5;
   private static final int MIN_FALLBACK_TICK_COUNT = 30;
   private static final int FALLBACK_IDLE_TICK_COUNT = 100;
+  private static final int MAX_START_TICK_COUNT = 80;
 
   /** A home that has not proved a change of topology by then has probably been retired by it. */
   private static final int MAX_UNSETTLED_TICK_COUNT = 3;
@@ -128,7 +129,7 @@ public final class Router {
   /** Returns why new writes must be refused, or null if they may be sent or may wait. */
   public @Nullable Failure findWriteRefusal() {
     if (home != null) {
-      return home.isUnavailable() && !isCheckingRetirement(home) ? home.describeOutage() : null;
+      return isRefusing(home) && !isCheckingRetirement(home) ? home.describeOutage() : null;
     }
     if (fallback != null && fallback.isReadable() && !topologyFollower.isBehind(fallback)) {
       return Failures.create(
@@ -137,7 +138,18 @@ public final class Router {
               .formatted(
                   regionName, listActiveClusters().stream().map(ClusterRecord::name).toList()));
     }
-    return fallback != null && fallback.isUnavailable() ? fallback.describeOutage() : null;
+    return fallback != null && isRefusing(fallback) ? fallback.describeOutage() : null;
+  }
+
+  /**
+   * Pending connections may be the fault of this process or its machine, so they refuse a write
+   * only once another region has answered, or after a longer timeout.
+   */
+  private boolean isRefusing(ClusterSession session) {
+    return session.isUnavailable()
+        && (!session.isConnecting()
+            || tick >= MAX_START_TICK_COUNT
+            || (fallback != null && fallback.isReadable()));
   }
 
   /**

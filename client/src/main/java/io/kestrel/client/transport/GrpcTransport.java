@@ -17,6 +17,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -56,6 +57,12 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
             new DefaultThreadFactory("kestrel-client", /* daemon= */ true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.eventLoop = eventLoopGroup.next();
+  }
+
+  /** Loads the native transport and TLS. A short-lived process can call it early, on any thread. */
+  public static void initializeLibraries() {
+    Epoll.isAvailable();
+    OpenSsl.isAvailable();
   }
 
   public Scheduler createScheduler() {

@@ -93,6 +93,10 @@ public final class ScriptedNetwork implements FrameTransport {
     return signing;
   }
 
+  List<ScriptedCluster> getClusters() {
+    return clusters;
+  }
+
   public ScriptedCluster getCluster(int clusterId) {
     return clusters.get(clusterId);
   }

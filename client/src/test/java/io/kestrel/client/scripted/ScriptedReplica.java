@@ -30,6 +30,7 @@ public final class ScriptedReplica {
   private Function<ClientFrame, @Nullable ServerFrame> callOverride = call -> null;
   private Function<ServerFrame, @Nullable ServerFrame> outputFilter = frame -> frame;
   private Duration receiptDelay = Duration.ZERO;
+  private Duration sessionDelay = Duration.ZERO;
   private boolean isCrashed;
 
   ScriptedReplica(ScriptedNetwork network, ScriptedCluster cluster, String name, String address) {
@@ -65,6 +66,11 @@ public final class ScriptedReplica {
     receiptDelay = delay;
   }
 
+  /** Makes each later session start after {@code delay}, as after a slow handshake. */
+  public void delaySessions(Duration delay) {
+    sessionDelay = delay;
+  }
+
   public void hang() {
     filterOutput(frame -> null);
     overrideCalls(call -> ServerFrame.getDefaultInstance());
@@ -94,8 +100,10 @@ public final class ScriptedReplica {
     sessions.add(session);
     if (isCrashed) {
       session.reset();
-    } else {
+    } else if (sessionDelay.isZero()) {
       session.start();
+    } else {
+      network.getScheduler().schedule(sessionDelay.toNanos(), session::start);
     }
     return session;
   }

@@ -116,6 +116,9 @@ public final class ScriptedSession {
             .setEpoch(cluster.getConfiguration().epoch())
             .setLedgerSize(getLedger().getSize())
             .setNetworkEpoch(getLedger().getTopologyPositions().size());
+    network
+        .getClusters()
+        .forEach(other -> state.addClusterEpochs(other.getConfiguration().epoch()));
     if (!cluster.hasQuorum()) {
       state.setWriteRefusal(Failures.create(ErrorCode.NO_QUORUM, "no batch is certified"));
     }

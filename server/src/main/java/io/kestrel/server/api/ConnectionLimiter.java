@@ -1,6 +1,7 @@
 package io.kestrel.server.api;
 
 import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.server.runtime.OpenFileLimit;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final int MAX_CONNECTION_COUNT = 20_000;
+
+  /** The open files that clients leave to the storage and the peers. */
+  private static final int RESERVED_FILE_COUNT = 2_048;
+
   private static final int MAX_BUFFER_BYTES = 96 << 20;
 
   /** Above this, connections without a principal are closed, so they never fill the rest. */
@@ -36,6 +41,8 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final EventLoop replicaLoop;
   private final Diagnostics diagnostics;
+  private final long maxConnectionCount =
+      computeMaxConnectionCount(OpenFileLimit.readMaxFileCount());
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final PooledByteBufAllocator allocator = new PooledByteBufAllocator(true);
 
@@ -45,6 +52,10 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   ConnectionLimiter(EventLoop replicaLoop, Diagnostics diagnostics) {
     this.replicaLoop = replicaLoop;
     this.diagnostics = diagnostics;
+  }
+
+  private static long computeMaxConnectionCount(long fileLimit) {
+    return Math.min(MAX_CONNECTION_COUNT, Math.max(fileLimit / 2, fileLimit - RESERVED_FILE_COUNT));
   }
 
   /** Returns the allocator that every client connection must use. */
@@ -67,9 +78,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     ChannelConfig listenerConfig = context.channel().config().setAutoRead(false);
     Channel channel = (Channel) accepted;
-    if (connectionCount.get() >= MAX_CONNECTION_COUNT) {
+    if (connectionCount.get() >= maxConnectionCount) {
       diagnostics.recordRejection(
-          "api_connection_refused", "connectionCount=%d is at its limit", MAX_CONNECTION_COUNT);
+          "api_connection_refused", "connectionCount=%d is at its limit", maxConnectionCount);
       channel.unsafe().closeForcibly();
       resumeAccepting(listenerConfig, context.channel().eventLoop());
       return;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -38,12 +39,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApiEndpointTest {
   private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
@@ -96,8 +100,38 @@ class ApiEndpointTest {
     loops.close();
   }
 
+  /** Makes every later connection run on the API thread. */
+  private void fillReplicaLoop() throws Exception {
+    for (int count = 0; count < ApiLoopGroup.MAX_REPLICA_LOOP_CONNECTION_COUNT; count++) {
+      new Stream(openChannel(), CallOptions.DEFAULT).send(1, 10);
+      takeNext(sessions);
+    }
+  }
+
   @Test
-  void stopsReadingCallsWhileClientReadsNoAnswers() throws Exception {
+  void connectionOnApiThreadCompletesHandshakeWhileReplicaThreadIsBlocked() throws Exception {
+    fillReplicaLoop();
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    thread.execute(unblocked::join);
+    try {
+      waitUntil(() -> channel.getState(true) == ConnectivityState.READY);
+    } finally {
+      unblocked.complete(null);
+    }
+
+    new Stream().send(1, 10);
+    EchoSession session = takeNext(sessions);
+    channel.shutdownNow();
+    waitUntil(() -> session.closed);
+    assertThat(thread.getTermination()).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsReadingCallsWhileClientReadsNoAnswers(boolean usesApiThread) throws Exception {
+    if (usesApiThread) {
+      fillReplicaLoop();
+    }
     int callCount = 200;
     Stream stream = new Stream();
     for (int callId = 1; callId <= callCount; callId++) {
@@ -243,6 +277,7 @@ class ApiEndpointTest {
       if (frame.getCallId() == FAILING_CALL_ID) {
         throw new IllegalStateException("a defect");
       }
+      assertThat(loops.getReplicaLoop().inEventLoop()).isTrue();
       authenticated |= frame.getCallId() == AUTHENTICATING_CALL_ID;
       frameCount.incrementAndGet();
       sink.send(

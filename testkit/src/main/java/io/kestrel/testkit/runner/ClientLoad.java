@@ -51,6 +51,7 @@ final class ClientLoad implements AutoCloseable {
 
   /** Plans the submissions of the role's regions. */
   ClientLoad(RunPlan plan, HostRole role) {
+    plan.requireEnoughOpenFiles(role);
     this.plan = plan;
     Workload workload = plan.workload();
     // With a deadline past the end of the run, the SDK retries an unknown outcome by itself.

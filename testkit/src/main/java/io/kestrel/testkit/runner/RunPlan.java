@@ -1,6 +1,7 @@
 package io.kestrel.testkit.runner;
 
 import io.kestrel.server.config.InputException;
+import io.kestrel.server.runtime.OpenFileLimit;
 import io.kestrel.testkit.history.LedgerTable;
 import io.kestrel.testkit.history.SubmissionTable;
 import io.kestrel.testkit.network.NetworkPlan;
@@ -17,6 +18,7 @@ record RunPlan(
   private static final double MAX_HEAP_SHARE_FOR_TABLES = 0.8;
 
   private static final int MAX_ROW_COUNT = 1_000_000_000;
+  private static final int RESERVED_FILE_COUNT = 500;
 
   static RunPlan create(
       Workload workload, String engineName, NetworkPlan.AddressAllocator addressAllocator) {
@@ -47,6 +49,24 @@ record RunPlan(
                   || network.getReplicas(region).stream().anyMatch(role.runsReplica());
             })
         .toList();
+  }
+
+  /** Refuses a run whose banks on this machine would need more sockets than it can open. */
+  void requireEnoughOpenFiles(HostRole role) {
+    long fileCount = RESERVED_FILE_COUNT;
+    for (int region : listRegionsWithBanks()) {
+      String name = network.getRegions().get(region);
+      if (role.runsBanks().test(name)) {
+        fileCount +=
+            (long) traffic.getBanks().getBankCount(region) * network.getReplicas(name).size();
+      }
+    }
+    long maxFileCount = OpenFileLimit.readMaxFileCount();
+    if (workload.traffic().connectionPerBank() && fileCount > maxFileCount) {
+      throw new InputException(
+          "connection_per_bank needs %d open files, but the limit is %d; lower population.banks, or raise 'ulimit -Hn'"
+              .formatted(fileCount, maxFileCount));
+    }
   }
 
   /** Refuses a run whose whole record would not fit this JVM, before it takes any time. */
