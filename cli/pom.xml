@@ -101,6 +101,13 @@
                     <include name="META-INF/*.txt"/>
                   </zipfileset>
                 </zip>
+                <!-- An AOT cache cannot hold the Java 5 classes of picocli. -->
+                <exec executable="${java.home}/bin/java" failonerror="true">
+                  <arg value="-XX:TieredStopAtLevel=1"/>
+                  <arg file="src/assembly/UpgradeClassFiles.java"/>
+                  <arg value="${info.picocli:picocli:jar}"/>
+                  <arg file="${project.build.directory}/repacked/picocli.jar"/>
+                </exec>
               </target>
             </configuration>
           </execution>

@@ -21,6 +21,10 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>src/assembly/environment.sh</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>../server/src/main/resources/io/kestrel/server/server.jvm-options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
@@ -57,6 +61,7 @@
       <outputDirectory>lib</outputDirectory>
       <excludes>
         <exclude>org.apache.hadoop:hadoop-common</exclude>
+        <exclude>info.picocli:picocli</exclude>
         <exclude>org.bouncycastle:bcprov-jdk18on</exclude>
         <exclude>software.amazon.cryptools:AmazonCorrettoCryptoProvider</exclude>
         <exclude>com.prowidesoftware:*</exclude>

@@ -5,6 +5,7 @@ import io.kestrel.cli.audit.BackupCommand;
 import io.kestrel.cli.audit.LedgerCommand;
 import io.kestrel.cli.client.AccountCommand;
 import io.kestrel.cli.client.FeedCommand;
+import io.kestrel.cli.client.LibraryPreloader;
 import io.kestrel.cli.client.ReceiptCommand;
 import io.kestrel.cli.client.TransferCommand;
 import io.kestrel.cli.dashboard.DashboardCommand;
@@ -31,6 +32,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -79,6 +81,18 @@ public final class Main {
           BenchMergeCommand.class,
           SimulateCommand.class);
 
+  private static final Set<String> CONNECTING_COMMANDS =
+      Set.of(
+          "status",
+          "member",
+          "region",
+          "bank",
+          "auditor",
+          "operator",
+          "transfer",
+          "account",
+          "feed");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -95,6 +109,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && CONNECTING_COMMANDS.contains(arguments[0])) {
+      LibraryPreloader.startLoading();
+    }
     // Unlike picocli's own writer, this one reports the stream's errors.
     PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     System.exit(createCommandLine(arguments).setOut(output).execute(arguments));

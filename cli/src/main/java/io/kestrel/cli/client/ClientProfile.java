@@ -72,6 +72,7 @@ public record ClientProfile(
   /** Opens a connection to the profile's region, which the caller must close. */
   public RegionConnection openConnection(ClientSettings settings) {
     Genesis genesis = GenesisFile.read(genesisFile);
+    LibraryPreloader.waitUntilLoaded();
     try {
       return RegionConnection.builder(genesis, region)
           .seedAddresses(seedAddresses)

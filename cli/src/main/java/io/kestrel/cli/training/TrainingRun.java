@@ -1,7 +1,5 @@
 package io.kestrel.cli.training;
 
-import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
-
 import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.agent.ReplicaMain;
@@ -21,7 +19,7 @@ public final class TrainingRun {
 
   private TrainingRun() {}
 
-  /** Takes an empty directory, which the caller deletes. */
+  /** Takes an empty directory, which the caller deletes, and the file for the commands' cache. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     try (EmbeddedNetwork network = new EmbeddedNetwork(Path.of(arguments[0]))) {
       // The cache serves both the replicas of a real network and those of a local one.
@@ -41,17 +39,14 @@ public final class TrainingRun {
         replaceVoter(network);
         second.awaitTransfers(2 * TRANSFER_COUNT_PER_PHASE);
       }
-      runCommand(
-          "transfer",
-          "submit",
-          "--from=0",
-          "--to=1",
-          "--amount=1",
-          "--currency=EUR",
-          "--profile",
-          firstProfile);
-      runCommand(network.addProfile("status", "--json"));
-      runCommand("--help");
+      Process clientTraining =
+          ClientTrainingRun.startProcess(
+              Path.of(arguments[1]), firstProfile, network.getFile("operator.toml"));
+      if (clientTraining.waitFor() != 0) {
+        throw new IllegalStateException(
+            "the training of the commands has exitCode=%d, expected 0"
+                .formatted(clientTraining.exitValue()));
+      }
     }
   }
 

@@ -1,0 +1,10 @@
+# shellcheck shell=bash disable=SC2034,SC2154
+# Sourced by the scripts in bin/, which set $distribution. Each process that this starts delays
+# every command by a few milliseconds.
+
+java_home=$(source "$distribution/bin/find-jdk")
+
+# A cache is valid for one JDK build and one class path.
+checksum=$(cksum <<<"$distribution $(<"$java_home/release")")
+server_cache=$distribution/lib/kestrel-${checksum%% *}.aot
+client_cache=$distribution/lib/kestrel-${checksum%% *}-client.aot
