@@ -18,6 +18,7 @@ import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.evidence.Equivocation;
 import io.kestrel.protocol.evidence.EquivocationProof;
+import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Receipt;
@@ -130,7 +131,7 @@ public final class OperatorClient extends PrincipalClient {
       ClusterSession session, ProvenEntries answer, byte[] expectedBytes) {
     Certified<Checkpoint> checkpoint = session.verifyCheckpoint(answer.getCheckpoint());
     for (CallRange range : answer.getRangesList()) {
-      Receipt proof = CheckpointVerifier.verifyRange(checkpoint, range);
+      Receipt proof = CheckpointVerifier.verifyRange(checkpoint, range, new ParentHashCache());
       for (EntryReceipt entry : EntryReceipt.listEntries(proof)) {
         if (entry instanceof CommandReceipt receipt
             && Arrays.equals(receipt.getEntry().getCommand().toBytes(), expectedBytes)) {

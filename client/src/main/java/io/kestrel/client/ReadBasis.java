@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -53,8 +54,10 @@ final class ReadBasis {
       new MerkleProof(hashes).verifyConsistency(previousHead, checkpoint.getTreeHead());
     }
     List<EntryReceipt> entries = new ArrayList<>();
+    ParentHashCache parents = new ParentHashCache();
     for (CallRange range : answer.getRangesList()) {
-      entries.addAll(EntryReceipt.listEntries(CheckpointVerifier.verifyRange(certified, range)));
+      entries.addAll(
+          EntryReceipt.listEntries(CheckpointVerifier.verifyRange(certified, range, parents)));
     }
     trustedState.advanceReadHead(checkpoint.getTreeHead());
     return new Verified<>(entries, checkpoint);

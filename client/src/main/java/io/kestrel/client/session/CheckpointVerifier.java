@@ -6,6 +6,7 @@ import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
@@ -29,10 +30,14 @@ public final class CheckpointVerifier {
     this.trustedState = trustedState;
   }
 
-  /** Decodes a range and verifies its inclusion under a verified checkpoint. */
-  public static Receipt verifyRange(Certified<Checkpoint> checkpoint, CallRange callRange) {
+  /**
+   * Decodes a range and verifies its inclusion under a verified checkpoint. The ranges of a frame
+   * share {@code parents}.
+   */
+  public static Receipt verifyRange(
+      Certified<Checkpoint> checkpoint, CallRange callRange, ParentHashCache parents) {
     ProvenRange range = FrameBytes.decode(callRange.getRange(), ProvenRange::decode);
-    range.verify(checkpoint.statement());
+    range.verify(checkpoint.statement(), parents);
     return new Receipt(checkpoint, range);
   }
 

@@ -20,6 +20,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
@@ -299,6 +300,7 @@ public final class ReplicaLink implements FrameListener {
   private void dispatchEntries(ProvenEntries entries) {
     silentTickCount = -excessTickCount;
     Certified<Checkpoint> checkpoint = null;
+    ParentHashCache parents = new ParentHashCache();
     for (CallRange callRange : entries.getRangesList()) {
       Call call = calls.get(callRange.getCallId());
       if (call == null) {
@@ -308,7 +310,7 @@ public final class ReplicaLink implements FrameListener {
         if (checkpoint == null) {
           checkpoint = pushHandler.verifyCheckpoint(entries.getCheckpoint());
         }
-        call.listener.onEntries(CheckpointVerifier.verifyRange(checkpoint, callRange));
+        call.listener.onEntries(CheckpointVerifier.verifyRange(checkpoint, callRange, parents));
       } catch (CallFailedException exception) {
         calls.remove(callRange.getCallId());
         call.listener.onFailure(exception.getFailure());

@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TopologyEntry;
+import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Receipt;
@@ -73,7 +74,8 @@ final class TopologyFollower implements FailoverCall.Exchange<Boolean> {
     int firstNetworkEpoch = getNetworkEpoch();
     Certified<Checkpoint> checkpoint = session.verifyCheckpoint(reply.getEntries().getCheckpoint());
     for (CallRange callRange : reply.getEntries().getRangesList()) {
-      Receipt receipt = CheckpointVerifier.verifyRange(checkpoint, callRange);
+      Receipt receipt =
+          CheckpointVerifier.verifyRange(checkpoint, callRange, new ParentHashCache());
       for (byte[] bytes : receipt.range().entries()) {
         if (Entry.fromBytes(bytes) instanceof TopologyEntry entry
             && entry.topology().networkEpoch() == getNetworkEpoch() + 1) {

@@ -9,6 +9,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
+import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
@@ -25,6 +26,7 @@ final class ProofPage {
 
   private final EntryStore store;
   private final NodeCache nodes;
+  private final ParentHashCache parents = new ParentHashCache();
   private final long ledgerSize;
   private final ProvenEntries.Builder page;
   private final ByteWriter writer = new ByteWriter(2048);
@@ -67,7 +69,7 @@ final class ProofPage {
   void addRange(long callId, long start, List<byte[]> entries) {
     MerkleProof proof;
     try {
-      proof = MerkleProof.createRangeProof(nodes, start, entries.size(), ledgerSize);
+      proof = MerkleProof.createRangeProof(nodes, start, entries.size(), ledgerSize, parents);
     } catch (MissingNodeException _) {
       throw new CallException(Failures.createMissingHistory(start));
     }

@@ -4,6 +4,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -38,7 +39,18 @@ public record MerkleProof(List<Hash> hashes) implements Encodable {
   /** Proves {@code entryCount} entries from {@code firstIndex} in the tree of {@code treeSize}. */
   public static MerkleProof createRangeProof(
       MerkleNodeSource source, long firstIndex, int entryCount, long treeSize) {
-    return new MerkleProof(new ProofBuilder(source).buildRange(firstIndex, entryCount, treeSize));
+    return createRangeProof(source, firstIndex, entryCount, treeSize, new ParentHashCache());
+  }
+
+  /** Does the same for one of several proofs that share {@code parents}. */
+  public static MerkleProof createRangeProof(
+      MerkleNodeSource source,
+      long firstIndex,
+      int entryCount,
+      long treeSize,
+      ParentHashCache parents) {
+    return new MerkleProof(
+        new ProofBuilder(source, parents).buildRange(firstIndex, entryCount, treeSize));
   }
 
   /**
@@ -46,13 +58,21 @@ public record MerkleProof(List<Hash> hashes) implements Encodable {
    */
   public static MerkleProof createConsistencyProof(
       MerkleNodeSource source, long oldSize, long newSize) {
-    return new MerkleProof(new ProofBuilder(source).buildConsistency(oldSize, newSize));
+    return new MerkleProof(
+        new ProofBuilder(source, new ParentHashCache()).buildConsistency(oldSize, newSize));
   }
 
   /** Verifies that the tree holds {@code entries}, at least one, from {@code firstIndex}. */
   public void verifyRange(TreeHead tree, long firstIndex, List<byte[]> entries) {
-    List<Hash> leafHashes = entries.stream().map(MerkleHashes::hashLeaf).toList();
-    new ProofVerifier(hashes).verifyRange(tree, firstIndex, leafHashes);
+    verifyRange(tree, firstIndex, entries, new ParentHashCache());
+  }
+
+  /** Does the same for one of several proofs that share {@code parents}. */
+  public void verifyRange(
+      TreeHead tree, long firstIndex, List<byte[]> entries, ParentHashCache parents) {
+    List<Hash> leafHashes = new ArrayList<>(entries.size());
+    entries.forEach(entry -> leafHashes.add(MerkleHashes.hashLeaf(entry)));
+    new ProofVerifier(hashes, parents).verifyRange(tree, firstIndex, leafHashes);
   }
 
   /** Verifies a range whose perfect subtrees the caller has hashed into {@code rangeNodes}. */

@@ -9,9 +9,11 @@ import java.util.List;
 /** Collects the hashes of one proof. Each recursion visits the subtree over [start, end). */
 final class ProofBuilder {
   private final MerkleNodeSource source;
+  private final ParentHashCache parents;
   private final List<Hash> hashes = new ArrayList<>();
 
-  ProofBuilder(MerkleNodeSource source) {
+  ProofBuilder(MerkleNodeSource source, ParentHashCache parents) {
+    this.parents = parents;
     this.source = source;
   }
 
@@ -75,7 +77,7 @@ final class ProofBuilder {
       return source.getNode(level, start >>> level);
     }
     long split = findSplitIndex(start, end);
-    return MerkleHashes.hashChildren(
-        computeSubtreeRoot(start, split), computeSubtreeRoot(split, end));
+    return parents.hashChildren(
+        split - start, computeSubtreeRoot(start, split), computeSubtreeRoot(split, end));
   }
 }

@@ -13,9 +13,15 @@ final class ProofVerifier {
   private record Roots(Hash oldRoot, Hash newRoot) {}
 
   private final List<Hash> hashes;
+  private final ParentHashCache parents;
   private int consumedCount;
 
   ProofVerifier(List<Hash> hashes) {
+    this(hashes, new ParentHashCache());
+  }
+
+  ProofVerifier(List<Hash> hashes, ParentHashCache parents) {
+    this.parents = parents;
     this.hashes = hashes;
   }
 
@@ -67,14 +73,14 @@ final class ProofVerifier {
     long split = findSplitIndex(start, end);
     if (firstIndex >= split) {
       Hash right = computeRangeRoot(split, end, firstIndex, endIndex, rangeNodes);
-      return hashChildren(consumeHash(), right);
+      return parents.hashChildren(split - start, consumeHash(), right);
     }
     Hash left = computeRangeRoot(start, split, firstIndex, endIndex, rangeNodes);
     Hash right =
         endIndex <= split
             ? consumeHash()
             : computeRangeRoot(split, end, firstIndex, endIndex, rangeNodes);
-    return hashChildren(left, right);
+    return parents.hashChildren(split - start, left, right);
   }
 
   private Roots computeConsistencyRoots(long start, long end, TreeHead oldTree) {

@@ -5,6 +5,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.merkle.ParentHashCache;
 import java.util.List;
 
 /** Consecutive encoded entries with one Merkle proof. The caller must not change the arrays. */
@@ -33,7 +34,12 @@ public record ProvenRange(long firstPosition, List<byte[]> entries, MerkleProof 
    * @throws VerificationException if not
    */
   public void verify(Checkpoint checkpoint) {
-    proof.verifyRange(checkpoint.getTreeHead(), firstPosition, entries);
+    verify(checkpoint, new ParentHashCache());
+  }
+
+  /** Does the same for one of several ranges that share {@code parents}. */
+  public void verify(Checkpoint checkpoint, ParentHashCache parents) {
+    proof.verifyRange(checkpoint.getTreeHead(), firstPosition, entries, parents);
   }
 
   @Override

@@ -78,6 +78,29 @@ class MerkleTreeTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listSizes")
+  void sharedParentCacheChangesNoProofAndAcceptsNoAlteredOne(int size) {
+    ReferenceTree tree = ReferenceTree.create(size);
+    TreeHead head = tree.getTreeHead();
+    ParentHashCache parents = new ParentHashCache();
+    for (int index = 0; index < size; index++) {
+      long position = index;
+      List<byte[]> entry = tree.entries().subList(index, index + 1);
+      MerkleProof proof = MerkleProof.createRangeProof(tree, index, 1, size, parents);
+      assertThat(proof.hashes()).isEqualTo(tree.computePath(index));
+
+      proof.verifyRange(head, position, entry, parents);
+      assertRejected(() -> proof.verifyRange(head, position, List.of(new byte[0]), parents));
+      listAlterations(proof)
+          .forEach(
+              altered -> {
+                proof.verifyRange(head, position, entry, parents);
+                assertRejected(() -> altered.verifyRange(head, position, entry, parents));
+              });
+    }
+  }
+
   @Property
   void rejectsArbitraryIndexesAndSizesWithoutOtherExceptions(
       @ForAll long index, @ForAll long size, @ForAll @IntRange(max = 70) int hashCount) {

@@ -33,9 +33,10 @@ import org.HdrHistogram.Histogram;
 final class ClientLoad implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  // A connection has one thread. Either rate takes about half of it.
+  // A connection has one thread. Each rate takes about half of it.
   private static final double MAX_CONNECTION_REQUESTS_PER_SECOND = 16_000;
   private static final double MAX_CONNECTION_TRANSFERS_PER_SECOND = 160_000;
+  private static final double MAX_CONNECTION_FEED_ENTRIES_PER_SECOND = 40_000;
 
   private final RunPlan plan;
   private final ClientSettings settings;
@@ -117,10 +118,13 @@ final class ClientLoad implements AutoCloseable {
             transferRate,
             bankCount * 1e9 / settings.linger().toNanos()
                 + transferRate / settings.maxTransfersPerRequest());
+    // A feed has its bank's debits and about as many credits.
+    double feedEntryRate = 2 * transferRate * traffic.feedShare();
     double count =
         Math.max(
-            requestRate / MAX_CONNECTION_REQUESTS_PER_SECOND,
-            transferRate / MAX_CONNECTION_TRANSFERS_PER_SECOND);
+                requestRate / MAX_CONNECTION_REQUESTS_PER_SECOND,
+                transferRate / MAX_CONNECTION_TRANSFERS_PER_SECOND)
+            + feedEntryRate / MAX_CONNECTION_FEED_ENTRIES_PER_SECOND;
     return Math.clamp((long) Math.ceil(count), 1, bankCount);
   }
 
