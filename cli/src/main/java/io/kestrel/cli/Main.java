@@ -112,6 +112,8 @@ public final class Main {
     if (arguments.length > 0 && CONNECTING_COMMANDS.contains(arguments[0])) {
       LibraryPreloader.startLoading();
     }
+    // The search for Groovy's closures would open every jar of the class path.
+    System.setProperty("picocli.disable.closures", "true");
     // Unlike picocli's own writer, this one reports the stream's errors.
     PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     System.exit(createCommandLine(arguments).setOut(output).execute(arguments));

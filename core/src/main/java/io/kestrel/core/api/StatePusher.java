@@ -49,6 +49,7 @@ final class StatePusher {
     this.sessions = Collections.unmodifiableCollection(sessions);
   }
 
+  /** Ignores back-pressure, since a transport may report a new stream as not yet writable. */
   void pushFirstState(ClientSession session) {
     session.startInterval(computeIntervalTicks());
     sendState(session, state.describeReplica());
@@ -93,7 +94,10 @@ final class StatePusher {
           closeListener.accept(session);
         }
       }
-      sendState(session, current);
+      // A client can do without a state, so a session with a backlog is skipped.
+      if (session.outbox.isWritable()) {
+        sendState(session, current);
+      }
     }
     isSliceScheduled = hasWaitingSessions();
     if (isSliceScheduled) {
@@ -109,13 +113,10 @@ final class StatePusher {
     return Math.clamp(Math.ceilDiv(sessions.size(), TARGET_PUSHES_PER_TICK), 1, MAX_INTERVAL_TICKS);
   }
 
-  /** A client can do without a state, so a session with a backlog is skipped. */
   private static void sendState(ClientSession session, ReplicaState current) {
-    if (session.outbox.isWritable()) {
-      int intervalMillis = session.getIntervalTicks() * ClientService.TICK_MILLIS;
-      session.outbox.send(
-          ServerFrame.newBuilder()
-              .setState(current.toBuilder().setPushIntervalMillis(intervalMillis)));
-    }
+    int intervalMillis = session.getIntervalTicks() * ClientService.TICK_MILLIS;
+    session.outbox.send(
+        ServerFrame.newBuilder()
+            .setState(current.toBuilder().setPushIntervalMillis(intervalMillis)));
   }
 }

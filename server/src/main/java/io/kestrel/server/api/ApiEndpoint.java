@@ -27,6 +27,9 @@ public final class ApiEndpoint implements AutoCloseable {
   private static final int STREAMLESS_TIMEOUT_SECONDS = 30;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+  /** In a longer backlog, a connection would be accepted only after its client has timed out. */
+  private static final int ACCEPT_BACKLOG_COUNT = 512;
+
   private final ConnectionLimiter limiter;
   private final ApiLoopGroup connectionLoops;
   private final Server server;
@@ -54,6 +57,7 @@ public final class ApiEndpoint implements AutoCloseable {
             .bossEventLoopGroup(loops.getBackgroundLoop())
             .workerEventLoopGroup(connectionLoops)
             .channelFactory(this::createServerChannel)
+            .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG_COUNT)
             .withChildOption(ChannelOption.ALLOCATOR, limiter.getAllocator())
             .directExecutor()
             .sslContext(tls)

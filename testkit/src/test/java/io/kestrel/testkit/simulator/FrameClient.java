@@ -50,10 +50,15 @@ final class FrameClient implements FrameSink {
   private final Session session;
   private final Hello hello;
   private long lastCallId;
-  private boolean writable = true;
+  private boolean writable;
   private boolean closed;
 
   FrameClient(Simulation simulation, SimulatedReplica replica) {
+    this(simulation, replica, true);
+  }
+
+  FrameClient(Simulation simulation, SimulatedReplica replica, boolean writable) {
+    this.writable = writable;
     this.simulation = simulation;
     this.process = Objects.requireNonNull(replica.findProcess());
     this.signing =

@@ -30,6 +30,13 @@ final class ManySessionsTest extends ApiScenario {
   }
 
   @Test
+  void pushesFirstStateBeforeTheTransportIsWritable() {
+    SimulatedReplica voter = simulation.getVoters(HOME).getFirst();
+
+    assertThat(countStates(new FrameClient(simulation, voter, /* writable= */ false))).isEqualTo(1);
+  }
+
+  @Test
   void pushesWriteRefusalWithoutWaitingForTheInterval() {
     List<SimulatedReplica> voters = simulation.getVoters(REMOTE);
     FrameClient reference = new FrameClient(simulation, voters.get(0));
