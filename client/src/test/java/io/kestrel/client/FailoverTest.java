@@ -24,6 +24,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends ScriptedTestBase {
+  @Test
+  void leavesVoterThatRestartedWhileTheConnectionWasIdle() {
+    BankClient bank = openActiveBank();
+    ScriptedReplica restarted = getPreferredVoter();
+    restarted.crash();
+    scheduler.advance(Duration.ofSeconds(1));
+    restarted.restart();
+    scheduler.advance(Duration.ofSeconds(3));
+
+    assertSaved(bank.submit(createTransfer(2)), Duration.ofMillis(300));
+
+    assertThat(restarted.getReceivedRequests()).hasSize(1);
+  }
+
   private static final Duration ONE_COMMIT = ScriptedCluster.COMMIT_DELAY.plusMillis(20);
 
   @Test

@@ -227,6 +227,7 @@ public final class ClusterSession {
 
   void onTick() {
     links.forEach(ReplicaLink::onTick);
+    selector.replaceDisconnectedVoters();
     updateLinks();
     follower.fetchProofs(clusterId, this::listLinksAhead);
     links.forEach(confirmer::requestConfirmation);

@@ -88,6 +88,14 @@ public final class ReplicaSelector {
         .toList();
   }
 
+  /**
+   * Replaces the preferred voters whose connection has ended, also while nothing is sent. A voter
+   * that has restarted is slow for a while: all its clients are connecting, and its code is cold.
+   */
+  void replaceDisconnectedVoters() {
+    replacePreferredVoters(link -> link.getState() != null || link.isFirstConnectionPending());
+  }
+
   /** Moves each unsuitable preferred voter to the end, if a suitable one can take its index. */
   private void replacePreferredVoters(Predicate<ReplicaLink> isSuitable) {
     for (int index = 0; index < Math.min(PREFERRED_VOTER_COUNT, links.size()); index++) {

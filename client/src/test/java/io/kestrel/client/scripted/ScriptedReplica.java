@@ -81,6 +81,10 @@ public final class ScriptedReplica {
     List.copyOf(sessions).forEach(ScriptedSession::reset);
   }
 
+  public void restart() {
+    isCrashed = false;
+  }
+
   /** Returns this voter's signature on {@code statement}, as a frame carries it. */
   public ByteString signStatement(Statement statement) {
     VoterSignature signature =
