@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.core.replica.Replica;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
@@ -41,7 +42,8 @@ public record ReplicaDirectory(Path path) {
       String apiAddress,
       @Nullable String metricsAddress,
       Path genesisFile,
-      List<String> seedAddresses) {}
+      List<String> seedAddresses,
+      @Nullable PinnedConfiguration pinnedConfiguration) {}
 
   public Path getConfigurationFile() {
     return path.resolve("replica.toml");
@@ -130,6 +132,9 @@ public record ReplicaDirectory(Path path) {
     appendString(text, "api_listen_address", options.apiAddress());
     if (options.metricsAddress() != null) {
       appendString(text, "metrics_listen_address", options.metricsAddress());
+    }
+    if (options.pinnedConfiguration() != null) {
+      appendString(text, "pinned_configuration", options.pinnedConfiguration().toString());
     }
     String seeds =
         options.seedAddresses().stream().map(TomlValue::quote).collect(Collectors.joining(", "));

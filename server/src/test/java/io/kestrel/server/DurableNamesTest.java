@@ -32,7 +32,15 @@ class DurableNamesTest {
     Path replica = directory.resolve("parent/replica");
     ReplicaDirectory.Options options =
         new ReplicaDirectory.Options(
-            "lagos", null, "lagos-5", "host:1", "host:2", null, Path.of("genesis.toml"), List.of());
+            "lagos",
+            null,
+            "lagos-5",
+            "host:1",
+            "host:2",
+            null,
+            Path.of("genesis.toml"),
+            List.of(),
+            null);
 
     assertThat(
             listSyncedPaths(

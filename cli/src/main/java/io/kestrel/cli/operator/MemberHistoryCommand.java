@@ -2,6 +2,7 @@ package io.kestrel.cli.operator;
 
 import io.kestrel.cli.common.Table;
 import io.kestrel.client.EntryReceipt;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.config.InputException;
@@ -21,7 +22,8 @@ import picocli.CommandLine.Option;
     description = "List a region's latest epochs from verified ledger entries, newest first.",
     footer = "%nExample:%n  kestrel member history --region lagos --profile operator.toml")
 final class MemberHistoryCommand implements Callable<Integer> {
-  private record EpochRow(long epoch, long position, String time, List<String> voters) {}
+  private record EpochRow(
+      long epoch, long position, String time, List<String> voters, String pin) {}
 
   @Option(
       names = "--limit",
@@ -51,7 +53,11 @@ final class MemberHistoryCommand implements Callable<Integer> {
         row ->
             table.addRow(row.epoch(), row.position(), row.time(), String.join(" ", row.voters())));
     options.output.print(
-        rows, rows.isEmpty() ? "The region has its first voters." : table.toString());
+        rows,
+        rows.isEmpty()
+            ? "The region has its first voters."
+            : "%s%nFor a new replica: kestrel init --pin %s"
+                .formatted(table.toString().stripTrailing(), rows.getFirst().pin()));
     return ExitCode.OK;
   }
 
@@ -61,6 +67,7 @@ final class MemberHistoryCommand implements Callable<Integer> {
         configuration.epoch(),
         position,
         Instant.ofEpochMilli(entry.origin().timestampMillis()).toString(),
-        configuration.voters().stream().map(voter -> voter.member().name()).toList());
+        configuration.voters().stream().map(voter -> voter.member().name()).toList(),
+        PinnedConfiguration.create(configuration).toString());
   }
 }

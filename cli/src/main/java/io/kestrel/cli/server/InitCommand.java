@@ -2,6 +2,7 @@ package io.kestrel.cli.server;
 
 import io.kestrel.cli.common.AddressConverter;
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.server.ReplicaDirectory;
@@ -16,8 +17,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code kestrel init}. */
 @Command(
@@ -33,6 +36,17 @@ import picocli.CommandLine.Option;
       "    --peer-address lagos-1.example.net:7100 --api-address lagos-1.example.net:7200"
     })
 public final class InitCommand implements Callable<Integer> {
+  private static final class PinConverter implements ITypeConverter<PinnedConfiguration> {
+    @Override
+    public PinnedConfiguration convert(String text) {
+      try {
+        return PinnedConfiguration.parse(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
+
   private record Result(PublicKey identityKey, Path configurationFile, Path memberFile) {}
 
   @Option(
@@ -96,6 +110,14 @@ public final class InitCommand implements Callable<Integer> {
   private List<String> seedAddresses = new ArrayList<>();
 
   @Option(
+      names = "--pin",
+      paramLabel = "PIN",
+      converter = PinConverter.class,
+      description =
+          "A recent configuration to trust, from 'member history'. It shortens the start.")
+  private @Nullable PinnedConfiguration pinnedConfiguration;
+
+  @Option(
       names = "--cluster-id",
       paramLabel = "ID",
       description = "The ID of a region that is not in the genesis; see 'region list'.")
@@ -120,7 +142,8 @@ public final class InitCommand implements Callable<Integer> {
             apiAddress,
             metricsAddress,
             genesisPath,
-            seedAddresses);
+            seedAddresses,
+            pinnedConfiguration);
     ReplicaDirectory replica = new ReplicaDirectory(directory);
     MemberFile memberFile = replica.initialize(options, PrivateKey.generate(random), epochKeys);
 

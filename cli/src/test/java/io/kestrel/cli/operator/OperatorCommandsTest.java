@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
@@ -112,6 +113,8 @@ class OperatorCommandsTest {
         Json.parseLeniently(runCommand(network.addProfile("member", "history", "--json")));
     assertThat(history.at("/0/voters").valueStream().map(JsonNode::asString))
         .containsExactly("lagos-2", "lagos-3", "lagos-4", "lagos-5");
+    assertThat(PinnedConfiguration.parse(history.at("/0/pin").asString()).epoch())
+        .isEqualTo(history.at("/0/epoch").asLong());
   }
 
   @Test

@@ -2,11 +2,13 @@ package io.kestrel.core.runtime;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's local settings. None affects safety or the ledger's content.
+ * A replica's local settings. None affects the ledger's content, and only the pin affects safety.
  *
  * @param seedAddresses peer addresses to try when no replica that the data directory knows answers
+ * @param pinnedConfiguration where to start following a cluster's epochs; null for the genesis
  * @param batchIntervalNanos the least time between two batches that this replica proposes
  * @param heartbeatIntervalNanos the longest time between batches of a cluster without work
  * @param leaderTimeoutNanos the first timeout for a leader's next batch; it grows on failure
@@ -21,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 public record ReplicaSettings(
     int clusterId,
     List<String> seedAddresses,
+    @Nullable PinnedConfiguration pinnedConfiguration,
     long batchIntervalNanos,
     long heartbeatIntervalNanos,
     long leaderTimeoutNanos,
@@ -32,6 +35,7 @@ public record ReplicaSettings(
     return new ReplicaSettings(
         clusterId,
         seedAddresses,
+        null,
         TimeUnit.MILLISECONDS.toNanos(10),
         TimeUnit.MILLISECONDS.toNanos(500),
         TimeUnit.MILLISECONDS.toNanos(750),

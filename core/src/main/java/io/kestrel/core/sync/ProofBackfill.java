@@ -90,7 +90,7 @@ final class ProofBackfill {
     sources.sendRequest(
         peer,
         new SyncRequest.GetProofs(configuration.clusterId(), configuration.epoch()),
-        response -> importer.importProofs(configuration, response),
+        response -> importer.importSequentially(configuration, response),
         outcome -> {
           busy = false;
           if (outcome instanceof RequestOutcome.Verified<Configuration>) {

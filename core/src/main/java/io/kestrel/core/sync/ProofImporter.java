@@ -1,5 +1,6 @@
 package io.kestrel.core.sync;
 
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.protocol.VerificationException;
@@ -18,16 +19,38 @@ record ProofImporter(SigningContext signing, ConfigurationProofStore store, Work
    *
    * @throws VerificationException if the page is empty or any proof is invalid; none is stored then
    */
-  Configuration importProofs(Configuration firstConfiguration, SyncResponse response) {
-    List<ConfigurationProof> proofs = response.requireType(SyncResponse.Proofs.class).proofs();
-    if (proofs.isEmpty()) {
-      throw new VerificationException("response has proofCount=0, expected at least 1");
-    }
+  Configuration importInParallel(Configuration firstConfiguration, SyncResponse response) {
+    List<ConfigurationProof> proofs = requireProofs(response);
     ProofPageVerifier<ConfigurationProof> verifier =
         new ProofPageVerifier<>(signing, Function.identity());
     Configuration configuration =
         workers.runSubtasks(verifier.createTasks(proofs, firstConfiguration)).getLast();
     proofs.forEach(store::add);
+    return configuration;
+  }
+
+  /** Does the same on the calling thread alone, for a replica whose other cores are ordering. */
+  Configuration importSequentially(Configuration firstConfiguration, SyncResponse response) {
+    List<ConfigurationProof> proofs = requireProofs(response);
+    Configuration configuration =
+        ConfigurationProof.verifyChain(signing, firstConfiguration, proofs);
+    proofs.forEach(store::add);
+    return configuration;
+  }
+
+  /**
+   * Returns the configuration that a page's first proof leads to. The proof itself is not verified,
+   * so it is not stored.
+   *
+   * @throws VerificationException if {@code pin} identifies another configuration
+   */
+  static Configuration extractPinned(PinnedConfiguration pin, SyncResponse response) {
+    Configuration configuration = requireProofs(response).getFirst().nextConfiguration();
+    PinnedConfiguration actual = PinnedConfiguration.create(configuration);
+    if (!actual.equals(pin)) {
+      throw new VerificationException(
+          "the peer has configuration=%s, expected pinned_configuration=%s".formatted(actual, pin));
+    }
     return configuration;
   }
 
@@ -40,5 +63,13 @@ record ProofImporter(SigningContext signing, ConfigurationProofStore store, Work
             ? List.of()
             : store.read(clusterId, missingEpoch - 1, 1);
     return lastProof.isEmpty() ? firstConfiguration : lastProof.getFirst().nextConfiguration();
+  }
+
+  private static List<ConfigurationProof> requireProofs(SyncResponse response) {
+    List<ConfigurationProof> proofs = response.requireType(SyncResponse.Proofs.class).proofs();
+    if (proofs.isEmpty()) {
+      throw new VerificationException("response has proofCount=0, expected at least 1");
+    }
+    return proofs;
   }
 }

@@ -3,6 +3,7 @@ package io.kestrel.core.sync;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -25,7 +26,7 @@ import java.util.function.Function;
  * <ol>
  *   <li>Each round polls a few voters of the own cluster and of one other, in rotation, for offers.
  *       It also asks a voter and a seed for configuration proofs, since the voters may have
- *       changed.
+ *       changed. The proofs before a pinned configuration are left to {@link ProofBackfill}.
  *   <li>An offer of a later epoch makes it ask that voter for the proofs. An offer of a newer
  *       snapshot makes it poll the other voters. No claim has any further effect.
  *   <li>A manifest counts once f + 1 voters of a proved configuration have signed it.
@@ -169,11 +170,21 @@ final class SnapshotLocator {
 
   private void requestProofs(PublicKey peer, int clusterId) {
     Configuration known = getTally(clusterId).getConfiguration();
-    sendQuery(
-        new PendingQuery(peer, SyncMessage.Type.GET_PROOFS, clusterId),
-        new SyncRequest.GetProofs(clusterId, known.epoch()),
-        response -> importer.importProofs(known, response),
-        proved -> onConfigurationProved(peer, proved));
+    PendingQuery query = new PendingQuery(peer, SyncMessage.Type.GET_PROOFS, clusterId);
+    PinnedConfiguration pin = settings.pinnedConfiguration();
+    if (pin != null && pin.clusterId() == clusterId && pin.epoch() > known.epoch()) {
+      sendQuery(
+          query,
+          new SyncRequest.GetProofs(clusterId, pin.epoch() - 1),
+          response -> ProofImporter.extractPinned(pin, response),
+          pinned -> onConfigurationProved(peer, pinned));
+    } else {
+      sendQuery(
+          query,
+          new SyncRequest.GetProofs(clusterId, known.epoch()),
+          response -> importer.importInParallel(known, response),
+          proved -> onConfigurationProved(peer, proved));
+    }
   }
 
   private void onConfigurationProved(PublicKey peer, Configuration proved) {

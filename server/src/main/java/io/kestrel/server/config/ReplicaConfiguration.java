@@ -1,5 +1,6 @@
 package io.kestrel.server.config;
 
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
@@ -25,6 +26,7 @@ public record ReplicaConfiguration(
     HostPort apiListenAddress,
     @Nullable HostPort metricsListenAddress,
     List<String> seedAddresses,
+    @Nullable PinnedConfiguration pinnedConfiguration,
     Tuning tuning) {
   private static final int MAX_CLUSTER_ID = 65_535;
   private static final int MAX_SEED_COUNT = 64;
@@ -39,6 +41,7 @@ public record ReplicaConfiguration(
           "api_listen_address",
           "metrics_listen_address",
           "seed_addresses",
+          "pinned_configuration",
           "tuning");
 
   /**
@@ -55,6 +58,7 @@ public record ReplicaConfiguration(
     root.requireKeysAmong(KEYS);
     TomlValue clusterId = root.getChild("cluster_id");
     TomlValue metricsAddress = root.getChild("metrics_listen_address");
+    TomlValue pin = root.getChild("pinned_configuration");
     return new ReplicaConfiguration(
         root.getChild("region").getString(),
         clusterId.isMissing() ? null : clusterId.getInt(0, MAX_CLUSTER_ID),
@@ -65,6 +69,9 @@ public record ReplicaConfiguration(
         HostPort.parse(root.getChild("api_listen_address").getAddress()),
         metricsAddress.isMissing() ? null : HostPort.parse(metricsAddress.getAddress()),
         root.getChild("seed_addresses").readOrDefault(List.of(), ReplicaConfiguration::parseSeeds),
+        pin.isMissing()
+            ? null
+            : pin.parseString(PinnedConfiguration::parse, PinnedConfiguration.EXPECTED_FORM),
         Tuning.parse(root.getChild("tuning")));
   }
 
@@ -74,7 +81,7 @@ public record ReplicaConfiguration(
 
   /** Returns the settings of the state machines in the network of {@code genesis}. */
   public ReplicaSettings createSettings(Genesis genesis) {
-    return tuning.createSettings(resolveClusterId(genesis), seedAddresses);
+    return tuning.createSettings(resolveClusterId(genesis), seedAddresses, pinnedConfiguration);
   }
 
   private int resolveClusterId(Genesis genesis) {

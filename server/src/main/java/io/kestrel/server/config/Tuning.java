@@ -2,9 +2,11 @@ package io.kestrel.server.config;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code [tuning]} table of a replica's configuration file. Every key has a default. */
 public record Tuning(
@@ -77,10 +79,14 @@ public record Tuning(
     }
   }
 
-  ReplicaSettings createSettings(int clusterId, List<String> seedAddresses) {
+  ReplicaSettings createSettings(
+      int clusterId,
+      List<String> seedAddresses,
+      @Nullable PinnedConfiguration pinnedConfiguration) {
     return new ReplicaSettings(
         clusterId,
         seedAddresses,
+        pinnedConfiguration,
         batchIntervalNanos,
         heartbeatIntervalNanos,
         leaderTimeoutNanos,

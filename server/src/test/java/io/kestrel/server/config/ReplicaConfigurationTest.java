@@ -52,6 +52,7 @@ class ReplicaConfigurationTest {
           seed_addresses = ["lagos-2"]           | seed_addresses[0]="lagos-2", expected host:port
           metrics_listen_address = "host:70000"  | metrics_listen_address="host:70000", expected
           cluster_id = -1                        | cluster_id=-1, expected an integer from 0
+          pinned_configuration = "0:7:ab"        | pinned_configuration="0:7:ab", expected CLUSTER_ID:
           cluster_id 3                           | invalid TOML near line 7
           cluster_id\u00a0= 3                   | cluster_id<U+00A0>= 3
           """)

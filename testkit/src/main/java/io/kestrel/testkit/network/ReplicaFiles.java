@@ -37,7 +37,8 @@ record ReplicaFiles(ReplicaDirectory directory, Path logFile) {
             member.apiAddress(),
             metricsAddress,
             Path.of("..", GENESIS_FILE_NAME),
-            listSeedAddresses(network, replica)),
+            listSeedAddresses(network, replica),
+            null),
         keys.getIdentityKey(member.name()),
         replica.firstVoter() ? keys.getEpochKeys(member.name()) : List.of());
     if (!network.getTuningTable().isEmpty()) {

@@ -4,6 +4,7 @@ import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -34,6 +35,7 @@ public final class SimulatedReplica {
   private final int clusterId;
   private final Member member;
   private SimulatedDisk disk = new SimulatedDisk();
+  private @Nullable PinnedConfiguration pinnedConfiguration;
   private ServerHooks hooks = ServerHooks.NONE;
   private long clockOffsetMillis;
   private int diskDelayFactor = 1;
@@ -90,6 +92,11 @@ public final class SimulatedReplica {
   /** Sets the decorators of the next start, which is how a replica is made to lie. */
   public void setHooks(ServerHooks hooks) {
     this.hooks = hooks;
+  }
+
+  /** Sets the pin of the next start. */
+  public void setPinnedConfiguration(PinnedConfiguration pin) {
+    pinnedConfiguration = pin;
   }
 
   /** Replaces the disk of a stopped replica, with an earlier copy or an empty one. */
@@ -225,7 +232,7 @@ public final class SimulatedReplica {
         new Replica(
             simulation.getGenesis(),
             simulation.getKeys().getIdentityKey(member.name()),
-            simulation.createReplicaSettings(clusterId),
+            simulation.createReplicaSettings(clusterId, pinnedConfiguration),
             hooks.decorateEnvironment(environment, storage),
             storage,
             hooks.getMergeProtocol());

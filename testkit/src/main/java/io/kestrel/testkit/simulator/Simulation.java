@@ -6,6 +6,7 @@ import io.kestrel.client.RegionConnection;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisVoter;
@@ -280,7 +281,7 @@ public final class Simulation {
   }
 
   /** An operator would list the current members' addresses as seeds. */
-  ReplicaSettings createReplicaSettings(int clusterId) {
+  ReplicaSettings createReplicaSettings(int clusterId, @Nullable PinnedConfiguration pin) {
     List<String> seeds =
         replicas.stream()
             .filter(replica -> replica.getClusterId() == clusterId || replica.getClusterId() == 0)
@@ -291,6 +292,7 @@ public final class Simulation {
     return new ReplicaSettings(
         clusterId,
         seeds,
+        pin,
         settings.batchInterval().toNanos(),
         defaults.heartbeatIntervalNanos(),
         defaults.leaderTimeoutNanos(),

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.replica.Replica;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.SyncMessage;
 import io.kestrel.core.sync.SyncRequest;
 import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.storage.DirectoryStorage;
 import io.kestrel.storage.disk.Directory;
@@ -68,6 +70,44 @@ class StateTransferSimulationTest extends MembershipScenario {
     interceptor.clearRule();
     simulation.finish(TIMEOUT);
     assertIndexed(joiner, original);
+  }
+
+  @Test
+  void pinnedJoinerVotesWithoutTheEarlierProofsAndFetchesThemLater() {
+    PinnedConfiguration pin = startNetworkWithEpochs();
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncRequest.GetProofs request)
+              || request.firstEpoch() >= pin.epoch() - 1) {
+            transmission.deliver();
+          }
+        });
+
+    SimulatedReplica joiner = addMember(FRANKFURT);
+    joiner.setPinnedConfiguration(pin);
+    restartReplica(joiner);
+
+    assertThat(waitUntilVoting(joiner)).isLessThan(TIME_TO_VOTE);
+    assertThat(getSyncStatus(joiner).historyComplete()).isFalse();
+    assertThat(joiner.getStorage().proofs().read(FRANKFURT, pin.epoch() - 1, 1)).isEmpty();
+    interceptor.clearRule();
+    waitUntilComplete(joiner);
+    assertThat(joiner.getStorage().proofs().findFirstMissingEpoch(FRANKFURT, 0))
+        .isGreaterThan(pin.epoch());
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void joinerInstallsNoSnapshotIfItsPinHasAnotherHash() {
+    PinnedConfiguration pin = startNetworkWithEpochs();
+
+    SimulatedReplica joiner = addMember(FRANKFURT);
+    joiner.setPinnedConfiguration(new PinnedConfiguration(FRANKFURT, pin.epoch(), Hash.ZERO));
+    restartReplica(joiner);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getEventCount("sync_response_invalid")).isPositive();
+    assertThat(joiner.getReplica().getStatus().ledgerSize()).isZero();
   }
 
   @Test
@@ -282,6 +322,15 @@ class StateTransferSimulationTest extends MembershipScenario {
 
     assertThat(answers).containsOnly(SyncMessage.Type.UNAVAILABLE);
     assertThat(unlistedReplica.getReplica().getStatus().ledgerSize()).isZero();
+  }
+
+  /** Returns the pin of Frankfurt's configuration after two additions. */
+  private PinnedConfiguration startNetworkWithEpochs() {
+    startNetwork(4, 4, 4);
+    waitUntilVoting(addMember(FRANKFURT));
+    waitUntilVoting(addMember(FRANKFURT));
+    simulation.runFor(LONG_OUTAGE);
+    return PinnedConfiguration.create(simulation.getNewestLedger().getConfiguration(FRANKFURT));
   }
 
   private Duration measureTimeToReceiptsOfAllBanks(int clusterId) {
