@@ -26,16 +26,21 @@ final class FileSnapshotStore implements SnapshotStore {
   }
 
   @Override
-  public synchronized void write(long sequence, byte[] snapshot) {
-    int checksum = computeChecksum(snapshot);
+  public synchronized void write(long sequence, byte[] buffer, int length) {
+    int checksum = computeChecksum(buffer, length);
     directory.delete(TEMPORARY_NAME);
     try (DiskFile file = directory.openForWriting(TEMPORARY_NAME)) {
       file.write(
           0,
           Frames.encode(
-              sequence,
-              writer -> writer.writeByte(VERSION).writeInt(snapshot.length).writeInt(checksum)));
-      file.write(HEADER_BYTES, snapshot, snapshot.length);
+              sequence, writer -> writer.writeByte(VERSION).writeInt(length).writeInt(checksum)));
+      byte[] step = new byte[Math.min(length, DiskFile.WRITEBACK_BYTES)];
+      for (int offset = 0; offset < length; offset += step.length) {
+        int stepLength = Math.min(step.length, length - offset);
+        System.arraycopy(buffer, offset, step, 0, stepLength);
+        file.write(HEADER_BYTES + offset, step, stepLength);
+        file.startWriteback();
+      }
       file.sync();
     }
     directory.rename(TEMPORARY_NAME, getFileName(sequence));
@@ -57,7 +62,9 @@ final class FileSnapshotStore implements SnapshotStore {
       }
       header.expectVersion("snapshot file", VERSION);
       byte[] snapshot = readRange(file, 0, header.readInt());
-      return snapshot != null && computeChecksum(snapshot) == header.readInt() ? snapshot : null;
+      return snapshot != null && computeChecksum(snapshot, snapshot.length) == header.readInt()
+          ? snapshot
+          : null;
     }
   }
 
@@ -83,9 +90,9 @@ final class FileSnapshotStore implements SnapshotStore {
     return isPresent ? file.read(fileOffset, length) : null;
   }
 
-  private static int computeChecksum(byte[] snapshot) {
+  private static int computeChecksum(byte[] buffer, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(snapshot);
+    checksum.update(buffer, 0, length);
     return (int) checksum.getValue();
   }
 

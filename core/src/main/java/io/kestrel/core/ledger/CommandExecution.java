@@ -65,11 +65,15 @@ final class CommandExecution {
   void rollBack() {
     if (registryImage != null) {
       registry.rollBack(registryImage);
+      registry.release(registryImage);
     }
   }
 
   /** Consumes the sequence number, decides what the command enables, and returns the new state. */
   Governance commit() {
+    if (registryImage != null) {
+      registry.release(registryImage);
+    }
     switch (command.scope()) {
       case Scope.ReplicaScope(int clusterId, PublicKey identityKey) -> {
         ClusterState cluster = draft.editCluster(clusterId);

@@ -122,9 +122,17 @@ public final class Ledger {
     return error;
   }
 
-  /** Captures the state after {@link #finishCut}, at the cost of one reference per 128 accounts. */
+  /**
+   * Captures the state after {@link #finishCut}, at the cost of one reference per 16 accounts.
+   * Until {@link #releaseSnapshot}, execution copies each page of accounts that it changes.
+   */
   public LedgerSnapshot captureSnapshot() {
     return new LedgerSnapshot(size, governance, registry.capture());
+  }
+
+  /** Ends the life of a snapshot from {@link #captureSnapshot}, which nobody may read again. */
+  public void releaseSnapshot(LedgerSnapshot snapshot) {
+    registry.release(snapshot.registry);
   }
 
   /** Replaces the state. The caller resets the entry store to the snapshot's size. */

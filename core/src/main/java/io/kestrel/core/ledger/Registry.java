@@ -65,6 +65,11 @@ final class Registry {
         List.copyOf(auditors));
   }
 
+  /** Lets writes reuse the pages of this registry's own {@code image}, which nobody reads again. */
+  void release(Image image) {
+    applyToTables(image, RowTable::release);
+  }
+
   /** Undoes the changes since this registry's own {@code image}. */
   void rollBack(Image image) {
     adoptImage(image, RowTable::rollBack);
@@ -75,11 +80,15 @@ final class Registry {
   }
 
   private void adoptImage(Image image, BiConsumer<RowTable, TableImage> resetTable) {
-    resetTable.accept(banks.rows, image.bankRows());
-    resetTable.accept(accounts.rows, image.accountRows());
-    resetTable.accept(limits.rows, image.limitRows());
+    applyToTables(image, resetTable);
     banks.replaceBanks(image.banks());
     auditors.clear();
     auditors.addAll(image.auditors());
+  }
+
+  private void applyToTables(Image image, BiConsumer<RowTable, TableImage> action) {
+    action.accept(banks.rows, image.bankRows());
+    action.accept(accounts.rows, image.accountRows());
+    action.accept(limits.rows, image.limitRows());
   }
 }

@@ -1,16 +1,22 @@
 package io.kestrel.core.ledger;
 
 import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * An append-only table of {@code long} columns whose column 0 is a unique key. Rows live in
  * copy-on-write pages, so {@link #capture} copies one reference per page, and a page is copied at
- * its first write after that. Operators choose the keys, so banks cannot cause collisions.
+ * its first write before that image is released. Operators choose the keys, so banks cannot cause
+ * collisions.
  */
 final class RowTable {
   static final int NO_ROW = -1;
   static final int KEY = 0;
-  static final int PAGE_SHIFT = 7;
+
+  /** A copied page outlives young collections, so each byte of it lengthens a pause. */
+  static final int PAGE_SHIFT = 4;
+
   static final int ROWS_PER_PAGE = 1 << PAGE_SHIFT;
 
   private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -18,8 +24,17 @@ final class RowTable {
   private final int columnCount;
   private long[][] pages = new long[1][];
 
-  /** Whether no image refers to the page, so that it may be written in place. */
-  private boolean[] isPageExclusive = new boolean[1];
+  /** Each page's {@link #generation} at its creation, or 0 if it came from another image. */
+  private int[] pageGenerations = new int[1];
+
+  /** Counts the captures from 1. An image refers to no page of a later generation than its own. */
+  private int generation = 1;
+
+  /** The generations of the images that are not released. */
+  private final NavigableSet<Integer> imageGenerations = new TreeSet<>();
+
+  /** A page of a later generation than this may be written in place. */
+  private int sharedGeneration;
 
   private int rowCount;
 
@@ -72,9 +87,9 @@ final class RowTable {
 
   void setValue(int row, int column, long value) {
     int page = row >>> PAGE_SHIFT;
-    if (!isPageExclusive[page]) {
+    if (pageGenerations[page] <= sharedGeneration) {
       pages[page] = pages[page].clone();
-      isPageExclusive[page] = true;
+      pageGenerations[page] = generation;
     }
     pages[page][computeOffset(row, column, columnCount)] = value;
   }
@@ -92,11 +107,11 @@ final class RowTable {
     int page = row >>> PAGE_SHIFT;
     if (page == pages.length) {
       pages = Arrays.copyOf(pages, 2 * page + 1);
-      isPageExclusive = Arrays.copyOf(isPageExclusive, pages.length);
+      pageGenerations = Arrays.copyOf(pageGenerations, pages.length);
     }
     if (row % ROWS_PER_PAGE == 0) {
       pages[page] = new long[ROWS_PER_PAGE * columnCount];
-      isPageExclusive[page] = true;
+      pageGenerations[page] = generation;
     }
     setValue(row, KEY, key);
     if (2 * rowCount > slots.length) {
@@ -108,12 +123,19 @@ final class RowTable {
   }
 
   TableImage capture() {
-    Arrays.fill(isPageExclusive, false);
+    sharedGeneration = generation++;
+    imageGenerations.add(sharedGeneration);
     int pageCount = Math.ceilDiv(rowCount, ROWS_PER_PAGE);
-    return new TableImage(columnCount, rowCount, Arrays.copyOf(pages, pageCount));
+    return new TableImage(columnCount, rowCount, Arrays.copyOf(pages, pageCount), sharedGeneration);
   }
 
-  /** Returns to an image of this table's own past, in time proportional to the rows added since. */
+  /** Stops preserving this table's own {@code image}, which nobody may read from now on. */
+  void release(TableImage image) {
+    imageGenerations.remove(image.getGeneration());
+    sharedGeneration = imageGenerations.isEmpty() ? 0 : imageGenerations.last();
+  }
+
+  /** Returns to an image of this table's own past, without rebuilding the index. */
   void rollBack(TableImage image) {
     // The index equals the result of inserting the rows in order, so clearing slots in the reverse
     // order breaks no probe sequence.
@@ -133,8 +155,13 @@ final class RowTable {
   }
 
   private void adoptPages(TableImage image) {
-    pages = image.copyPageReferences();
-    isPageExclusive = new boolean[pages.length];
+    long[][] imagePages = image.copyPageReferences();
+    int[] generations = new int[imagePages.length];
+    for (int page = 0; page < Math.min(pages.length, imagePages.length); page++) {
+      generations[page] = pages[page] == imagePages[page] ? pageGenerations[page] : 0;
+    }
+    pages = imagePages;
+    pageGenerations = generations;
     rowCount = image.getRowCount();
   }
 

@@ -17,10 +17,14 @@ final class TableImage implements Encodable {
   private final int rowCount;
   private final long[][] pages;
 
-  TableImage(int columnCount, int rowCount, long[][] pages) {
+  /** Identifies a capture to its table; 0 in a decoded image. */
+  private final int generation;
+
+  TableImage(int columnCount, int rowCount, long[][] pages, int generation) {
     this.columnCount = columnCount;
     this.rowCount = rowCount;
     this.pages = pages;
+    this.generation = generation;
   }
 
   static TableImage decode(ByteReader reader, int columnCount) {
@@ -39,11 +43,15 @@ final class TableImage implements Encodable {
       int offset = RowTable.computeOffset(row, 0, columnCount);
       System.arraycopy(values, 0, pages[row >>> RowTable.PAGE_SHIFT], offset, columnCount);
     }
-    return new TableImage(columnCount, rowCount, pages);
+    return new TableImage(columnCount, rowCount, pages, 0);
   }
 
   int getRowCount() {
     return rowCount;
+  }
+
+  int getGeneration() {
+    return generation;
   }
 
   long[][] copyPageReferences() {

@@ -5,8 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checksummed snapshots by sequence number. Thread-safe; every method blocks. */
 public interface SnapshotStore {
-  /** Stores a snapshot atomically and durably. */
-  void write(long sequence, byte[] snapshot);
+  /** Stores the first {@code length} bytes of {@code buffer} atomically and durably. */
+  void write(long sequence, byte[] buffer, int length);
+
+  default void write(long sequence, byte[] snapshot) {
+    write(sequence, snapshot, snapshot.length);
+  }
 
   /** Returns the stored sequence numbers in ascending order. */
   List<Long> listSequences();

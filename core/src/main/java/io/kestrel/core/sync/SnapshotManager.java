@@ -8,8 +8,9 @@ import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.merkle.MerkleFrontier;
-import java.util.Objects;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,15 @@ final class SnapshotManager {
   /** All replicas capture a snapshot at one cut; each waits up to this long before its flushes. */
   private final long maxWriteDelayNanos;
 
+  /** The snapshot that is being written. A new buffer each time would fill the old generation. */
+  private final ByteWriter encoded = new ByteWriter();
+
   private boolean writing;
 
   /** Waits for the write in progress. A newer one replaces it, as when a backlog executes. */
   private @Nullable Snapshot waitingSnapshot;
+
+  private long waitingFlushAtNanos;
 
   SnapshotManager(
       ReplicaStorage storage,
@@ -64,7 +70,10 @@ final class SnapshotManager {
     for (long sequence : storage.snapshots().listSequences().reversed()) {
       byte[] bytes = storage.snapshots().read(sequence);
       if (bytes != null) {
-        restore(Snapshot.fromBytes(bytes), SnapshotManifest.compute(sequence, bytes), indexedSize);
+        restore(
+            Snapshot.fromBytes(bytes),
+            SnapshotManifest.compute(sequence, bytes, bytes.length),
+            indexedSize);
         return;
       }
       environment.diagnostics().recordEvent("snapshot_damaged", "sequence=%d", sequence);
@@ -106,6 +115,12 @@ final class SnapshotManager {
   void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     EntryStore entries = storage.entries();
     if (schedule.recordCut(cut.timestampMillis(), entries.getSize(), endsNetworkEpoch)) {
+      if (waitingSnapshot != null) {
+        ledger.releaseSnapshot(waitingSnapshot.ledgerState());
+      }
+      waitingFlushAtNanos =
+          environment.scheduler().getMonotonicNanos()
+              + environment.random().nextLong(maxWriteDelayNanos);
       waitingSnapshot =
           new Snapshot(
               schedule.getSequence(),
@@ -128,38 +143,48 @@ final class SnapshotManager {
     archive.add(manifest, snapshot.point());
   }
 
+  /** Encodes before the delay, since execution copies pages until the snapshot is released. */
   private void writeWaitingSnapshot() {
     if (writing || waitingSnapshot == null) {
       return;
     }
     writing = true;
-    environment
-        .scheduler()
-        .schedule(environment.random().nextLong(maxWriteDelayNanos), this::flushStores);
-  }
-
-  private void flushStores() {
-    Snapshot snapshot = Objects.requireNonNull(waitingSnapshot);
+    Snapshot snapshot = waitingSnapshot;
+    long sequence = snapshot.sequence();
+    ExecutionPoint point = snapshot.point();
+    long flushAtNanos = waitingFlushAtNanos;
     waitingSnapshot = null;
-    storage
-        .log()
-        .sync(() -> storage.entries().flush(() -> indexer.flush(() -> submitWrite(snapshot))));
+    environment
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> encoded.reset().write(snapshot),
+            _ -> {
+              ledger.releaseSnapshot(snapshot.ledgerState());
+              Scheduler scheduler = environment.scheduler();
+              scheduler.schedule(
+                  Math.max(0, flushAtNanos - scheduler.getMonotonicNanos()),
+                  () -> flushStores(() -> submitWrite(sequence, point)));
+            });
   }
 
-  private void submitWrite(Snapshot snapshot) {
+  private void flushStores(Runnable onDurable) {
+    storage.log().sync(() -> storage.entries().flush(() -> indexer.flush(onDurable)));
+  }
+
+  private void submitWrite(long sequence, ExecutionPoint point) {
     environment
         .workers()
         .submit(
             Workers.Pool.MAINTENANCE,
             () -> {
-              byte[] bytes = snapshot.toBytes();
               storage.proofs().flush();
-              storage.snapshots().write(snapshot.sequence(), bytes);
-              return SnapshotManifest.compute(snapshot.sequence(), bytes);
+              storage.snapshots().write(sequence, encoded.getBuffer(), encoded.getSize());
+              return SnapshotManifest.compute(sequence, encoded.getBuffer(), encoded.getSize());
             },
             manifest -> {
               environment.diagnostics().countEvent("snapshot_taken");
-              archive.add(manifest, snapshot.point());
+              archive.add(manifest, point);
               writing = false;
               writeWaitingSnapshot();
             });

@@ -22,13 +22,13 @@ public record SnapshotManifest(long sequence, int sizeBytes, List<Hash> chunkHas
     chunkHashes = List.copyOf(chunkHashes);
   }
 
-  static SnapshotManifest compute(long sequence, byte[] snapshot) {
+  static SnapshotManifest compute(long sequence, byte[] buffer, int sizeBytes) {
     List<Hash> chunkHashes = new ArrayList<>();
-    for (int offset = 0; offset < snapshot.length; offset += CHUNK_SIZE_BYTES) {
-      int length = Math.min(CHUNK_SIZE_BYTES, snapshot.length - offset);
-      chunkHashes.add(Hash.compute(Domain.SNAPSHOT_CHUNK, snapshot, offset, length));
+    for (int offset = 0; offset < sizeBytes; offset += CHUNK_SIZE_BYTES) {
+      int length = Math.min(CHUNK_SIZE_BYTES, sizeBytes - offset);
+      chunkHashes.add(Hash.compute(Domain.SNAPSHOT_CHUNK, buffer, offset, length));
     }
-    return new SnapshotManifest(sequence, snapshot.length, chunkHashes);
+    return new SnapshotManifest(sequence, sizeBytes, chunkHashes);
   }
 
   static SnapshotManifest decode(ByteReader reader) {

@@ -17,8 +17,11 @@ import io.kestrel.protocol.command.RegistryOperation.OpenAccounts;
 import io.kestrel.protocol.command.RegistryOperation.SuspendBank;
 import io.kestrel.protocol.command.Scope;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,46 @@ class LedgerSnapshotTest {
       assertThat(row == RowTable.NO_ROW ? null : table.getValue(row, 1))
           .isEqualTo(expected.get(key));
     }
+  }
+
+  @Property(tries = 100)
+  void imageIsUnchangedUntilItsReleaseWhateverHappensToOthers(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RowTable table = new RowTable(2);
+    Map<TableImage, byte[]> expectedBytes = new LinkedHashMap<>();
+    for (int round = 0; round < 30; round++) {
+      TableImage image = table.capture();
+      expectedBytes.put(image, image.toBytes());
+      for (int count = random.nextInt(20); count > 0; count--) {
+        long key = random.nextInt(200);
+        int row = table.findRow(key);
+        table.setValue(row == RowTable.NO_ROW ? table.addRow(key) : row, 1, random.nextLong());
+      }
+      if (random.nextInt(3) == 0) {
+        table.rollBack(image);
+      }
+      for (TableImage held : List.copyOf(expectedBytes.keySet())) {
+        if (random.nextBoolean()) {
+          table.release(held);
+          expectedBytes.remove(held);
+        }
+      }
+      IntStream.range(0, table.getRowCount() / 2)
+          .forEach(row -> table.setValue(row, 1, random.nextLong()));
+      expectedBytes.forEach((held, bytes) -> assertThat(held.toBytes()).isEqualTo(bytes));
+    }
+  }
+
+  @Test
+  void writeCopiesNoPageOfAReleasedImage() {
+    RowTable table = new RowTable(2);
+    int row = table.addRow(7);
+    TableImage released = table.capture();
+    table.release(released);
+
+    table.setValue(row, 1, 8);
+
+    assertThat(table.capture().copyPageReferences()[0]).isSameAs(released.copyPageReferences()[0]);
   }
 
   private static void continueExecution(LedgerDriver target) {

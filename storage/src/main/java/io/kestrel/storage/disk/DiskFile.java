@@ -6,6 +6,9 @@ import io.kestrel.protocol.codec.ByteWriter;
  * An open file. Thread-safe. A power loss may drop or tear any write since the last {@link #sync}.
  */
 public interface DiskFile extends AutoCloseable {
+  /** How much a long write adds between two calls of {@link #startWriteback}. */
+  int WRITEBACK_BYTES = 256 << 10;
+
   long getSize();
 
   /** Returns {@code length} bytes, or fewer if the file ends first. */

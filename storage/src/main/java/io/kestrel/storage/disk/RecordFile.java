@@ -10,8 +10,6 @@ import java.util.function.Consumer;
  * so it suits data that can be recomputed or fetched again. Thread-safe.
  */
 public final class RecordFile implements AutoCloseable {
-  private static final int WRITEBACK_BYTES = 256 << 10;
-
   private final DiskFile file;
   private final Object syncLock = new Object();
   private long size;
@@ -35,9 +33,14 @@ public final class RecordFile implements AutoCloseable {
 
   /** Visits the intact records at the start of {@code content}, and returns their total size. */
   public static int visitRecords(byte[] content, Consumer<ByteReader> visitor) {
+    return visitRecords(content, 0, visitor);
+  }
+
+  /** Does the same for the part of a file that starts at {@code fileOffset}. */
+  public static int visitRecords(byte[] content, long fileOffset, Consumer<ByteReader> visitor) {
     int offset = 0;
     ByteReader record;
-    while ((record = Frames.decode(content, offset, offset)) != null) {
+    while ((record = Frames.decode(content, offset, fileOffset + offset)) != null) {
       offset += Frames.HEADER_BYTES + record.getRemaining();
       visitor.accept(record);
     }
@@ -50,7 +53,7 @@ public final class RecordFile implements AutoCloseable {
     file.write(size, frame);
     long previousSize = size;
     size += frame.getSize();
-    if (size / WRITEBACK_BYTES != previousSize / WRITEBACK_BYTES) {
+    if (size / DiskFile.WRITEBACK_BYTES != previousSize / DiskFile.WRITEBACK_BYTES) {
       file.startWriteback();
     }
     return size;
