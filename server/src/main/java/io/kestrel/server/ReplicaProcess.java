@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.monitoring.EventLog;
 import io.kestrel.server.monitoring.LibraryLogHandler;
+import io.kestrel.server.runtime.HeapLimiter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
@@ -20,6 +21,7 @@ public final class ReplicaProcess {
     server = ReplicaServer.start(configuration, hooks, log);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown, "shutdown"));
+    HeapLimiter.install();
   }
 
   public EventLog getLog() {
