@@ -75,6 +75,10 @@ final class BackfillSources {
             remoteVoters));
   }
 
+  boolean isLocal(PublicKey peer) {
+    return directory.isLocalPeer(peer);
+  }
+
   /** Sends a request as {@link PeerSelector#sendRequest} does, and charges its response. */
   <T> void sendRequest(
       PublicKey peer,

@@ -16,8 +16,15 @@ import java.util.List;
  * once, so a restart repeats only the requests that were in flight. Used on the replica thread.
  */
 final class EntryBackfill {
-  /** One request is in flight per segment, of at most about 1 MiB. */
+  /** One request is in flight per segment. */
   private static final int MAX_IN_FLIGHT_COUNT = 16;
+
+  /**
+   * A request to the own region ends at a multiple of this, so the source hashes nothing for its
+   * proof. The responses in flight then fit in a survivor space, and are not promoted. A long round
+   * trip needs the larger responses.
+   */
+  private static final int LOCAL_REQUEST_ENTRY_COUNT = 2048;
 
   private final EntryStore entries;
   private final BackfillSources sources;
@@ -87,10 +94,15 @@ final class EntryBackfill {
   private void requestRange(PublicKey peer, PositionRange range) {
     inFlightCount++;
     TreeHead tree = trustedTree;
+    long alignedEnd = (range.start() / LOCAL_REQUEST_ENTRY_COUNT + 1) * LOCAL_REQUEST_ENTRY_COUNT;
+    PositionRange prefix =
+        sources.isLocal(peer)
+            ? new PositionRange(range.start(), Math.min(range.end(), alignedEnd))
+            : range;
     sources.sendRequest(
         peer,
-        new SyncRequest.GetEntries(range, tree.size()),
-        response -> storeEntries(range, tree, response),
+        new SyncRequest.GetEntries(prefix, tree.size()),
+        response -> storeEntries(prefix, tree, response),
         outcome -> onOutcome(range, outcome));
   }
 

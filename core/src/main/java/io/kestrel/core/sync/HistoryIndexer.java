@@ -28,8 +28,8 @@ final class HistoryIndexer implements IndexCoverage {
   /** One task reads while the other inserts; more would only wait for the index. */
   private static final int MAX_TASK_COUNT = 2;
 
-  private static final int MAX_TASK_ENTRY_COUNT = 1 << 16;
-  private static final int READ_SIZE_BYTES = 1 << 20;
+  private static final int MAX_TASK_ENTRY_COUNT = 1 << 14;
+  private static final int READ_SIZE_BYTES = 256 << 10;
 
   private final ReplicaStorage storage;
   private final Ledger ledger;

@@ -7,7 +7,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
-import io.kestrel.storage.disk.Frames;
+import io.kestrel.storage.disk.RecordFile;
 import io.kestrel.storage.entries.SegmentIndex.BlockLocation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFiles implements AutoCloseable {
   private static final String DAMAGED_SUFFIX = ".damaged";
   private static final int LOCK_COUNT = 64;
+  private static final int MAX_READ_BYTES = 256 << 10;
 
   /** An index takes about 40 KiB in the default layout. */
   private static final int MAX_CACHED_INDEXES = 256;
@@ -71,18 +72,27 @@ final class SegmentFiles implements AutoCloseable {
     synchronized (getSegmentLock(block.getStart())) {
       long position = block.getStart();
       while (position < block.getEnd()) {
-        StoredBlock stored = readBlock(position);
+        List<StoredBlock> stored = readBlocks(position, position + 1, 0);
         position =
-            stored == null
+            stored.isEmpty()
                 ? appendAbsent(block, position)
-                : compareEntries(block, stored, position);
+                : compareEntries(block, stored.getFirst(), position);
       }
     }
   }
 
-  /** Returns the block that holds {@code position}, or null if it is missing. */
-  @Nullable StoredBlock readBlock(long position) {
-    return readFromFile(position, (file, index) -> readBlockFrame(file, index.findBlock(position)));
+  /**
+   * Returns the block that holds {@code position}, or none if it is missing. The same read adds the
+   * file's next blocks with entries below {@code end}, within {@code maxBytes}.
+   */
+  List<StoredBlock> readBlocks(long position, long end, long maxBytes) {
+    List<StoredBlock> blocks =
+        readFromFile(
+            position,
+            (file, index) ->
+                readBlockFrames(
+                    file, index.findBlocks(position, end, Math.min(maxBytes, MAX_READ_BYTES))));
+    return blocks == null ? List.of() : blocks;
   }
 
   /** Returns a node between the block level and the segment level, or null if it is missing. */
@@ -217,14 +227,17 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  private @Nullable StoredBlock readBlockFrame(SegmentFile file, BlockLocation location) {
+  /** Returns the blocks before the first damaged one, or null if there is none. */
+  private @Nullable List<StoredBlock> readBlockFrames(SegmentFile file, BlockLocation location) {
     try (DiskFile diskFile = directory.openForReading(file.getName())) {
-      long offset = location.fileOffset();
-      ByteReader frame =
-          diskFile == null
-              ? null
-              : Frames.decode(diskFile.read(offset, location.length()), 0, offset);
-      return frame == null ? null : StoredBlock.decode(frame);
+      if (diskFile == null) {
+        return null;
+      }
+      byte[] bytes = diskFile.read(location.fileOffset(), location.length());
+      List<StoredBlock> blocks = new ArrayList<>();
+      RecordFile.visitRecords(
+          bytes, location.fileOffset(), frame -> blocks.add(StoredBlock.decode(frame)));
+      return blocks.isEmpty() ? null : blocks;
     }
   }
 

@@ -17,7 +17,7 @@ final class SegmentIndex implements Encodable {
   /** A block's end position relative to the file's start (4 bytes) and its end offset (8 bytes). */
   private static final int BLOCK_RECORD_BYTES = Integer.BYTES + Long.BYTES;
 
-  /** Where a block's frame is in its file. */
+  /** Where the frames of consecutive blocks are in their file. */
   record BlockLocation(long fileOffset, int length) {}
 
   private final SegmentLayout layout;
@@ -51,8 +51,23 @@ final class SegmentIndex implements Encodable {
     nodes.writeRaw(blockNodes);
   }
 
-  /** Returns the location of the block that holds {@code position}, which must be in the file. */
-  synchronized BlockLocation findBlock(long position) {
+  /**
+   * Returns the location of the block that holds {@code position}, which must be in the file, and
+   * of the next ones with entries below {@code end} that fit in {@code maxBytes}.
+   */
+  synchronized BlockLocation findBlocks(long position, long end, long maxBytes) {
+    int firstIndex = findBlockIndex(position);
+    long fileOffset = getEndOffset(firstIndex - 1);
+    int maxIndex = findBlockIndex(end - 1);
+    int lastIndex = firstIndex;
+    while (lastIndex < maxIndex && getEndOffset(lastIndex + 1) - fileOffset <= maxBytes) {
+      lastIndex++;
+    }
+    return new BlockLocation(fileOffset, (int) (getEndOffset(lastIndex) - fileOffset));
+  }
+
+  /** Returns the last block for a position beyond the file. */
+  private int findBlockIndex(long position) {
     int low = 0;
     int high = blockRecords.getSize() / BLOCK_RECORD_BYTES - 1;
     while (low < high) {
@@ -64,8 +79,7 @@ final class SegmentIndex implements Encodable {
         low = middle + 1;
       }
     }
-    long fileOffset = getEndOffset(low - 1);
-    return new BlockLocation(fileOffset, (int) (getEndOffset(low) - fileOffset));
+    return low;
   }
 
   /** Returns a node of a stored level whose last entry is in the file. */

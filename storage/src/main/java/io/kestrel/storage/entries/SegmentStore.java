@@ -13,7 +13,9 @@ import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.disk.WriteQueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -109,7 +111,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     long end = Math.min(range.end(), getSize());
     long totalBytes = 0;
     for (long position = range.start(); position < end && totalBytes < maxBytes; position++) {
-      byte[] entry = findEntry(cursor, position);
+      byte[] entry = findEntry(cursor, position, end, maxBytes - totalBytes);
       if (entry == null) {
         break;
       }
@@ -148,12 +150,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     }
     NavigableMap<Long, MemoryBlock> blocksByStart = new TreeMap<>();
     for (long position = start; position < end; ) {
-      MemoryBlock block = new MemoryBlock(layout, position);
-      blocksByStart.put(position, block);
-      for (; position < end && !block.isFull(); position++) {
-        byte[] entry = entries.get((int) (position - start));
-        block.append(frontier, entry, 0, entry.length);
-      }
+      long blockEnd = Math.min(end, layout.getBlockEnd(position));
+      List<byte[]> blockEntries =
+          entries.subList((int) (position - start), (int) (blockEnd - start));
+      blocksByStart.put(position, MemoryBlock.create(layout, position, blockEntries, frontier));
+      position = blockEnd;
     }
     verifier.accept(
         (level, index) ->
@@ -210,7 +211,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
       return node;
     }
     if (level == 0) {
-      byte[] entry = findEntry(cursor, index);
+      byte[] entry = findEntry(cursor, index, index + 1, 0);
       if (entry == null) {
         throw new MissingNodeException(level, index);
       }
@@ -237,23 +238,31 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     return node;
   }
 
-  private byte @Nullable [] findEntry(EntryCursor cursor, long position) {
-    StoredBlock block = cursor.block;
-    if (block == null || position < block.start() || position >= block.getEnd()) {
+  /** A disk read also takes the entries below {@code end}, up to about {@code maxBytes}. */
+  private byte @Nullable [] findEntry(EntryCursor cursor, long position, long end, long maxBytes) {
+    if (!cursor.moveTo(position)) {
       byte[] entry = recentEntries.findEntry(position);
       if (entry != null) {
         return entry;
       }
-      block = files.readBlock(position);
-      cursor.block = block;
+      cursor.blocks.clear();
+      cursor.blocks.addAll(files.readBlocks(position, end, maxBytes));
     }
-    return block == null ? null : block.getEntry(position);
+    return cursor.blocks.isEmpty() ? null : cursor.blocks.getFirst().getEntry(position);
   }
 
   /**
-   * The block that one reader read last. It is static, or a thread's copy would retain the store.
+   * The blocks that one reader read last. It is static, or a thread's copy would retain the store.
    */
   private static final class EntryCursor {
-    @Nullable StoredBlock block;
+    final Deque<StoredBlock> blocks = new ArrayDeque<>();
+
+    /** Drops the blocks below {@code position}, and returns whether the first one holds it. */
+    boolean moveTo(long position) {
+      while (!blocks.isEmpty() && position >= blocks.getFirst().getEnd()) {
+        blocks.removeFirst();
+      }
+      return !blocks.isEmpty() && position >= blocks.getFirst().start();
+    }
   }
 }
