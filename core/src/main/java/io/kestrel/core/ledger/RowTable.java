@@ -154,6 +154,7 @@ final class RowTable {
     return (row & (ROWS_PER_PAGE - 1)) * columnCount + column;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only the same array keeps its generation.
   private void adoptPages(TableImage image) {
     long[][] imagePages = image.copyPageReferences();
     int[] generations = new int[imagePages.length];

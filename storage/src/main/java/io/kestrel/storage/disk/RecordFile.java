@@ -3,6 +3,7 @@ package io.kestrel.storage.disk;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -48,15 +49,28 @@ public final class RecordFile implements AutoCloseable {
   }
 
   /** Appends a record, without waiting for the disk, and returns the new size of the file. */
-  public synchronized long append(Encodable record) {
-    ByteWriter frame = Frames.encode(size, record);
-    file.write(size, frame);
+  public long append(Encodable record) {
+    return appendAll(List.of(record), new ByteWriter())[0];
+  }
+
+  /**
+   * Appends records in one write through the empty {@code buffer}, and returns their end offsets.
+   */
+  public synchronized long[] appendAll(List<? extends Encodable> records, ByteWriter buffer) {
+    long[] endOffsets = new long[records.size()];
+    for (int index = 0; index < endOffsets.length; index++) {
+      int offset = buffer.getSize();
+      Frames.append(buffer, records.get(index));
+      Frames.writeChecksum(buffer.getBuffer(), offset, size + offset);
+      endOffsets[index] = size + buffer.getSize();
+    }
+    file.write(size, buffer);
     long previousSize = size;
-    size += frame.getSize();
+    size += buffer.getSize();
     if (size / DiskFile.WRITEBACK_BYTES != previousSize / DiskFile.WRITEBACK_BYTES) {
       file.startWriteback();
     }
-    return size;
+    return endOffsets;
   }
 
   /** Makes all earlier records durable. Appends do not wait for it. */

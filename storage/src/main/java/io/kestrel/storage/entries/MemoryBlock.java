@@ -90,6 +90,11 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     return entries.getBuffer().length + nodes.getBuffer().length;
   }
 
+  /** Bounds what {@link #encodeRange} writes. Its other fields are shorter than a hash. */
+  int getMaxEncodedBytes() {
+    return entries.getSize() + (layout.segmentLevel() - layout.blockLevel() + 2) * Hash.SIZE;
+  }
+
   byte[] copyEntry(long position) {
     int offset = getEntryOffset(position);
     ByteReader reader = new ByteReader(entries.getBuffer(), offset, entries.getSize() - offset);

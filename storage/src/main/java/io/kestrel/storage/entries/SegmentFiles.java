@@ -12,6 +12,8 @@ import io.kestrel.storage.entries.SegmentIndex.BlockLocation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -67,16 +69,20 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  /** Stores the entries of {@code block} that are absent, and compares the others. */
-  void writeBlock(MemoryBlock block) {
-    synchronized (getSegmentLock(block.getStart())) {
-      long position = block.getStart();
-      while (position < block.getEnd()) {
+  /** Stores the entries of consecutive {@code blocks} that are absent, and compares the others. */
+  void writeBlocks(Collection<MemoryBlock> blocks) {
+    Deque<MemoryBlock> remaining = new ArrayDeque<>(blocks);
+    long position = remaining.isEmpty() ? 0 : remaining.getFirst().getStart();
+    while (!remaining.isEmpty()) {
+      synchronized (getSegmentLock(position)) {
         List<StoredBlock> stored = readBlocks(position, position + 1, 0);
         position =
             stored.isEmpty()
-                ? appendAbsent(block, position)
-                : compareEntries(block, stored.getFirst(), position);
+                ? appendAbsent(remaining, position)
+                : compareEntries(remaining.getFirst(), stored.getFirst(), position);
+      }
+      while (!remaining.isEmpty() && remaining.getFirst().getEnd() <= position) {
+        remaining.removeFirst();
       }
     }
   }
@@ -132,16 +138,18 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  /** Appends from {@code position} up to the next stored entry, and returns where it stopped. */
-  private long appendAbsent(MemoryBlock block, long position) {
+  /** Appends from {@code position}, at most up to the next stored entry, and returns the end. */
+  private long appendAbsent(Iterable<MemoryBlock> blocks, long position) {
     SegmentFile previous = findFile(position - 1);
     SegmentWriter writer = previous == null ? null : previous.writer();
     if (writer == null || position == layout.getSegmentStart(position)) {
       writer = new SegmentWriter(directory, layout, position);
     }
     Long nextStart = filesByStart.higherKey(position);
-    long end = nextStart == null ? block.getEnd() : Math.min(block.getEnd(), nextStart);
-    writer.appendBlock(block, end);
+    long segmentEnd = layout.getSegmentEnd(position);
+    long end =
+        writer.appendBlocks(
+            blocks, nextStart == null ? segmentEnd : Math.min(segmentEnd, nextStart));
     publishFile(writer);
     return end;
   }

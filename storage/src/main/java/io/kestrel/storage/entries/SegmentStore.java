@@ -161,7 +161,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
             requireNonNull(blocksByStart.floorEntry(SegmentLayout.getLastPosition(level, index)))
                 .getValue()
                 .getNode(level, index));
-    blocksByStart.values().forEach(files::writeBlock);
+    files.writeBlocks(blocksByStart.values());
   }
 
   /** Makes all entries durable and closes the files. */
@@ -186,10 +186,9 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   private void writeBlocks() {
     isWriteQueued.set(false);
-    for (MemoryBlock block : recentEntries.listUnwrittenBlocks()) {
-      files.writeBlock(block);
-      recentEntries.markWritten(block);
-    }
+    List<MemoryBlock> blocks = recentEntries.listUnwrittenBlocks();
+    files.writeBlocks(blocks);
+    blocks.forEach(recentEntries::markWritten);
   }
 
   /** Returns the frontier of the segment's entries below {@code position}, or null if missing. */

@@ -1,11 +1,24 @@
 package io.kestrel.storage.entries;
 
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Appends blocks to a partial segment file. The caller holds the lock of the segment. */
 final class SegmentWriter implements AutoCloseable {
+  private record BlockRange(MemoryBlock block, long start, long end) implements Encodable {
+    @Override
+    public void encode(ByteWriter writer) {
+      block.encodeRange(writer, start, end);
+    }
+  }
+
   private final long start;
   private final SegmentIndex index;
   private final RecordFile file;
@@ -29,11 +42,30 @@ final class SegmentWriter implements AutoCloseable {
     return index;
   }
 
-  /** Appends the positions of {@code block} from the end of the file up to {@code newEnd}. */
-  void appendBlock(MemoryBlock block, long newEnd) {
-    long endOffset = file.append(writer -> block.encodeRange(writer, end, newEnd));
-    index.addBlock(newEnd, endOffset, block.copyStoredNodes(newEnd));
-    end = newEnd;
+  /**
+   * Appends the positions of consecutive {@code blocks} from the end of the file, in one write of
+   * bounded size that stops at {@code maxEnd}. Returns the new end.
+   */
+  long appendBlocks(Iterable<MemoryBlock> blocks, long maxEnd) {
+    List<BlockRange> ranges = new ArrayList<>();
+    long position = end;
+    int sizeBytes = 0;
+    for (MemoryBlock block : blocks) {
+      if (position == maxEnd || sizeBytes >= DiskFile.WRITEBACK_BYTES) {
+        break;
+      }
+      ranges.add(new BlockRange(block, position, Math.min(block.getEnd(), maxEnd)));
+      position = ranges.getLast().end();
+      sizeBytes += Frames.HEADER_BYTES + block.getMaxEncodedBytes();
+    }
+    long[] endOffsets = file.appendAll(ranges, new ByteWriter(sizeBytes));
+    for (int rangeIndex = 0; rangeIndex < endOffsets.length; rangeIndex++) {
+      BlockRange range = ranges.get(rangeIndex);
+      index.addBlock(
+          range.end(), endOffsets[rangeIndex], range.block().copyStoredNodes(range.end()));
+    }
+    end = position;
+    return end;
   }
 
   /** Appends the index and a trailer with its offset, and closes the file durably. */

@@ -38,6 +38,9 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
   /** Oldest first. Only the last takes inserts; the others are queued for writing. */
   private final List<IdTable> tables = new ArrayList<>();
 
+  /** Written tables for reuse. The collector would copy each new one twice, in pauses. */
+  private final List<IdTable> spareTables = new ArrayList<>();
+
   /** Takes ownership of {@code database}; {@code tableCapacity} is a power of two. */
   public BufferedIdIndex(
       IdDatabase database, int tableCapacity, StorageThreads threads, RandomGenerator random) {
@@ -146,7 +149,8 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
   /** Queues the write under the lock, so that a coverage follows all earlier tables. */
   private synchronized void submitTable(byte @Nullable [] coverage) {
     IdTable table = tables.getLast();
-    tables.add(new IdTable(hash, table.getSize()));
+    tables.add(
+        spareTables.isEmpty() ? new IdTable(hash, table.getSize()) : spareTables.removeLast());
     writeQueue.submit(
         () -> {
           database.write(table.listSortedMappings(), coverage);
@@ -156,6 +160,10 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
   }
 
   private synchronized void removeOldestTable() {
-    tables.removeFirst();
+    IdTable table = tables.removeFirst();
+    if (spareTables.size() < MAX_BACKFILL_TABLE_COUNT) {
+      table.clear();
+      spareTables.add(table);
+    }
   }
 }

@@ -51,6 +51,12 @@ final class IdTable {
     return rowCount;
   }
 
+  /** Removes all mappings and keeps the capacity. */
+  void clear() {
+    Arrays.fill(slots, 0);
+    rowCount = 0;
+  }
+
   /** Reads the first slot of many keys, so that the cache misses of their look-ups overlap. */
   void prefetchSlots(long[] keyHashes, int start, int end) {
     int bits = 0;
