@@ -59,8 +59,6 @@ public final class ReplicaServer implements AutoCloseable {
     Genesis genesis = GenesisFile.read(configuration.genesisFile());
     ReplicaSettings settings = configuration.createSettings(genesis);
     PrivateKey identityKey = KeyFiles.readPrivateKey(configuration.identityKeyFile());
-    TlsContexts tls =
-        new TlsContexts(new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), identityKey);
 
     EventLoops loops = new EventLoops();
     ReplicaThread thread = new ReplicaThread(loops.getReplicaLoop());
@@ -73,8 +71,21 @@ public final class ReplicaServer implements AutoCloseable {
           workers.close();
         };
     closeActions.add(stopThreads);
-    FileStorage files = FileStorage.open(configuration.dataDirectory(), thread, thread::fail);
-    closeActions.add(files::close);
+    // Opening a long history waits for the disk about as long as loading TLS computes.
+    CompletableFuture<FileStorage> opening =
+        CompletableFuture.supplyAsync(
+            () -> FileStorage.open(configuration.dataDirectory(), thread, thread::fail),
+            task -> Thread.ofPlatform().name("storage-open").start(task));
+    TlsContexts tls;
+    FileStorage files;
+    try {
+      tls =
+          new TlsContexts(
+              new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), identityKey);
+    } finally {
+      files = joinUnwrapped(opening);
+      closeActions.add(files::close);
+    }
 
     NettyNetwork network = new NettyNetwork(loops, thread, tls, log);
     listen("peer_listen_address", configuration.peerListenAddress(), network::bind);
@@ -190,12 +201,16 @@ public final class ReplicaServer implements AutoCloseable {
   /** Waits for {@code step}, and rethrows the failure that stops the replica before it ends. */
   private <T> T callOnReplicaThread(Supplier<T> step) {
     CompletableFuture<T> result = replicaThread.submitQuery(step);
+    joinUnwrapped(CompletableFuture.anyOf(result, replicaThread.getTermination()));
+    return result.join();
+  }
+
+  private static <T> T joinUnwrapped(CompletableFuture<T> future) {
     try {
-      CompletableFuture.anyOf(result, replicaThread.getTermination()).join();
+      return future.join();
     } catch (CompletionException exception) {
       throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
     }
-    return result.join();
   }
 
   private interface Binder<T> {

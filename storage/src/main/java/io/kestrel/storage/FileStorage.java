@@ -10,7 +10,6 @@ import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
-import io.kestrel.storage.index.IdDatabase;
 import io.kestrel.storage.index.RocksIdDatabase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,14 +29,16 @@ import java.util.function.Consumer;
 public final class FileStorage implements AutoCloseable {
   private final List<ExecutorService> writers = new ArrayList<>();
   private final FileChannel lockFile;
+  private final RocksIdDatabase idDatabase;
   private final DirectoryStorage stores;
 
   private FileStorage(Path dataDirectory, Executor replicaThread, Consumer<Throwable> onFailure) {
     FileSystemDirectory root = FileSystemDirectory.create(dataDirectory);
     lockFile = lockDirectory(dataDirectory);
-    IdDatabase idDatabase = null;
+    RocksIdDatabase opened = null;
     try {
-      idDatabase = RocksIdDatabase.open(root.openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY));
+      opened = RocksIdDatabase.open(root.openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY));
+      idDatabase = opened;
       stores =
           new DirectoryStorage(
               root,
@@ -47,8 +48,8 @@ public final class FileStorage implements AutoCloseable {
               Ed25519.INSTANCE,
               new SecureRandom());
     } catch (RuntimeException exception) {
-      if (idDatabase != null) {
-        idDatabase.close();
+      if (opened != null) {
+        opened.close();
       }
       releaseResources(lockFile);
       throw exception;
@@ -100,6 +101,11 @@ public final class FileStorage implements AutoCloseable {
 
   public ReplicaStorage getStorage() {
     return stores.getStorage();
+  }
+
+  /** Waits for the compactions of a bulk load, which each copy of the index would else repeat. */
+  public void awaitIndexCompaction() {
+    idDatabase.awaitIdle();
   }
 
   /** Completes all pending writes. The replica thread and the workers must have stopped. */

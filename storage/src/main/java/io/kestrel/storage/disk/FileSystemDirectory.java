@@ -65,7 +65,7 @@ public record FileSystemDirectory(Path path) implements Directory {
         () -> {
           try (Stream<Path> files = Files.list(path)) {
             return files
-                .map(file -> path.relativize(file).toString())
+                .map(file -> String.valueOf(file.getFileName()))
                 .filter(name -> name.endsWith(suffix))
                 .sorted()
                 .toList();

@@ -132,6 +132,16 @@ public final class RocksIdDatabase implements IdDatabase {
         });
   }
 
+  /** Waits until no compaction has been running at two consecutive polls. */
+  public void awaitIdle() {
+    for (int idleCount = 0; idleCount < 2; ) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      long runningCount =
+          callDatabase(() -> database.getLongProperty("rocksdb.num-running-compactions"));
+      idleCount = runningCount == 0 ? idleCount + 1 : 0;
+    }
+  }
+
   private long countUnmergedFiles() {
     return Long.parseLong(callDatabase(() -> database.getProperty("rocksdb.num-files-at-level0")));
   }

@@ -37,6 +37,8 @@ final class RocksOptions implements AutoCloseable {
   /** No key is ever replaced, so the merge of all runs that this triggers would free no space. */
   private static final int MAX_AMPLIFICATION_PERCENT = 10_000;
 
+  private static final int FILE_OPENING_THREAD_COUNT = 8;
+
   private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
 
   private final RateLimiter rateLimiter =
@@ -73,7 +75,10 @@ final class RocksOptions implements AutoCloseable {
         .setTargetFileSizeBase(TABLE_FILE_BYTES)
         .setRateLimiter(rateLimiter)
         .setBytesPerSync(WRITE_BACK_BYTES)
-        .setMaxFileOpeningThreads(1)
+        // A start waits for each table's index, but not for the deletion of a compaction's
+        // leftovers.
+        .setMaxFileOpeningThreads(FILE_OPENING_THREAD_COUNT)
+        .setAvoidUnnecessaryBlockingIO(true)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2)
         .setMaxLogFileSize(1 << 20)

@@ -63,7 +63,9 @@ public final class Preloader {
       Preloader preloader = new Preloader(genesis, storages, storageFailure);
       setupCommands.forEach(command -> preloader.executor.executeCommand(command, startMillis));
       new RequestPrefetcher(source, startMillis, endMillis).forEachRequest(preloader::addRequest);
-      return new PreloadedLedger(workDirectory, preloader.finishBuild(endMillis));
+      Snapshot snapshot = preloader.finishBuild(endMillis);
+      storages.forEach(FileStorage::awaitIndexCompaction);
+      return new PreloadedLedger(workDirectory, snapshot);
     } finally {
       for (FileStorage storage : storages) {
         storage.close();
