@@ -1,6 +1,6 @@
 /**
- * Other published ways to merge the clusters' chains, for comparison with cuts. Each stops all
- * regions when one loses its quorum, which breaks promise P6, so only the test harness selects one.
+ * Other designs, for comparison. Each breaks a promise or a limit, so only the test harness selects
+ * one. The merges, for example, stop all regions when one loses its quorum, which breaks P6.
  */
 @NullMarked
 package io.kestrel.testkit.baseline;
