@@ -9,6 +9,7 @@ import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Verifies bank signatures and looks up transfer IDs on workers, a group of requests per task. */
@@ -16,8 +17,14 @@ final class RequestChecker {
   /** About 0.7 ms of work: enough to pay for the hand-off, and small enough to spread a burst. */
   private static final int MAX_GROUP_SIZE = 16;
 
-  /** Enough to keep the workers busy. Further requests wait where their order can still change. */
+  /** Keeps the workers busy. Further requests wait where their order can still change. */
   private static final int MAX_RUNNING_GROUP_COUNT = 12;
+
+  /**
+   * The workers may also hold as many requests as they have checked in a period this long. They
+   * would otherwise be idle while the replica thread executes a large cut.
+   */
+  private static final long THROUGHPUT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /**
    * A quarter of a peer's quota, so that one bank's flood leaves room for the peer's other banks.
@@ -31,6 +38,12 @@ final class RequestChecker {
   private final Consumer<List<PendingRequest>> onChecked;
   private final CheckQueue queue = new CheckQueue();
   private int runningGroupCount;
+  private int runningRequestCount;
+
+  /** The requests checked, each with a weight that decays in {@link #THROUGHPUT_PERIOD_NANOS}. */
+  private double recentRequestCount;
+
+  private long lastResultNanos;
   private boolean submitScheduled;
 
   private record Result(boolean[] signatureValid, long[] positions) {}
@@ -67,10 +80,13 @@ final class RequestChecker {
   }
 
   private void submitGroups(int minQueueSize) {
-    while (queue.getSize() >= minQueueSize && runningGroupCount < MAX_RUNNING_GROUP_COUNT) {
+    while (queue.getSize() >= minQueueSize
+        && (runningGroupCount < MAX_RUNNING_GROUP_COUNT
+            || runningRequestCount < recentRequestCount)) {
       List<PendingRequest> group = takeGroup();
       if (!group.isEmpty()) {
         runningGroupCount++;
+        runningRequestCount += group.size();
         workers.submit(
             Workers.Pool.VERIFICATION,
             () -> checkOnWorker(group),
@@ -104,7 +120,14 @@ final class RequestChecker {
 
   private void applyResult(List<PendingRequest> requests, Result result) {
 
+    long nowNanos = scheduler.getMonotonicNanos();
+    recentRequestCount =
+        requests.size()
+            + recentRequestCount
+                / (1 + (double) (nowNanos - lastResultNanos) / THROUGHPUT_PERIOD_NANOS);
+    lastResultNanos = nowNanos;
     runningGroupCount--;
+    runningRequestCount -= requests.size();
     submitGroups(1);
     int offset = 0;
     for (int request = 0; request < requests.size(); request++) {

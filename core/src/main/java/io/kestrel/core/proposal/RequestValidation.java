@@ -24,6 +24,9 @@ final class RequestValidation {
   private final @Nullable PendingRequest[] pending;
   private boolean complete = true;
 
+  /** Until this request is checked, another pass over a large proposal would be wasted. */
+  private @Nullable PendingRequest lastUnchecked;
+
   RequestValidation(
       RequestPool pool, IndexCoverage coverage, List<MarkedRequest> marked, PublicKey leader) {
     this.pool = pool;
@@ -49,6 +52,11 @@ final class RequestValidation {
 
   /** Has the pool check every request that it does not hold. */
   private boolean areSignaturesValid() {
+    if (lastUnchecked != null
+        && lastUnchecked.isPooled()
+        && lastUnchecked.getState() == PendingRequest.State.CHECKING) {
+      return false;
+    }
     boolean checked = true;
     for (int index = 0; index < pending.length; index++) {
       Request request = marked.get(index).request();
@@ -59,6 +67,7 @@ final class RequestValidation {
       }
       if (entry == null || entry.getState() == PendingRequest.State.CHECKING) {
         checked = false;
+        lastUnchecked = entry;
       } else if (entry.getState() == PendingRequest.State.INVALID) {
         throw new VerificationException(request.getHeader() + " has an invalid signature");
       }
