@@ -8,6 +8,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,14 @@ public final class CheckerSelection {
   /** A large cluster has more than f checkers, because the slowest of many is often late. */
   private static final int FAULTS_PER_EXTRA_CHECKER = 5;
 
+  /** Bridges the pauses between the attestations of a spare that is needed again and again. */
+  private static final long SPARE_RELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final boolean everyVoterChecks;
+  private @Nullable PublicKey lastAttester;
+  private long spareRelayEndNanos;
 
   /**
    * The checkers of one leader.
@@ -55,6 +61,26 @@ public final class CheckerSelection {
     boolean hasSpare = checkers.size() == checkerCount;
     PublicKey spare = hasSpare ? checkers.removeLast() : null;
     return new Checkers(checkers, spare);
+  }
+
+  /** Returns whom this replica, as the leader, sends requests ahead of their proposal. */
+  List<PublicKey> selectRelayReceivers(long nowNanos) {
+    Checkers checkers = selectCheckers(directory.getIdentityKey());
+    List<PublicKey> receivers = new ArrayList<>(checkers.active());
+    if (checkers.spare() != null
+        && checkers.spare().equals(lastAttester)
+        && nowNanos < spareRelayEndNanos) {
+      receivers.add(checkers.spare());
+    }
+    return receivers;
+  }
+
+  /**
+   * Records an attestation. Only a spare sends one to the leader, and then needs the relays too.
+   */
+  public void recordAttester(PublicKey attester, long nowNanos) {
+    lastAttester = attester;
+    spareRelayEndNanos = nowNanos + SPARE_RELAY_NANOS;
   }
 
   /** With f = 1, two checkers and the leader are a quorum that waits for no attestation. */

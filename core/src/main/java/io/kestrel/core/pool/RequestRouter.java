@@ -26,6 +26,7 @@ public final class RequestRouter {
   private final LeaderLocator leaderLocator;
   private final CheckerSelection checkers;
   private final Network network;
+  private final Scheduler scheduler;
   private final LongSupplier relayIntervalNanos;
   private final BundleQueue relayQueue;
   private final BundleQueue uncheckedQueue;
@@ -44,6 +45,7 @@ public final class RequestRouter {
     this.leaderLocator = leaderLocator;
     this.checkers = checkers;
     this.network = network;
+    this.scheduler = scheduler;
     long intervalNanos = settings.batchIntervalNanos();
     relayIntervalNanos = () -> pacedIntervalNanos.getAsLong() / 3;
     relayQueue = new BundleQueue(scheduler, relayIntervalNanos, this::sendRelay);
@@ -113,7 +115,7 @@ public final class RequestRouter {
   private void sendRelay(List<Request> requests) {
     sendBundles(
         requests,
-        checkers.selectCheckers(directory.getIdentityKey()).active(),
+        checkers.selectRelayReceivers(scheduler.getMonotonicNanos()),
         /* checked= */ true);
   }
 

@@ -73,6 +73,7 @@ public final class RequestAttestations {
         == null) {
       latestByPeer.keySet().removeIf(peer -> !directory.isLocalPeer(peer));
     }
+    selection.recordAttester(sender, scheduler.getMonotonicNanos());
     changeListener.run();
   }
 
@@ -104,7 +105,7 @@ public final class RequestAttestations {
             return false;
           }
           if (ownCheck.isComplete()) {
-            sendAttestation(headerHash, configuration, leader, checkers.active());
+            sendAttestation(headerHash, configuration, leader, checkers);
           }
           return true;
         };
@@ -132,13 +133,17 @@ public final class RequestAttestations {
   }
 
   private void sendAttestation(
-      Hash headerHash, Configuration configuration, PublicKey leader, List<PublicKey> checkers) {
+      Hash headerHash,
+      Configuration configuration,
+      PublicKey leader,
+      CheckerSelection.Checkers checkers) {
     byte[] message = new Attestation(headerHash).toBytes();
+    // A spare tells the leader instead of itself.
+    PublicKey skipped =
+        directory.getIdentityKey().equals(checkers.spare()) ? directory.getIdentityKey() : leader;
     for (Voter voter : configuration.voters()) {
       PublicKey key = voter.getIdentityKey();
-      if (!key.equals(leader)
-          && !key.equals(directory.getIdentityKey())
-          && !checkers.contains(key)) {
+      if (!key.equals(skipped) && !checkers.active().contains(key)) {
         network.send(key, Topic.ATTESTATIONS, message);
       }
     }

@@ -10,11 +10,14 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,17 +32,20 @@ class BankSignatureCheckTest {
 
   private final Simulation simulation = new Simulation(SimulationSettings.create(1, VOTER_COUNT));
   private final List<CountingScheme> schemes = new ArrayList<>();
+  private final Set<PublicKey> relayReceivers = new HashSet<>();
 
   @Test
   void onlyTheLeaderAndFOtherVotersCheck() {
     assertThat(listCheckingVoters(List.of())).containsExactly(0, 1, 2);
     assertThat(simulation.getLog().getCount("spare_check_started")).isZero();
+    assertThat(relayReceivers).hasSize(2);
   }
 
   @Test
   void spareAttestsForASilentCheckerBeforeTheOthersTimeOut() {
     assertThat(listCheckingVoters(List.of(1))).containsExactly(0, 1, 2, 3);
     assertThat(simulation.getLog().getCount("attestation_timeout")).isZero();
+    assertThat(relayReceivers).hasSize(3);
   }
 
   /** Saves the requests, and returns the voters that verified at least half as many signatures. */
@@ -78,6 +84,7 @@ class BankSignatureCheckTest {
 
   private ServerHooks createHooks(boolean dropsAttestations) {
     CountingScheme scheme = new CountingScheme(FastSignatureScheme.INSTANCE);
+    boolean isLeader = schemes.isEmpty();
     schemes.add(scheme);
     return new ServerHooks() {
       @Override
@@ -86,6 +93,9 @@ class BankSignatureCheckTest {
             new InterceptedNetwork(
                 environment.network(),
                 (peer, topic, message) -> {
+                  if (isLeader && topic == Topic.REQUESTS) {
+                    relayReceivers.add(peer);
+                  }
                   if (!dropsAttestations || topic != Topic.ATTESTATIONS) {
                     environment.network().send(peer, topic, message);
                   }
