@@ -46,7 +46,7 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
 
-  /** By the expected identity key. Creating a signing costs more than a handshake. */
+  /** By the expected identity key. Creating a context costs more than a handshake. */
   private final Map<@Nullable PublicKey, SslContext> sslContexts = new HashMap<>();
 
   public GrpcTransport(SigningContext signing) {

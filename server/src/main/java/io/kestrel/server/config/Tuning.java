@@ -18,7 +18,10 @@ public record Tuning(
     boolean everyVoterChecks,
     WideAreaPayloads wideAreaPayloads,
     int verificationThreadCount) {
-  private static final int MAX_DURATION_MILLIS = 60_000;
+  /** A cluster that certifies no batch for 2 s refuses writes, as one without a quorum does. */
+  private static final int MAX_INTERVAL_MILLIS = 1_000;
+
+  private static final int MAX_TIMEOUT_MILLIS = 60_000;
   private static final long MIN_BACKFILL_BYTES_PER_SECOND = 100_000;
   private static final long MAX_BACKFILL_BYTES_PER_SECOND = 100_000_000_000L;
   private static final int MAX_THREAD_COUNT = 256;
@@ -41,10 +44,22 @@ public record Tuning(
         Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_DEFAULT_THREAD_COUNT);
     Tuning tuning =
         new Tuning(
-            parseNanos(table.getChild("batch_interval_ms"), defaults.batchIntervalNanos()),
-            parseNanos(table.getChild("heartbeat_interval_ms"), defaults.heartbeatIntervalNanos()),
-            parseNanos(table.getChild("leader_timeout_ms"), defaults.leaderTimeoutNanos()),
-            parseNanos(table.getChild("ordering_timeout_ms"), defaults.orderingTimeoutNanos()),
+            parseNanos(
+                table.getChild("batch_interval_ms"),
+                MAX_INTERVAL_MILLIS,
+                defaults.batchIntervalNanos()),
+            parseNanos(
+                table.getChild("heartbeat_interval_ms"),
+                MAX_INTERVAL_MILLIS,
+                defaults.heartbeatIntervalNanos()),
+            parseNanos(
+                table.getChild("leader_timeout_ms"),
+                MAX_TIMEOUT_MILLIS,
+                defaults.leaderTimeoutNanos()),
+            parseNanos(
+                table.getChild("ordering_timeout_ms"),
+                MAX_TIMEOUT_MILLIS,
+                defaults.orderingTimeoutNanos()),
             table
                 .getChild("backfill_bytes_per_s")
                 .readOrDefault(
@@ -63,9 +78,9 @@ public record Tuning(
     return tuning;
   }
 
-  private static long parseNanos(TomlValue millis, long defaultNanos) {
+  private static long parseNanos(TomlValue millis, int maxMillis, long defaultNanos) {
     return millis.readOrDefault(
-        defaultNanos, value -> MILLISECONDS.toNanos(value.getInt(1, MAX_DURATION_MILLIS)));
+        defaultNanos, value -> MILLISECONDS.toNanos(value.getInt(1, maxMillis)));
   }
 
   /** A follower would otherwise replace a correct leader that is waiting for its next batch. */

@@ -48,7 +48,8 @@ class ReplicaConfigurationTest {
           seed_adresses = []                     | unknown key seed_adresses, expected one of
           tuning.batch_interval = 5              | unknown key tuning.batch_interval
           tuning.batch_interval_ms = "5"         | tuning.batch_interval_ms="5", expected an integer
-          tuning.heartbeat_interval_ms = 60000   | expected more than batch_interval_ms and heartbeat
+          tuning.heartbeat_interval_ms = 1001    | expected an integer from 1 to 1000
+          tuning.heartbeat_interval_ms = 1000    | expected more than batch_interval_ms and heartbeat
           seed_addresses = ["lagos-2"]           | seed_addresses[0]="lagos-2", expected host:port
           metrics_listen_address = "host:70000"  | metrics_listen_address="host:70000", expected
           cluster_id = -1                        | cluster_id=-1, expected an integer from 0
