@@ -40,7 +40,7 @@ send wrong messages, not many or slow ones.
 ## Remaining limits
 
 - Voters accept a revoked key's requests, and execution records them as failed. A liar that holds such a key can so use up transfer
-  IDs that it can predict.
+  IDs that it can predict. Fixed in the third review.
 - Unauthenticated hosts share the 500 handshakes a second of the client port with the banks. That needs a firewall.
 
 ## Second review: the changes after ebe661d
@@ -67,8 +67,54 @@ These come from reading; none was reproduced.
 
 - A batch that a cut has already proved is appended without a check of its certificate, even if a peer subscribes to its chain. The subscriber rejects a damaged
   one and leaves that correct sender. A late answer to a fetch is judged the same way. That costs a fetch.
-- `WithholdingDetector` counts unverified messages. A leader evades it with late or invalid certificates, or with one proposal of a far height. Its victims still fetch.
+- `WithholdingDetector` counts unverified messages. A leader evades it with late or invalid certificates, or with one proposal of a far height. Its victims still fetch. Fixed in the third review.
 - A voter pays the leader's budget for the overdue commands that it forwards. Several liars together might exceed it with valid commands, and so make the leader look slow.
 - After a crash, `LogFiles` can queue one free name twice. That is harmless unless the writer creates a file from that name while the maintenance queue renames a pruned file to it. Since fixed: such a name first leaves the queue. The race has no test.
 
 Not read: the command line, the test kit, `MergePlanner`, `BatchPacer`, `RouteScore`, the three routings, `ProofExporter`, the gRPC client transport, and the server's configuration and monitoring.
+
+## Third review: agreement, the unread classes and the defaults
+
+A model that wrote none of it read `consensus` against each rule of docs/agreement.md, for both engines. It also read the classes listed above as not read,
+except the command line, the test kit and `ReplicaMetrics`, and the caveats of the guides. It found no broken voting, restart or view rule.
+
+| fault | effect | fix | test |
+| --- | --- | --- | --- |
+| A client profile had no state file by default. | Each command is a new process, so the reads of successive commands could go backward, and each trusted a retired region's keys again. The docs called that optional. | The default is a file beside the profile. | `ClientProfileTest` |
+| Voters took requests of a revoked key. | A lying voter with that key could use up the bank's IDs and grow the ledger for ever. | A voter that has executed the revocation drops such requests, and abstains from a proposal with a new one. | `InvalidProposalTest` |
+| `WithholdingDetector` counted messages. | A leader evaded it with invalid or late certificates. | It counts whether a certificate or a fetch ended each round. | `WithholdingLeaderTest` |
+| A local backup blocked a remote one. | When a relay stopped serving the backup too, its cluster fetched across regions for up to 4 s, again after each change of targets. | A remote source replaces a local backup. | `LyingPeerTest` |
+| The batch and heartbeat intervals could be 60 s. | From 2 s on, an idle cluster refuses writes like one without a quorum. | They are at most 1 s. | `ReplicaConfigurationTest` |
+
+The second to fourth tests were run without their fixes, and fail there.
+
+**Revocation has no grace period.** If a correct leader proposes a request just before it executes the revocation, and more than f voters first see the request
+after they have, the round times out and the leader changes. A grace period needs the time of each revocation, which the stored state lacks. One that starts at a voter's first sight
+of the key would give a liar a window of its own choosing.
+
+### A withholding voter
+
+Simulated: regions of 7, 4, 4 and 4 voters, f followers of each with the `withhold` behavior, and 8,000 transfers in 40 s. Without lies the p99 is 278 ms.
+
+| withheld | p99 of seeds 1 to 3, ms | cause |
+| --- | --- | --- |
+| votes and certificates | 279, 278, 278 | none |
+| checkpoint messages | 279, 279, 781 | A client whose own replica lies waits 750 ms once, and then avoids it. |
+| batches and subscriptions | 564, 637, 516 | Repairs, which recurred until the end. |
+
+| code | receipts over 350 ms, of 40,000 in five seeds | p99 by seed, ms |
+| --- | --- | --- |
+| before | 3,689 | 698, 758, 801, 508, 761 |
+| a backup outlasts a window in which the preferred route is faster | 3,981 | 700, 781, 801, 508, 780 |
+| a remote source replaces a local backup | 2,016 | 687, 758, 800, 428, 760 |
+| both | 1,611 | 678, 683, 800, 428, 760 |
+| cc84c22, which also passes cuts from leader to leader | 669 | 501, 463, 803, 365, 700 |
+
+The first change alone was a wrong guess. What remains is mostly the first failure of each route and client, so the p99 of a short run can still be 800 ms.
+A shorter failover timeout would lower it, but 750 ms is only twice the normal latency.
+
+### Left as it is
+
+- Liars could use up one voter's budget at the leader with valid commands, so that this voter suspects it. By reading, each round of that needs commands that then execute,
+  and a replica's are limited by its 16 keys and its rate of re-keying. It was not reproduced.
+- A prepare vote that arrives after the certificate is stored unverified. If it is a lying leader's and invalid, a status can relay it, and its correct sender is charged for one invalid message.

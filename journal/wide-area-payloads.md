@@ -42,7 +42,7 @@ higher p50. A repetition on `8ab7240` met a contended host. Its p99 was 574, 583
 | `erasure_coded` | 1.79, 2.06, 1.63 | 515, 483, 487 | unchanged |
 
 For these runs `WithholdingNetwork` was cut down to batches and chunks. The whole `withhold` behavior also keeps back votes and checkpoint signatures, and that hid the difference:
-852, 437 and 798 ms; 814, 820 and 830 ms; and 615, 895 and 817 ms, in the table's order. Which of those two costs the 450 ms was not examined.
+852, 437 and 798 ms; 814, 820 and 830 ms; and 615, 895 and 817 ms, in the table's order. The checkpoint signatures cost the difference, as a [later review](review.md#a-withholding-voter) found.
 
 **Thin link**, on the same commit. Each replica in Sydney is capped. Frankfurt's chain needs about 2 Mbit/s and Singapore's 1.6.
 
