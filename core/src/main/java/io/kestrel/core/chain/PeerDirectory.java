@@ -51,6 +51,7 @@ public final class PeerDirectory implements ChainListener {
   private static final class Contact {
     Peer peer;
     long responsiveUntilNanos;
+    boolean cold;
 
     Contact(Peer peer, long responsiveUntilNanos) {
       this.peer = peer;
@@ -126,6 +127,28 @@ public final class PeerDirectory implements ChainListener {
   public long scaleInterval(long intervalNanos) {
     refresh();
     return Math.round(intervalNanos * intervalFactor);
+  }
+
+  /**
+   * Returns how many batches a chain makes in the time that {@code count} take in a small network.
+   */
+  public int scaleBatchCount(int count) {
+    refresh();
+    return (int) Math.ceil(count / intervalFactor);
+  }
+
+  /** Notes the exchange's verdict on a local replica, which may be this one. */
+  public void recordCold(PublicKey replica, boolean isCold) {
+    Contact contact = contacts.get(replica);
+    if (contact != null) {
+      contact.cold = isCold;
+    }
+  }
+
+  /** Returns whether {@code replica} had just started, or lagged behind, at the last status. */
+  public boolean isCold(PublicKey replica) {
+    Contact contact = contacts.get(replica);
+    return contact != null && contact.cold;
   }
 
   /** Notes a message from {@code peerKey}, and returns whether that is a known peer. */

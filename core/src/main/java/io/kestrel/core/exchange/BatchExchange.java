@@ -48,6 +48,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   private final ClusterClock clock;
   private final Environment environment;
   private final PayloadRouting routing;
+  private final LagTracker lag;
   private final WarmUpTracker warmUp;
   private final CongestionDetector congestion;
   private final ExchangeTiming timing;
@@ -71,7 +72,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     this.clock = clock;
     this.environment = environment;
     this.routing = PayloadRouting.create(payloads);
-    this.warmUp = new WarmUpTracker(chains.getOwnClusterId(), directory, environment.scheduler());
+    this.lag = new LagTracker(chains, directory);
+    this.warmUp =
+        new WarmUpTracker(chains.getOwnClusterId(), directory, lag, environment.scheduler());
     this.congestion = new CongestionDetector(directory, environment.scheduler());
     this.timing = new ExchangeTiming(directory, environment.scheduler());
     this.publisher =
@@ -180,6 +183,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     if (directory.isLocalPeer(sender)) {
       clock.recordReport(sender, status.wallClockMillis());
       warmUp.recordUptime(sender, status.uptimeMillis());
+      lag.recordHeights(sender, heights);
+      directory.recordCold(sender, warmUp.isCold(sender));
+      directory.recordCold(directory.getIdentityKey(), warmUp.isCold(directory.getIdentityKey()));
     }
     if (status.cold()) {
       followers.values().forEach(follower -> follower.onPeerCold(sender));
@@ -189,6 +195,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   private void forgetUnknownPeers() {
     warmUp.forgetUnknownPeers();
+    lag.forgetUnknownPeers();
     congestion.forgetUnknownPeers();
     followers.values().forEach(ChainFollower::forgetUnknownPeers);
   }
@@ -237,10 +244,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     return followers.computeIfAbsent(clusterId, this::createFollower);
   }
 
-  /** Returns whether {@code peer} would drop another fetch of this replica. */
-  private boolean isBusy(PublicKey peer) {
-    return followers.values().stream().filter(follower -> follower.isFetchingFrom(peer)).count()
-        >= BatchPublisher.MAX_FETCHES_PER_PEER;
+  private int countOpenFetches(PublicKey peer) {
+    return (int)
+        followers.values().stream().filter(follower -> follower.isFetchingFrom(peer)).count();
   }
 
   private ChainFollower createFollower(int clusterId) {
@@ -254,7 +260,8 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
         roles,
         congestion,
         timing,
-        this::isBusy,
+        lag,
+        this::countOpenFetches,
         this::scheduleRepair,
         environment);
   }

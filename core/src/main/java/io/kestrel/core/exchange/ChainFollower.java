@@ -17,7 +17,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving side of the exchange for one chain: it takes in batches and repairs gaps. */
@@ -31,6 +31,14 @@ final class ChainFollower {
 
   private static final long LOCAL_FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long REMOTE_FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /**
+   * The answers to a lagging replica wait for its CPU, so repeating a fetch would only add work.
+   */
+  private static final long LAGGING_FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A lagging replica asks another region only after its own has failed it for this long. */
+  private static final long LAGGING_REMOTE_GRACE_NANOS = 2 * LAGGING_FETCH_TIMEOUT_NANOS;
 
   /** A congested peer is asked at most this often, so that a wrong estimate stops no chain. */
   private static final long CONGESTED_FETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -47,7 +55,8 @@ final class ChainFollower {
   private final ChainRoles roles;
   private final CongestionDetector congestion;
   private final ExchangeTiming timing;
-  private final Predicate<PublicKey> isBusy;
+  private final LagTracker lag;
+  private final ToIntFunction<PublicKey> countOpenFetches;
   private final Runnable onBatchMissing;
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
@@ -61,6 +70,8 @@ final class ChainFollower {
   /** Falls after a timeout and doubles after an answer, so that answers fit a thin link. */
   private int remoteFetchBatchCount = BatchPublisher.MAX_FETCH_BATCH_COUNT;
 
+  private long catchUpHeight;
+  private long catchUpProgressNanos;
   private long spreadHeight;
   private long prunedHeight = -1;
   private long prunedReportEndNanos;
@@ -76,7 +87,8 @@ final class ChainFollower {
       ChainRoles roles,
       CongestionDetector congestion,
       ExchangeTiming timing,
-      Predicate<PublicKey> isBusy,
+      LagTracker lag,
+      ToIntFunction<PublicKey> countOpenFetches,
       Runnable onBatchMissing,
       Environment environment) {
     this.clusterId = clusterId;
@@ -88,7 +100,8 @@ final class ChainFollower {
     this.roles = roles;
     this.congestion = congestion;
     this.timing = timing;
-    this.isBusy = isBusy;
+    this.lag = lag;
+    this.countOpenFetches = countOpenFetches;
     this.onBatchMissing = onBatchMissing;
     this.verifier = new ChainVerifier(clusterId, signing, chains, policy, environment);
     this.subscriptions =
@@ -143,6 +156,13 @@ final class ChainFollower {
       fetchAnswered = true;
     }
     boolean held = verifier.holdsHeight(height);
+    boolean catchingUp = isCatchingUp();
+    boolean fetched = delivery.delivery() == ExchangeMessage.Delivery.FETCH;
+    boolean local = directory.isLocalPeer(sender);
+    if (catchingUp && local && !fetched && height > verifier.getReceivedHeight() + 1) {
+      // Above a gap it would cost a certificate check. It comes with a later fetch.
+      return;
+    }
     boolean timely = isTimely(height);
     if (!held) {
       try {
@@ -156,7 +176,8 @@ final class ChainFollower {
     if (timely && (verifier.holdsHeight(height) || height <= verifier.getReceivedHeight())) {
       subscriptions.recordTimelyCopy(sender, delivery.delivery(), height);
     }
-    if (verifier.holdsHeight(height) && !directory.isLocalPeer(sender) && !roles.isOwnChain()) {
+    // Local peers fetch a backlog at their own pace, since pushing it would fill their queues.
+    if (verifier.holdsHeight(height) && !local && !roles.isOwnChain() && !(catchingUp && fetched)) {
       spreadLocally(delivery, held, timely);
     }
   }
@@ -220,6 +241,7 @@ final class ChainFollower {
         remoteFetchBatchCount = Math.max(remoteFetchBatchCount / 4, MIN_REMOTE_FETCH_BATCH_COUNT);
       finishFetch(fetch);
     }
+    trackCatchUp(chain.getHeight(), nowNanos);
     if (fetch == null) {
       long idleNanos = nowNanos - chain.getLastLink().getArrivalNanos();
       PublicKey source =
@@ -227,7 +249,8 @@ final class ChainFollower {
               verifier.getReceivedHeight(),
               nowNanos,
               idleNanos,
-              peer -> computeGraceNanos(peer, rank, idleNanos));
+              peer -> computeGraceNanos(peer, rank, idleNanos),
+              peer -> isCatchingUp() ? estimateLoad(peer) : 0);
       if (source != null) {
         verifier.verifyDeferred();
         startFetch(source, chain.getHeight(), nowNanos);
@@ -247,13 +270,34 @@ final class ChainFollower {
     claims.retainPeers(peer -> directory.findPeer(peer) != null);
   }
 
-  /** A relay verifies what it receives from other clusters, so that its own cluster need not. */
+  /**
+   * Returns whether this replica is seconds behind its cluster, or behind a verified batch. The
+   * relays of a small network may push such a backlog, which is faster on a thin wide-area link.
+   */
+  private boolean isCatchingUp() {
+    return lag.isLagging()
+        || (timing.isNetworkLarge() && verifier.countMissingBatches() > lag.getMaxLagBatchCount());
+  }
+
+  /** Notes when the chain last had no large gap, or had closed it by a full answer. */
+  private void trackCatchUp(long height, long nowNanos) {
+    if (!isCatchingUp() || height >= catchUpHeight + getMaxFetchBatchCount()) {
+      catchUpHeight = height;
+      catchUpProgressNanos = nowNanos;
+    }
+  }
+
+  private int getMaxFetchBatchCount() {
+    return directory.scaleBatchCount(BatchPublisher.MAX_FETCH_BATCH_COUNT);
+  }
+
+  /** A relay verifies what it passes on from other clusters, so that its own cluster need not. */
   private void acceptBatch(PublicKey sender, ExchangeMessage.BatchDelivery delivery) {
     boolean local = directory.isLocalPeer(sender);
     if (delivery.delivery() == ExchangeMessage.Delivery.FETCH
         && fetch != null
         && fetch.source().equals(sender)) {
-      verifier.acceptFetched(sender, delivery.decodeBatch(), !local);
+      verifier.acceptFetched(sender, delivery.decodeBatch(), !local && !isCatchingUp());
     } else if (delivery.delivery() == ExchangeMessage.Delivery.SPREAD && local) {
       verifier.acceptSpread(sender, delivery.decodeBatch());
     } else {
@@ -275,7 +319,7 @@ final class ChainFollower {
    * all.
    */
   private long computeGraceNanos(PublicKey source, int rank, long idleNanos) {
-    if (isBusy.test(source)) {
+    if (countOpenFetches.applyAsInt(source) >= BatchPublisher.MAX_FETCHES_PER_PEER) {
       return Long.MAX_VALUE;
     }
     if (directory.isLocalPeer(source)) {
@@ -284,36 +328,58 @@ final class ChainFollower {
     if (scheduler.getMonotonicNanos() < congestedFetchNanos && congestion.isCongested(source)) {
       return Long.MAX_VALUE;
     }
+    if (lag.isLagging()) {
+      return idleNanos >= LAGGING_REMOTE_GRACE_NANOS ? LAGGING_REMOTE_GRACE_NANOS : Long.MAX_VALUE;
+    }
+    if (rank > 0 && isCatchingUp() && !hasCatchUpStalled(rank)) {
+      return Long.MAX_VALUE;
+    }
     long graceNanos = REMOTE_GRACE_NANOS + timing.getToleranceNanos() + rank * GRACE_PER_RANK_NANOS;
     return rank <= roles.getWatcherCount() || idleNanos >= graceNanos ? graceNanos : Long.MAX_VALUE;
   }
 
+  /**
+   * Rank 0 closes a large gap for the whole cluster. The next ranks join it one by one, and only
+   * while it brings less than a full answer per timeout.
+   */
+  private boolean hasCatchUpStalled(int rank) {
+    return scheduler.getMonotonicNanos() - catchUpProgressNanos
+        > REMOTE_FETCH_TIMEOUT_NANOS + rank * (GRACE_PER_RANK_NANOS + timing.getToleranceNanos());
+  }
+
+  /** Spreads the chains over the sources, so that no voter's votes wait behind its answers. */
+  private int estimateLoad(PublicKey source) {
+    return countOpenFetches.applyAsInt(source)
+        + (directory.isCold(source) ? BatchPublisher.MAX_FETCHES_PER_PEER : 0);
+  }
+
+  /**
+   * An answer covers the same time in any network, so that the chains catch up together and
+   * execution can follow them.
+   */
   private void startFetch(PublicKey source, long height, long nowNanos) {
     diagnostics.countEvent("batch_fetch_started");
     boolean local = directory.isLocalPeer(source);
-    fetchAnswered = false;
-    congestedFetchNanos = nowNanos + CONGESTED_FETCH_INTERVAL_NANOS;
-    fetch =
-        new OpenFetch(
-            source,
-            height,
-            nowNanos
-                + timing.getToleranceNanos()
-                + (local ? LOCAL_FETCH_TIMEOUT_NANOS : REMOTE_FETCH_TIMEOUT_NANOS));
+    int maxBatchCount =
+        Math.min(getMaxFetchBatchCount(), local ? Integer.MAX_VALUE : remoteFetchBatchCount);
     long gapEndHeight = verifier.getGapEndHeight();
-    if (gapEndHeight == Long.MAX_VALUE) {
+    long timeoutNanos = local ? LOCAL_FETCH_TIMEOUT_NANOS : REMOTE_FETCH_TIMEOUT_NANOS;
+    if (isCatchingUp()) {
+      timeoutNanos =
+          (local ? LAGGING_FETCH_TIMEOUT_NANOS : timeoutNanos) + 2 * timing.getToleranceNanos();
+    } else if (gapEndHeight == Long.MAX_VALUE) {
       subscriptions.addBackup(source, height, nowNanos);
     } else {
       subscriptions.recordGap(source, height, nowNanos);
     }
+    fetchAnswered = false;
+    congestedFetchNanos = nowNanos + CONGESTED_FETCH_INTERVAL_NANOS;
+    fetch = new OpenFetch(source, height, nowNanos + timing.getToleranceNanos() + timeoutNanos);
+    long lastHeight = Math.min(gapEndHeight, height + maxBatchCount);
     network.send(
         source,
         Topic.EXCHANGE,
-        new ExchangeMessage.Fetch(
-                clusterId,
-                height + 1,
-                local ? gapEndHeight : Math.min(gapEndHeight, height + remoteFetchBatchCount))
-            .toBytes());
+        new ExchangeMessage.Fetch(clusterId, height + 1, lastHeight).toBytes());
   }
 
   private void finishFetch(OpenFetch finished) {
@@ -331,14 +397,16 @@ final class ChainFollower {
     }
   }
 
-  private static boolean hasGrownByFullAnswer(Chain chain, long startHeight) {
+  private boolean hasGrownByFullAnswer(Chain chain, long startHeight) {
     long payloadBytes = 0;
     for (long height = chain.getHeight();
         height > Math.max(startHeight, chain.getBaseHeight());
         height--) {
       payloadBytes += chain.getLink(height).getLocation().payloadSizeBytes();
     }
-    return BatchPublisher.isFullAnswer(chain.getHeight() - startHeight, payloadBytes);
+    long batchCount = chain.getHeight() - startHeight;
+    return batchCount >= getMaxFetchBatchCount()
+        || BatchPublisher.isFullAnswer(batchCount, payloadBytes);
   }
 
   /**
@@ -357,7 +425,9 @@ final class ChainFollower {
     }
     spreadHeight = Math.max(spreadHeight, delivery.height());
     for (PublicKey peer : directory.getLocalPeers()) {
-      network.send(peer, Topic.EXCHANGE, message);
+      if (!lag.isPeerLagging(peer)) {
+        network.send(peer, Topic.EXCHANGE, message);
+      }
     }
   }
 

@@ -4,12 +4,14 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.exchange.DeferredBatches.Entry;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +39,15 @@ final class ChainVerifier {
   /** How long the batches of a peer that sent an invalid one are verified on arrival. */
   private static final long PENALTY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** A certificate of this size takes about a millisecond, for which no vote should wait. */
+  private static final int MIN_WORKER_SIGNATURE_COUNT = 16;
+
   private final int clusterId;
   private final SigningContext signing;
   private final ChainStore chains;
   private final VerificationPolicy policy;
   private final Scheduler scheduler;
+  private final Workers workers;
   private final Diagnostics diagnostics;
 
   /** Verified batches above a gap. */
@@ -65,12 +72,18 @@ final class ChainVerifier {
     this.chains = chains;
     this.policy = policy;
     this.scheduler = environment.scheduler();
+    this.workers = environment.workers();
     this.diagnostics = environment.diagnostics();
   }
 
   /** Returns whether a proved batch at {@code height} is appended or buffered. */
   boolean holdsHeight(long height) {
     return height <= chains.getHeight(clusterId) || buffered.containsKey(height);
+  }
+
+  /** Returns how far the newest verified batch is above the tip. */
+  long countMissingBatches() {
+    return buffered.isEmpty() ? 0 : buffered.lastKey() - chains.getHeight(clusterId);
   }
 
   /** Returns the height up to which nothing needs fetching, unless a deferred batch is invalid. */
@@ -147,11 +160,46 @@ final class ChainVerifier {
     appendProved();
     List<Entry> entries = spread.getEntries();
     if (!entries.isEmpty()
+        && !policy.isVerifying(clusterId)
         && (nowNanos - entries.getFirst().arrivalNanos() > VerificationPolicy.MAX_DEFERRAL_NANOS
             || policy.isAwaited(entries.getLast().getHeader()))) {
-      verifyNewest(spread);
-      appendProved();
+      if (chains.getChain(clusterId).getConfiguration().getQuorumSize()
+          < MIN_WORKER_SIGNATURE_COUNT) {
+        verifyNewest(spread);
+        appendProved();
+      } else {
+        verifyOnWorker(entries.getLast());
+      }
     }
+  }
+
+  /** No deferred batch ends an epoch, so the tip's configuration is that of {@code entry}. */
+  private void verifyOnWorker(Entry entry) {
+    Configuration configuration = chains.getChain(clusterId).getConfiguration();
+    diagnostics.countEvent("certificate_verified");
+    policy.startVerification(entry.getHeader());
+    workers.submit(
+        Workers.Pool.CERTIFICATES,
+        () -> findCertificateError(entry.certified(), configuration),
+        error -> finishVerification(entry, error));
+  }
+
+  /** Meanwhile the entry may have been proved or dropped, or its chain retired. */
+  private void finishVerification(Entry entry, Optional<String> error) {
+    policy.finishVerification(clusterId);
+    if (chains.findChain(clusterId) == null) {
+      return;
+    }
+    List<Entry> entries = spread.getEntries();
+    int index = entries.indexOf(entry);
+    if (error.isEmpty()) {
+      appendFirst(spread, index + 1);
+    } else {
+      reject(entry, error.get());
+      entries.subList(index < 0 ? entries.size() : index, entries.size()).clear();
+      verifyNewest(spread);
+    }
+    maintain();
   }
 
   /** The chain may keep the unverified certificate, so it must be no larger than a valid one. */
@@ -236,12 +284,20 @@ final class ChainVerifier {
   }
 
   private boolean hasValidCertificate(Entry entry) {
+    diagnostics.countEvent("certificate_verified");
+    Optional<String> error =
+        findCertificateError(entry.certified(), chains.getChain(clusterId).getConfiguration());
+    error.ifPresent(reason -> reject(entry, reason));
+    return error.isEmpty();
+  }
+
+  /** Runs on any thread. */
+  private Optional<String> findCertificateError(CertifiedBatch batch, Configuration configuration) {
     try {
-      verifyCertificate(entry.certified());
-      return true;
+      batch.certificate().verify(signing, configuration, batch.getHeader());
+      return Optional.empty();
     } catch (VerificationException exception) {
-      reject(entry, String.valueOf(exception.getMessage()));
-      return false;
+      return Optional.of(String.valueOf(exception.getMessage()));
     }
   }
 

@@ -1,10 +1,15 @@
 package io.kestrel.core.exchange;
 
 import io.kestrel.protocol.crypto.PublicKey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class ClaimTracker {
   private static final long PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_FAILURE_COUNT = 5;
+  private static final Comparator<Candidate> PREFERENCE =
+      Comparator.comparingInt(Candidate::faultCount)
+          .thenComparingLong(Candidate::graceNanos)
+          .thenComparingInt(Candidate::load);
 
   private final Map<PublicKey, Claim> claims = new LinkedHashMap<>();
+
+  private record Candidate(PublicKey peer, int faultCount, long graceNanos, int load) {}
 
   private static final class Claim {
     /** The oldest height that is still missing, and since when. */
@@ -57,36 +68,34 @@ final class ClaimTracker {
 
   /**
    * Returns a peer whose claim has been unmet for its grace period, or null. It prefers the fewest
-   * failures and short answers, and then the shortest grace period. A peer that delivers one batch
-   * per fetch therefore yields to one that delivers full answers.
+   * failures and short answers, then the shortest grace period, and then the lowest {@code load}. A
+   * peer that delivers one batch per fetch therefore yields to one that delivers full answers.
    *
    * @param idleNanos the time since the chain last grew
    */
   @Nullable PublicKey selectSource(
-      long heldHeight, long nowNanos, long idleNanos, ToLongFunction<PublicKey> graceNanos) {
-    PublicKey best = null;
-    int bestFaultCount = Integer.MAX_VALUE;
-    long bestGraceNanos = Long.MAX_VALUE;
-    for (Map.Entry<PublicKey, Claim> entry : claims.entrySet()) {
-      Claim claim = entry.getValue();
-      claim.advance(heldHeight);
-      if (claim.awaitedHeight <= heldHeight || claim.isPenalized(nowNanos, idleNanos)) {
-        continue;
-      }
-      long grace = graceNanos.applyAsLong(entry.getKey());
-      int faultCount = claim.failureCount + claim.shortAnswerCount;
-      if (nowNanos - claim.awaitedSinceNanos >= grace
-          && (faultCount < bestFaultCount
-              || (faultCount == bestFaultCount && grace < bestGraceNanos))) {
-        best = entry.getKey();
-        bestFaultCount = faultCount;
-        bestGraceNanos = grace;
-      }
-    }
-    if (best == null) {
+      long heldHeight,
+      long nowNanos,
+      long idleNanos,
+      ToLongFunction<PublicKey> graceNanos,
+      ToIntFunction<PublicKey> load) {
+    List<Candidate> candidates = new ArrayList<>();
+    claims.forEach(
+        (peer, claim) -> {
+          claim.advance(heldHeight);
+          if (claim.awaitedHeight > heldHeight && !claim.isPenalized(nowNanos, idleNanos)) {
+            long grace = graceNanos.applyAsLong(peer);
+            if (nowNanos - claim.awaitedSinceNanos >= grace) {
+              int faultCount = claim.failureCount + claim.shortAnswerCount;
+              candidates.add(new Candidate(peer, faultCount, grace, load.applyAsInt(peer)));
+            }
+          }
+        });
+    if (candidates.isEmpty()) {
       claims.values().forEach(claim -> claim.shortAnswerCount = 0);
+      return null;
     }
-    return best;
+    return Collections.min(candidates, PREFERENCE).peer();
   }
 
   boolean hasClaimAbove(long height) {

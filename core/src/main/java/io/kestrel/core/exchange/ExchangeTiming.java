@@ -38,6 +38,10 @@ final class ExchangeTiming {
     return Math.min(minNanos + TOLERANCE_PER_LAG * peakLagNanos, MAX_TOLERANCE_FACTOR * minNanos);
   }
 
+  boolean isNetworkLarge() {
+    return directory.scaleInterval(BASE_TOLERANCE_NANOS) > BASE_TOLERANCE_NANOS;
+  }
+
   /** Lengthens the period of a task whose cost grows with the network. */
   long scalePeriod(long basePeriodNanos) {
     return Math.min(directory.scaleInterval(basePeriodNanos), MAX_PERIOD_FACTOR * basePeriodNanos);

@@ -7,6 +7,8 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,10 @@ final class VerificationPolicy {
   private final ChainStore chains;
   private final IntPredicate hasSubscribers;
   private final Scheduler scheduler;
+
+  /** The headers whose certificates workers are verifying. */
+  private final Map<Integer, BatchHeader> verifyingByClusterId = new HashMap<>();
+
   private @Nullable BatchHeader proposal;
 
   /** {@code hasSubscribers} tests whether a peer receives a cluster's chain from this replica. */
@@ -42,6 +48,18 @@ final class VerificationPolicy {
   /** Sets the header of the own cluster's proposal, whose imports this replica needs to vote. */
   void setProposal(BatchHeader header) {
     proposal = header;
+  }
+
+  void startVerification(BatchHeader header) {
+    verifyingByClusterId.put(header.clusterId(), header);
+  }
+
+  void finishVerification(int clusterId) {
+    verifyingByClusterId.remove(clusterId);
+  }
+
+  boolean isVerifying(int clusterId) {
+    return verifyingByClusterId.containsKey(clusterId);
   }
 
   /** Returns whether {@code batch} may be appended only with a valid certificate of its own. */
@@ -97,12 +115,17 @@ final class VerificationPolicy {
         && chains.getHeight(cut.clusterId()) >= cut.height();
   }
 
-  /** Returns whether {@code header} newly accepts a cut that lacks a verified majority. */
+  /**
+   * Returns whether {@code header} newly accepts a cut that lacks a majority, verified or with a
+   * worker.
+   */
   private boolean isNeededForCommit(BatchHeader header, int clusterCount) {
     CutId cut = header.merge().acceptedCut();
     int acceptanceCount = 0;
     for (Chain chain : chains.getChains()) {
-      CutId accepted = chain.getTip().header().merge().acceptedCut();
+      BatchHeader newest =
+          verifyingByClusterId.getOrDefault(chain.getClusterId(), chain.getTip().header());
+      CutId accepted = newest.merge().acceptedCut();
       if (accepted.networkEpoch() == cut.networkEpoch()
           && accepted.term() == cut.term()
           && accepted.height() >= cut.height()) {

@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells which local voters are cold: their process has just started, so it is catching up and its
  * code is not compiled yet. That is relative to the median uptime, so a cluster that starts as a
- * whole is warm, and liars can make no voter cold that is as old as the correct ones.
+ * whole is warm, and liars can make no voter cold that is as old as the correct ones. A voter is
+ * also cold while it lags behind.
  */
 final class WarmUpTracker {
   private static final long WARM_UP_MILLIS = 30_000;
@@ -20,6 +21,7 @@ final class WarmUpTracker {
 
   private final int ownClusterId;
   private final PeerDirectory directory;
+  private final LagTracker lag;
   private final Scheduler scheduler;
   private final long startNanos;
 
@@ -28,7 +30,8 @@ final class WarmUpTracker {
 
   private long warmUptimeMillis;
 
-  WarmUpTracker(int ownClusterId, PeerDirectory directory, Scheduler scheduler) {
+  WarmUpTracker(int ownClusterId, PeerDirectory directory, LagTracker lag, Scheduler scheduler) {
+    this.lag = lag;
     this.ownClusterId = ownClusterId;
     this.directory = directory;
     this.scheduler = scheduler;
@@ -51,7 +54,10 @@ final class WarmUpTracker {
   }
 
   boolean isCold(PublicKey localReplica) {
-    return getUptimeMillis(localReplica) < warmUptimeMillis;
+    return getUptimeMillis(localReplica) < warmUptimeMillis
+        || (localReplica.equals(directory.getIdentityKey())
+            ? lag.isLagging()
+            : lag.isPeerLagging(localReplica));
   }
 
   /** Returns whether this replica has just started, and has yet to hear from most voters. */

@@ -31,6 +31,9 @@ public final class RequestAttestations {
   /** Below this, checking costs less than the attestations would. */
   private static final int MIN_CHECK_MICROS = 200;
 
+  /** Receiving one attestation costs about this much. */
+  private static final int ATTESTATION_MICROS = 40;
+
   // The timeout grows with the checkers' work. Otherwise the large batches of an overloaded cluster
   // would make every voter check them, which doubles the load.
   private static final long MIN_TIMEOUT_MICROS = 60_000;
@@ -95,7 +98,7 @@ public final class RequestAttestations {
       RequestValidation ownCheck) {
     long checkMicros =
         requests.stream().mapToLong(marked -> CheckCost.estimateMicros(marked.request())).sum();
-    if (checkMicros < MIN_CHECK_MICROS) {
+    if (checkMicros < computeMinAttestedMicros(configuration)) {
       return ownCheck::resume;
     }
     CheckerSelection.Checkers checkers = selection.selectCheckers(leader);
@@ -130,6 +133,16 @@ public final class RequestAttestations {
       timer.cancel();
       timer = null;
     }
+  }
+
+  /**
+   * Attestations add a message delay to each round. A large network has fewer batches, so a voter
+   * can check a larger one itself for the same share of its time.
+   */
+  private long computeMinAttestedMicros(Configuration configuration) {
+    return Math.max(
+        MIN_CHECK_MICROS,
+        directory.scaleInterval((long) ATTESTATION_MICROS * configuration.getWeakQuorumSize()));
   }
 
   private void sendAttestation(

@@ -10,6 +10,9 @@ public interface Workers {
   enum Pool {
     /** Checks that a vote waits for: bank signatures and ID look-ups. */
     VERIFICATION,
+    /** Large certificates of other clusters. */
+    CERTIFICATES,
+
     /** Disk reads and proofs for clients and peers. */
     READS,
     /** Snapshots, backfill and flushes. */

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 
 /** The worker threads. They start on demand and end when idle. */
 public final class WorkerPools implements Workers, AutoCloseable {
+  private static final int CERTIFICATE_THREAD_COUNT = 2;
   private static final int READ_THREAD_COUNT = 2;
   private static final int MAINTENANCE_THREAD_COUNT = 6;
   private static final int IDLE_TIMEOUT_SECONDS = 30;
@@ -27,6 +28,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
   public WorkerPools(ReplicaThread replicaThread, int verificationThreadCount) {
     this.replicaThread = replicaThread;
     addPool(Pool.VERIFICATION, verificationThreadCount);
+    addPool(Pool.CERTIFICATES, CERTIFICATE_THREAD_COUNT);
     addPool(Pool.READS, READ_THREAD_COUNT);
     addPool(Pool.MAINTENANCE, MAINTENANCE_THREAD_COUNT);
   }

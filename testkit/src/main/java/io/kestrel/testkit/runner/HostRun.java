@@ -91,6 +91,7 @@ final class HostRun implements AutoCloseable {
 
   HostRecord execute() throws IOException, InterruptedException {
     long setupSize = startNetwork();
+    connectOperators();
     connectBanks(setupSize);
     RunClock clock = startClock();
     StateTracker tracker = new StateTracker(state, network, impairments, clock);
@@ -176,6 +177,25 @@ final class HostRun implements AutoCloseable {
     }
     setup.saveOldDisks();
     return setupSize;
+  }
+
+  /**
+   * Every machine of a region follows its changes through the SDK. Starting the SDK on all of them
+   * at the moment of a change would take the cores of the replicas that are being measured.
+   */
+  private void connectOperators() throws IOException, InterruptedException {
+    for (EventExecution execution : plan.listEvents(role)) {
+      String region = execution.getEvent().findRegion();
+      if (role.isSplit()
+          && region != null
+          && workload.topology().replicaCounts().containsKey(region)
+          && execution.getEvent().changesVoters()) {
+        Tasks.runWithin(
+            "connecting the operator",
+            NetworkSetup.STEP_TIMEOUT,
+            () -> operatorClients.awaitWritable(region));
+      }
+    }
   }
 
   private void connectBanks(long setupSize) throws IOException, InterruptedException {

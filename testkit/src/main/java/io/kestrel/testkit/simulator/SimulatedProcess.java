@@ -95,7 +95,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   public <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult) {
     long maxNanos =
         switch (pool) {
-          case VERIFICATION -> MAX_VERIFICATION_NANOS;
+          case VERIFICATION, CERTIFICATES -> MAX_VERIFICATION_NANOS;
           case READS -> MAX_READ_NANOS;
           case MAINTENANCE -> MAX_MAINTENANCE_NANOS;
         };

@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Event(String actionName, Action action, double startSeconds, double endSeconds) {
 
+  /** Returns whether operators add, remove or replace voters of a region. */
+  public boolean changesVoters() {
+    return action instanceof Action.Join
+        || (action instanceof Action.OnReplicas onReplicas
+            && (onReplicas.effect() instanceof Action.Leave
+                || onReplicas.effect() instanceof Action.Replace));
+  }
+
   /** Returns the region that the event acts on, or null for a partition. */
   public @Nullable String findRegion() {
     return switch (action) {

@@ -32,7 +32,7 @@ class DeferredVerificationTest {
   private static final int LAGOS = 3;
   private static final int SYDNEY = 4;
 
-  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 7, 4));
+  private Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 7, 4));
   private boolean lying;
   private int rewrittenCount;
 
@@ -79,6 +79,20 @@ class DeferredVerificationTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 5, 16})
   void appendsNoForgedBatchAndKeepsCommitting(int heightInterval) {
+    checkForgedBatches(heightInterval, List.of());
+  }
+
+  /**
+   * With 25 voters in Sydney, workers verify its certificates. Without two regions, commits need
+   * them.
+   */
+  @Test
+  void appendsNoForgedBatchWhoseCertificateAWorkerVerifies() {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 7, 25));
+    checkForgedBatches(1, List.of(1, 2));
+  }
+
+  private void checkForgedBatches(int heightInterval, List<Integer> pausedClusterIds) {
     rewriteLocalDeliveries(
         Delivery.SPREAD,
         2,
@@ -90,13 +104,14 @@ class DeferredVerificationTest {
           editor.nonces.add(new RestartNonce(1, 1));
           return new CertifiedBatch(genuine.certificate(), editor.createBatch());
         });
-    startTraffic();
+    startTraffic(pausedClusterIds);
 
     simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(simulation.getLog().getCount("invalid_deferred_batch")).isPositive();
     assertThat(simulation.getBanks().awaitReceipts(List.of(LAGOS), TIMEOUT))
         .isLessThan(Duration.ofMillis(600));
+    pausedClusterIds.forEach(clusterId -> setPaused(clusterId, false));
     simulation.finish(TIMEOUT);
   }
 
@@ -158,8 +173,17 @@ class DeferredVerificationTest {
     assertThat(rewrittenCount).isGreaterThan(16);
   }
 
+  private void setPaused(int clusterId, boolean paused) {
+    simulation.getReplicas(clusterId).forEach(replica -> replica.setPaused(paused));
+  }
+
   private void startTraffic() {
+    startTraffic(List.of());
+  }
+
+  private void startTraffic(List<Integer> pausedClusterIds) {
     simulation.start().getBanks().startTraffic(150);
+    pausedClusterIds.forEach(clusterId -> setPaused(clusterId, true));
     simulation.runFor(Duration.ofSeconds(1));
     lying = true;
   }

@@ -103,6 +103,15 @@ verify(signing, header.nextConfigurationHash() == null || header.epoch() == 0
             forgedSpreads,
             FORK),
         new Mutation(
+            "worker's result ignored",
+            "core.exchange.ChainVerifier",
+            "if (error.isEmpty()) {",
+            "if (true) {",
+            Detector.create(
+                "byzantine.DeferredVerificationTest",
+                "appendsNoForgedBatchWhoseCertificateAWorkerVerifies"),
+            FORK),
+        new Mutation(
             "import hashes unchecked",
             "core.proposal.ProposalValidator",
             "importHashes.equals(importRules.listImportHashes(parent, header.imports(),"

@@ -9,7 +9,9 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.testkit.simulator.ExchangeScenario.Transmission;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,38 @@ class ExchangeSimulationTest {
     assertThat(simulation.getLog().getCount("batch_fetch_started"))
         .isGreaterThanOrEqualTo(fetchCount + voterCounts.length);
     assertThat(simulation.getLog().getCount("batch_fetch_failed")).isEqualTo(failureCount);
+  }
+
+  @Test
+  void regionThatReturnsFetchesItsBacklogOnceAndDoesNotPushIt() {
+    ExchangeScenario scenario =
+        new ExchangeScenario(SimulationSettings.create(1, 4, 4, 13, 4, 4, 4));
+    Simulation simulation = scenario.simulation;
+    List<SimulatedReplica> returning = simulation.getReplicas(2);
+    long firstHeight = getCoordinatorHeight(simulation);
+    returning.forEach(SimulatedReplica::kill);
+    simulation.getBanks().startTraffic(150);
+    simulation.runFor(Duration.ofSeconds(10));
+    long lastHeight = getCoordinatorHeight(simulation);
+    Map<Delivery, Integer> copyCounts = new EnumMap<>(Delivery.class);
+    for (SimulatedReplica sender : simulation.getReplicas()) {
+      scenario.rules.put(
+          sender,
+          message -> {
+            if (ByteReader.decode(message, ExchangeMessage::decode) instanceof BatchDelivery batch
+                && batch.clusterId() == 0
+                && batch.height() == (firstHeight + lastHeight) / 2
+                && (batch.delivery() == Delivery.SPREAD || !returning.contains(sender))) {
+              copyCounts.merge(batch.delivery(), 1, Integer::sum);
+            }
+            return message;
+          });
+    }
+
+    returning.forEach(SimulatedReplica::start);
+    simulation.getBanks().awaitReceipts(List.of(2), TIMEOUT);
+
+    assertThat(copyCounts).isEqualTo(Map.of(Delivery.FETCH, 1));
   }
 
   @Test
@@ -183,6 +217,17 @@ class ExchangeSimulationTest {
     scenario.simulation.runFor(Duration.ofSeconds(6));
 
     assertThat(recordTransmissions(scenario)).noneMatch(sent -> sent.involves(sender));
+  }
+
+  private static long getCoordinatorHeight(Simulation simulation) {
+    return simulation
+        .getReplicas(0)
+        .getFirst()
+        .getReplica()
+        .getStatus()
+        .chains()
+        .getFirst()
+        .height();
   }
 
   private static void checkCostOfImpairedLagos(
