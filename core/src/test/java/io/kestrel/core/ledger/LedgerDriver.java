@@ -293,7 +293,7 @@ final class LedgerDriver {
     return ledger.getTopology().clusterIds().getFirst();
   }
 
-  private long executeBatch(int clusterId, Payload payload) {
+  long executeBatch(int clusterId, Payload payload) {
     return ledger.executeBatch(createHeader(clusterId), payload);
   }
 }
