@@ -11,7 +11,7 @@
 | a window of 2f + 1 voters per request, so that every quorum has a correct checker | 9, 7, 5, 3, and the leader | no message; not built |
 | f + 1 voters attest | 6, 5, 4, 3, and the replica that received the request | one local message delay per batch |
 
-**Choice.** Attestation. The leader and the f + 1 voters after it check. That is one more than safety needs, so the slowest does not
+**Choice.** Attestation. At first the leader and the f + 1 voters after it checked. That is one more than safety needs, so the slowest did not
 delay the batch. The attestation is an unsigned message on the authenticated link, since nobody needs to pass it on. A voter with
 too few after 60 ms checks for itself. Batches with under about five requests skip it, because the messages would cost more.
 
@@ -49,4 +49,22 @@ and its replica then checks first again.
 With 38 replicas at 40,000 transfers/s the checks fell from 91,000 a second, by arithmetic, to a counted 77,000. The cost is that a retry of a
 recorded transfer, or a bad signature, is answered after 120 to 170 ms instead of at once.
 
-Dropping the spare checker would save as much again. It was not built: every batch would then wait for the slowest of f checkers.
+## The spare checker
+
+The leader and f others are all that safety needs. The next voter is now a spare: it waits a quarter of the others' timeout, then checks and attests. A cluster of 4 keeps two
+checkers, who with the leader are a quorum that waits for no message. A large one keeps a fifth more than f.
+
+Clusters of 7 and 4 shared 8 cores at 11,000 transfers/s, 2.2 per signature, in alternating runs on two machines:
+
+| | verification threads, cores | worst p50, ms | worst p99, ms |
+| --- | --- | --- | --- |
+| f + 1 checkers | 1.19, 1.13; 1.19, 1.25 | 301, 299; 292, 297 | 380, 400; 325, 338 |
+| f and a spare | 0.93, 0.94; 1.04, 1.06 | 295, 303; 293, 295 | 342, 401; 332, 354 |
+
+That saves a sixth of the checks' CPU, and the latency is the same within the noise.
+
+**What the first version missed.** On separate machines of unequal speed at 90,000 signatures/s, the first checker voted 10 ms after the proposal and the quorum only after 80 ms.
+The spare was at work, but had no relays, so it began each batch at the proposal. It now attests to the leader too, which then relays to it for a second.
+
+**Not built: spreading the checks.** The leader and f voters do all the work, while 2f do none. With each request assigned to another f + 1 voters, the busiest of 13 would do 38% as much.
+A vote would then wait for every voter instead of f, and the leader would propose requests that it has not checked.

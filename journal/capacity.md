@@ -6,9 +6,9 @@ and each was made once. The same load varied by more than most changes gained.
 
 ## Large requests
 
-**Roofline.** Every replica executes every transfer, which took 1.2 to 1.3 µs in these profiles. For 38 replicas at 300,000/s that alone is 14 cores.
+**The first estimate.** Every replica executes every transfer, which took 1.2 to 1.3 µs in these profiles. For 38 replicas at 300,000/s that alone is 14 cores.
 The home replicas, 9.4 on average, each add about 4 µs for the ID index and the checks: 11 cores more. Storage, transport and the fixed cost of batches
-come on top, so **300,000/s does not fit 32 cores**. On separate machines, 500,000/s needs 0.6 of the replica thread for execution alone.
+come on top, so 300,000/s did not fit 32 cores. On separate machines, 500,000/s needs 0.6 of the replica thread for execution alone.
 
 **Bottleneck: an object per transfer.** Four replicas on 8 cores, offered 190,000/s, saved about 100,000/s. Two hash maps, of the recent IDs and of the IDs that clients
 await, took 40% of the replica thread. Their entries live for a whole commit, so the collector took another 1.7 cores. Both are now a `TransferKeyTable`, whose
@@ -24,12 +24,44 @@ rows are one `long` each. Runs alternated on one virtual machine of 8 cores, wit
 
 The second build also had a few unrelated commits.
 
-**No gain: prefetching accounts.** `RowTable.findSlot` is a quarter of execution, apparently from cache misses. A first pass over each batch loaded its accounts, so that
-the misses would overlap. Relative to the hashing in the same profile, look-ups cost 0.58 and 0.58 without the pass, and 0.66 and 0.57 with it. It was removed.
+**A first attempt at prefetching accounts failed.** A pass over each batch loaded its accounts before execution. Relative to the hashing in the same profile, look-ups cost
+0.58 and 0.58 without it, and 0.66 and 0.57 with it. [Shorter loops](#overlapping-the-cache-misses) succeeded later.
 
 **Result on one machine.** `capacity-batched.toml --rate 120000`, tmpfs, `d68dd6b` merged with `c513934`: all saved, 34 per signature, worst p99 **462 ms**, with 24 of the 28 cores
 busy. No higher rate was tried. The replica threads took 15 cores: execution 36%, other clusters' certificates 12%, local votes 10%, socket writes 8%. The ID index took 1.9 cores, bank
 signatures and look-ups 1.7, and the runner 1. No limit on a batch, the pool, a frame or the window was seen to bind.
+
+## Overlapping the cache misses
+
+**Method.** Three clusters of 4 replicas on one virtual machine of 8 cores, with 38,400 accounts and tmpfs, sampled by async-profiler for 10 s. The pacer turns any freed
+CPU into more batches, so the machine stays full and its total says nothing. The figures are each step's samples per transfer, from one or two profiles each.
+
+**Problem.** Half of the time was spent waiting for memory. Replicas that share a cache evict each other's tables, and every look-up was the first step of a long
+computation, so the processor had one miss in flight. Each table now takes many keys at once, and reads their slots in a loop so short that many misses overlap.
+
+| ns per transfer | before | after | change |
+| --- | --- | --- | --- |
+| **every replica** | **1,500** | **950** | |
+| account look-ups | 450 | 140 | a group of 128 transfers or more: all slots, then all rows |
+| rules and encoding | 280 | 170 | reading the row's second cache line ahead; without that it rose to 320 |
+| appending | 190 | 80 | one lock per group |
+| Merkle hashing | 580 | 560 | none yet; see below |
+| **a home replica, besides** | **3,490** | **1,840** | |
+| recent IDs | 670 | 320 | slots read ahead; a batch is removed without comparing keys |
+| IDs that clients await | 210 | 140 | slots read ahead |
+| index: insert, look-up | 280, 400 | 80, 230 | the same, and hash bits in each slot |
+| index: writing a table | 1,060 | 590 | rows copied into key order first; the filter takes all hashes at once |
+| index: compaction | 870 | 480 | 10 sorted runs instead of 4 while the filter is effective; a large merge may fall outside a profile |
+
+At 100,000/s, in alternating runs, the worst p99 was 843 and 1,127 ms before, and 627 and 591 ms after. At 70,000/s, under the profiler, it was 1,184 ms before, and 621 and 633 ms after.
+
+**Clearing the digest** was 30% of the hashing: the JDK zeroes two arrays after each hash, and the replica's JIT options had made those loops scalar. `OptimizeFill` alone changed
+nothing, although a noisy microbenchmark suggested it had: it needs `UseLoopPredicate`. With both, the fill fell from 14% of that benchmark's samples to 2%.
+
+**Roofline.** An entry needs 4 SHA-256 blocks and its payload one, at 43 to 60 ns each on these cores: 0.25 µs per replica, or 2.9 cores for 38 replicas at 300,000/s.
+With execution, storage and transport a replica needs about 2 µs, and a home replica 2 more. At 300,000/s that is 28 cores before the banks, the signatures, the compiler
+and the fixed cost of batches, so **300,000/s still does not fit 32 cores**. The largest single item is no computation: writing entries and the growing log to fresh pages took
+about 1 µs per transfer and replica, nearly all in the kernel's page allocation. These virtual machines return free pages to their host.
 
 ## One signature per transfer
 
@@ -45,6 +77,12 @@ each 2 s. In the last 10 s, at 40,000/s, 8% were refused. No step stayed under 5
 
 **The SDK's thread** spends 40 µs per request, 14 of them signing, so one connection cannot carry Frankfurt's 37,500 requests/s of a run at 100,000/s. The runner now opens one
 per 16,000 requests a second. Separate machines were not measured again after these changes.
+
+**The spare checker** now [checks only when another is late](bank-signature-checks.md#the-spare-checker), which makes 4.05 checks on average instead of 4.95.
+
+**Idle workers under a backlog.** On machines of 4 cores at 100,000/s, checkers fell behind while their 3 workers used only 1.1 to 1.4 cores. They held 192 requests, or 3 ms of work,
+and executing one cut takes the replica thread 10 to 20 ms. They now also hold what they checked in the last 25 ms, which stays small on a slow machine, where the order of the queue
+matters. The leader's workers then reached 1.8 cores at 90,000/s. Its gain by itself was not timed.
 
 ## A burst
 

@@ -37,7 +37,7 @@ sort that creates no object per ID, three alternating runs gave:
 
 The filter alone gave 4.2 and 4.4, on a busier machine. Compaction triggers of 4, 8 and 12 sorted
 runs gave 4.6, 4.3 and 4.2 at 30 million IDs under a load average above 100, which is within the
-noise, so the default stays.
+noise. A later profile showed a gain, and the trigger is now 10 while the filter is effective ([capacity](capacity.md#overlapping-the-cache-misses)).
 
 The filter is not stored, so it has no format and cannot be stale. The price is a scan at each start
 and at each fourfold growth: 10 s for a database that grew from 3 to 9 million IDs during the scan.

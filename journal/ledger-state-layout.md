@@ -21,6 +21,6 @@ small, and are copied into a draft instead.
 
 The budget holds while the busy accounts fit in the cache. With a million equally busy ones it is missed by a factor of four: a transfer then has two dependent
 cache misses per account, and each page is copied once per snapshot, which is the 40 bytes. That is 2–3% of a core at 40,000 transfers/s, so nothing was done
-about it. The next step would be to look up all accounts of a request before executing any.
+about it then. Execution now [looks up a group's accounts first](capacity.md#overlapping-the-cache-misses).
 
 Storing each value as its XOR with the row before cut the snapshot from 40 MB to 15 MB.
