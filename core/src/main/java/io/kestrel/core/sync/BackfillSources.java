@@ -15,15 +15,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when, and from whom, history is fetched: from the own region's followers first, since a
- * busy leader delays every batch; within the bandwidth budget; and only while ordering keeps up.
- * Used on the replica thread.
+ * busy leader delays every batch; at the throttle's rate; and only while ordering keeps up. Used on
+ * the replica thread.
  */
 final class BackfillSources {
   /** Four heartbeats without a cut: the backfill may be what delays the live chains. */
   private static final long YIELD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int MICROS_PER_SECOND = 1_000_000;
+
   private final PeerSelector peers;
+  private final BackfillThrottle throttle;
+
+  /** Counts the microseconds that the responses take at the throttle's rate. */
   private final TokenBucket budget;
+
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final Ledger ledger;
@@ -35,7 +41,7 @@ final class BackfillSources {
   /** {@code onCapacityAvailable} is called when a request has ended and its bytes are paid for. */
   BackfillSources(
       PeerSelector peers,
-      long bytesPerSecond,
+      BackfillThrottle throttle,
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       Ledger ledger,
@@ -43,7 +49,8 @@ final class BackfillSources {
       Scheduler scheduler,
       Runnable onCapacityAvailable) {
     this.peers = peers;
-    this.budget = new TokenBucket(scheduler, bytesPerSecond, ResponseQueue.BURST_NANOS);
+    this.throttle = throttle;
+    this.budget = new TokenBucket(scheduler, MICROS_PER_SECOND, ResponseQueue.BURST_NANOS);
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.ledger = ledger;
@@ -93,7 +100,8 @@ final class BackfillSources {
         outcome -> {
           inFlightCount--;
           if (outcome instanceof RequestOutcome.Verified<T> verified) {
-            budget.charge(verified.sizeBytes());
+            budget.charge(
+                (int) (verified.sizeBytes() / throttle.getBytesPerSecond() * MICROS_PER_SECOND));
           }
           onOutcome.accept(outcome);
           scheduler.schedule(budget.getDelayNanos(), onCapacityAvailable);

@@ -37,6 +37,7 @@ public final class StateSync implements ExecutionListener {
   private static final long TICK_NANOS = 2 * Scheduler.TICK_NANOS;
 
   private final Genesis genesis;
+  private final Ledger ledger;
   private final Scheduler scheduler;
   private final SyncClient client;
   private final SyncServer server;
@@ -45,10 +46,12 @@ public final class StateSync implements ExecutionListener {
   private final SnapshotManager snapshots;
   private final SnapshotLocator locator;
   private final CatchUp catchUp;
+  private final BackfillThrottle throttle;
   private final EntryBackfill entryBackfill;
   private final ProofBackfill proofBackfill;
   private final HistoryIndexer indexer;
   private final EntryScrubber scrubber;
+  private long previousCutLedgerSize;
 
   /** The caller adds the new instance to the listeners of {@code executor}. */
   public StateSync(
@@ -63,6 +66,7 @@ public final class StateSync implements ExecutionListener {
       BatchExchange exchange,
       LeaderLocator leaderLocator) {
     this.genesis = genesis;
+    this.ledger = ledger;
     scheduler = environment.scheduler();
     Workers workers = environment.workers();
     PublicKey identityKey = directory.getIdentityKey();
@@ -100,10 +104,11 @@ public final class StateSync implements ExecutionListener {
             client,
             environment.network(),
             catchUp::onCertified);
+    throttle = new BackfillThrottle(bytesPerSecond);
     BackfillSources sources =
         new BackfillSources(
             peers,
-            bytesPerSecond,
+            throttle,
             directory,
             leaderLocator,
             ledger,
@@ -169,6 +174,10 @@ public final class StateSync implements ExecutionListener {
   @Override
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     catchUp.onProgress();
+    if (ledger.getSize() != previousCutLedgerSize) {
+      previousCutLedgerSize = ledger.getSize();
+      throttle.recordCutDelay(scheduler.getWallClockMillis() - cut.timestampMillis());
+    }
     if (endsNetworkEpoch) {
       indexer.updateSources();
     }
@@ -178,12 +187,14 @@ public final class StateSync implements ExecutionListener {
   @Override
   public void onRestored() {
     catchUp.onProgress();
+    throttle.restart();
     entryBackfill.reloadMissingRanges();
     proofBackfill.onRestored();
   }
 
   private void runTick() {
     archive.pruneExpired();
+    throttle.onTick(scheduler.getMonotonicNanos());
     catchUp.onTick(locator);
     continueBackfill();
   }
