@@ -24,3 +24,23 @@ cache misses per account, and each page is copied once per snapshot, which is th
 about it then. Execution now [looks up a group's accounts first](capacity.md#overlapping-the-cache-misses).
 
 Storing each value as its XOR with the row before cut the snapshot from 40 MB to 15 MB.
+
+## The copies lengthened the collector's pauses
+
+With a million accounts the p99 peaked every 30 s. The first suspects were the encoding and the 15 MB write, but the collector's log showed the
+cause. Every page was copied once after each capture, over many seconds, and each copy outlived the young generation. With the encoder's
+buffers that promoted 65 MB per snapshot, in pauses of 30 to 165 ms. The CPU figures above do not show it.
+
+- A snapshot is now encoded at once, and then released, after which pages are written in place again. Commands release their capture too.
+- Pages have 16 rows, so the writes during the encoding copy an eighth as much. A capture now copies 250 KB of references.
+- The encoder keeps its buffer, and the file is written back in steps of 256 KiB.
+
+These were measured together, with `kestrel bench` on 8 virtual cores: 12 replicas, 10,000 banks, 4,000 transfers/s at one per signature, 95 s.
+
+| | worst-region p99, ms | highest p99 of a second at the three snapshots | young pauses per replica, s | resident MiB |
+| --- | --- | --- | --- | --- |
+| 4,000 accounts | 226 | no peaks | 0.2–0.3 | 420–431 |
+| a million, before | 293 | 360, 357, 344 | 0.9–1.4 | 552–652 |
+| a million, after, on another machine | 232 | 342, 269, 236 | 0.3–0.5 | 428–436 |
+
+A restored table still copies each page once, since the decoded image is never released.

@@ -3,9 +3,9 @@ package io.kestrel.core.sync;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The rate at which a backfill may fetch. Like LEDBAT (RFC 6817), it compares a delay with its
- * recent minimum: here the time from a cut's timestamp to its execution, which rises when the
- * backfill takes cores, disks or links from ordering. A clock's offset cancels out, and a lying
+ * The rate at which a backfill may fetch. Like delay-based congestion control, it compares a delay
+ * with its recent minimum: here the time from a cut's timestamp to its execution, which rises when
+ * the backfill takes cores, disks or links from ordering. A clock's offset cancels out, and a lying
  * coordinator can only hold the rate at its minimum. Used on the replica thread.
  */
 final class BackfillThrottle {
