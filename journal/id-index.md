@@ -50,3 +50,12 @@ was bounded instead ([long histories](long-histories.md)).
 A test overwrote 8 bytes of a table file and expected an exception. RocksJava's `multiGetAsList`
 returned normally, with null for the keys that it could not read. A voter would have treated a
 recorded ID as new. The index now uses `get`, which throws, and the scan checks the iterator's status.
+
+## Pacing compaction
+
+All replicas of a cluster index the same IDs, so they merge the same ten files at the same moment. RocksDB's self-tuning limiter never goes below a twentieth of its
+maximum, which was 20 MB/s. With 38 replicas on one machine each merge took 3.3 cores for 2 s, and raised the p99 of those seconds from 360 to 470 ms.
+The threads already had idle priority, which did not help; we suspect that virtual cores share physical ones.
+
+The rate is now 4 MB/s, and five times more for each file beyond the merge's trigger. In the next run of `peak.toml` the index never took more than 2 cores, and
+no slow second was a merge.

@@ -50,6 +50,8 @@ public final class RocksIdDatabase implements IdDatabase {
   /** Held exclusively to close: a native call on a closed database would crash the JVM. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
+  private volatile int mergedRunCount = UNFILTERED_RUN_COUNT;
+
   RocksIdDatabase(FileSystemDirectory directory, RowWriter rowWriter) {
     RocksDB.loadLibrary();
     this.directory = directory;
@@ -72,6 +74,7 @@ public final class RocksIdDatabase implements IdDatabase {
     callDatabase(
         () -> {
           rowWriter.writeRows(database, options.getOptions(), mappings, coverage);
+          options.paceCompaction(countUnmergedFiles() - mergedRunCount);
           return mappings;
         });
   }
@@ -120,10 +123,10 @@ public final class RocksIdDatabase implements IdDatabase {
 
   @Override
   public void setFiltered(boolean isFiltered) {
+    mergedRunCount = isFiltered ? FILTERED_RUN_COUNT : UNFILTERED_RUN_COUNT;
     var runCount =
         MutableColumnFamilyOptions.builder()
-            .setLevel0FileNumCompactionTrigger(
-                isFiltered ? FILTERED_RUN_COUNT : UNFILTERED_RUN_COUNT)
+            .setLevel0FileNumCompactionTrigger(mergedRunCount)
             .build();
     callDatabase(
         () -> {
@@ -134,6 +137,7 @@ public final class RocksIdDatabase implements IdDatabase {
 
   /** Waits until no compaction has been running at two consecutive polls. */
   public void awaitIdle() {
+    options.paceCompaction(Long.MAX_VALUE);
     for (int idleCount = 0; idleCount < 2; ) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       long runningCount =

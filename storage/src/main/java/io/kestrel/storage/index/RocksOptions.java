@@ -13,7 +13,6 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 
 /** The RocksDB options of the ID index, with the native objects that they refer to. */
 final class RocksOptions implements AutoCloseable {
@@ -31,8 +30,14 @@ final class RocksOptions implements AutoCloseable {
   /** Write-back starts after this many bytes, so that a log sync never queues behind a table. */
   static final long WRITE_BACK_BYTES = 256 << 10;
 
-  /** The limiter settles between a twentieth of this and all of it, as the backlog requires. */
+  /**
+   * All replicas of a cluster compact at the same time. This rate spreads the usual merge over ten
+   * seconds, at a twentieth of a core; see journal/id-index.md.
+   */
+  private static final long MIN_COMPACTION_BYTES_PER_SECOND = 4L << 20;
+
   private static final long MAX_COMPACTION_BYTES_PER_SECOND = 400L << 20;
+  private static final int COMPACTION_SPEEDUP_PER_FILE = 5;
 
   /** No key is ever replaced, so the merge of all runs that this triggers would free no space. */
   private static final int MAX_AMPLIFICATION_PERCENT = 10_000;
@@ -42,12 +47,7 @@ final class RocksOptions implements AutoCloseable {
   private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
 
   private final RateLimiter rateLimiter =
-      new RateLimiter(
-          MAX_COMPACTION_BYTES_PER_SECOND,
-          RATE_LIMITER_PERIOD_MICROS,
-          RateLimiter.DEFAULT_FAIRNESS,
-          RateLimiterMode.WRITES_ONLY,
-          /* autoTune= */ true);
+      new RateLimiter(MIN_COMPACTION_BYTES_PER_SECOND, RATE_LIMITER_PERIOD_MICROS);
   private final Cache cache = new LRUCache(BLOCK_CACHE_BYTES, 2, false, 0.9);
   private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
   private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
@@ -86,8 +86,15 @@ final class RocksOptions implements AutoCloseable {
         .setAllowFAllocate(false)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0);
-    // All replicas of a cluster compact at the same time, and ordering must not wait for a core.
     options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+  }
+
+  /** Sets the rate of compaction, which is behind by {@code excessFileCount} files. */
+  void paceCompaction(long excessFileCount) {
+    double speedup = Math.pow(COMPACTION_SPEEDUP_PER_FILE, Math.max(0, excessFileCount));
+    rateLimiter.setBytesPerSecond(
+        (long)
+            Math.min(MIN_COMPACTION_BYTES_PER_SECOND * speedup, MAX_COMPACTION_BYTES_PER_SECOND));
   }
 
   Options getOptions() {
