@@ -221,7 +221,7 @@ final class ChainFollower {
   }
 
   void onPeerCold(PublicKey peer) {
-    subscriptions.onPeerCold(peer);
+    subscriptions.onPeerFailed(peer);
   }
 
   /** Returns whether a peer recently said that it has pruned the batch that this replica needs. */

@@ -137,12 +137,7 @@ final class ChainSubscriptions {
     }
   }
 
-  void onPeerCold(PublicKey peer) {
-    if (peer.equals(sender)) {
-      replaceSender();
-    }
-  }
-
+  /** Ends the subscriptions to {@code peer}, which has failed or is cold. */
   void onPeerFailed(PublicKey peer) {
     if (peer.equals(backup)) {
       backup = null;

@@ -194,7 +194,8 @@ class ExchangeSimulationTest {
     Simulation simulation = scenario.simulation;
     for (int clusterId = 0; clusterId < 2; clusterId++) {
       simulation.findLeader(clusterId).kill();
-      simulation.runFor(Duration.ofSeconds(8));
+      // A backup outlasts the failed route by 30 s.
+      simulation.runFor(Duration.ofSeconds(40));
 
       assertThat(recordTransmissions(scenario))
           .allMatch(
