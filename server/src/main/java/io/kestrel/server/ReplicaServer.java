@@ -13,6 +13,7 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.HostPort;
+import io.kestrel.protocol.runtime.Futures;
 import io.kestrel.server.api.ApiEndpoint;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
@@ -33,9 +34,9 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The composition root: one {@link Replica} with its threads, sockets and data directory. */
 public final class ReplicaServer implements AutoCloseable {
@@ -83,7 +84,7 @@ public final class ReplicaServer implements AutoCloseable {
           new TlsContexts(
               new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), identityKey);
     } finally {
-      files = joinUnwrapped(opening);
+      files = Futures.joinUnwrapped(opening);
       closeActions.add(files::close);
     }
 
@@ -103,17 +104,9 @@ public final class ReplicaServer implements AutoCloseable {
             address ->
                 new ApiEndpoint(address, tls.createApiContext(), loops, thread, acceptor, log));
     closeActions.addFirst(api::close);
-    HostPort metricsAddress = configuration.metricsListenAddress();
-    if (metricsAddress != null) {
-      ReplicaMetrics metrics =
-          new ReplicaMetrics(log, network, workers, api, configuration.dataDirectory());
-      MonitoringEndpoint monitoring =
-          listen(
-              "metrics_listen_address",
-              metricsAddress,
-              address -> new MonitoringEndpoint(address, this::getStatus, metrics));
-      closeActions.addFirst(monitoring::close);
-    }
+    startMonitoring(
+        configuration.metricsListenAddress(),
+        new ReplicaMetrics(log, network, workers, api, configuration.dataDirectory()));
     log.recordEvent(
         "server_started",
         "region=%s networkId=%s peerAddress=%s apiAddress=%s",
@@ -183,6 +176,18 @@ public final class ReplicaServer implements AutoCloseable {
         });
   }
 
+  private void startMonitoring(@Nullable HostPort metricsAddress, ReplicaMetrics metrics)
+      throws IOException {
+    if (metricsAddress != null) {
+      MonitoringEndpoint monitoring =
+          listen(
+              "metrics_listen_address",
+              metricsAddress,
+              address -> new MonitoringEndpoint(address, this::getStatus, metrics));
+      closeActions.addFirst(monitoring::close);
+    }
+  }
+
   private Replica startReplica(
       Genesis genesis,
       PrivateKey identityKey,
@@ -201,16 +206,8 @@ public final class ReplicaServer implements AutoCloseable {
   /** Waits for {@code step}, and rethrows the failure that stops the replica before it ends. */
   private <T> T callOnReplicaThread(Supplier<T> step) {
     CompletableFuture<T> result = replicaThread.submitQuery(step);
-    joinUnwrapped(CompletableFuture.anyOf(result, replicaThread.getTermination()));
+    Futures.joinUnwrapped(CompletableFuture.anyOf(result, replicaThread.getTermination()));
     return result.join();
-  }
-
-  private static <T> T joinUnwrapped(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-    }
   }
 
   private interface Binder<T> {

@@ -14,10 +14,9 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -39,7 +38,7 @@ public final class Administrator {
 
   /** Returns one replica's unverified view of all clusters. */
   public Membership getMembership() {
-    return await(operator.getMembership());
+    return Futures.joinUnwrapped(operator.getMembership());
   }
 
   /** Returns who signs the commands of {@code scope}, and the next sequence number. Unverified. */
@@ -66,7 +65,8 @@ public final class Administrator {
   /** Creates, signs and submits a command. The receipt holds its result. */
   public CommandReceipt executeCommand(
       Scope scope, List<Operation> operations, List<PrivateKey> keys) {
-    return await(operator.submitCommand(signCommand(createCommand(scope, operations), keys)));
+    return Futures.joinUnwrapped(
+        operator.submitCommand(signCommand(createCommand(scope, operations), keys)));
   }
 
   /**
@@ -99,15 +99,8 @@ public final class Administrator {
         new ChangeAssessor(
             getMembership(),
             cluster ->
-                await(connection.getConfiguration(cluster.getClusterId(), cluster.getEpoch())));
+                Futures.joinUnwrapped(
+                    connection.getConfiguration(cluster.getClusterId(), cluster.getEpoch())));
     return assessor.assessCommand(command);
-  }
-
-  private static <T> T await(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-    }
   }
 }

@@ -41,7 +41,7 @@ public final class RequestAttestations {
   private static final int TIMEOUT_PER_CHECK_TIME = 3;
 
   /**
-   * The spare checker waits so much less, and its attestation arrives before the others give up.
+   * The spare checker waits so much less, and its attestation arrives before the others time out.
    */
   private static final int SPARE_TIMEOUT_DIVISOR = 4;
 
@@ -151,12 +151,14 @@ public final class RequestAttestations {
       PublicKey leader,
       CheckerSelection.Checkers checkers) {
     byte[] message = new Attestation(headerHash).toBytes();
-    // A spare tells the leader instead of itself.
-    PublicKey skipped =
-        directory.getIdentityKey().equals(checkers.spare()) ? directory.getIdentityKey() : leader;
+    PublicKey ownKey = directory.getIdentityKey();
+    // The leader needs no attestation, but learns from the spare's that it should relay to it.
+    boolean isSpare = ownKey.equals(checkers.spare());
     for (Voter voter : configuration.voters()) {
       PublicKey key = voter.getIdentityKey();
-      if (!key.equals(skipped) && !checkers.active().contains(key)) {
+      if (!key.equals(ownKey)
+          && !checkers.active().contains(key)
+          && (isSpare || !key.equals(leader))) {
         network.send(key, Topic.ATTESTATIONS, message);
       }
     }

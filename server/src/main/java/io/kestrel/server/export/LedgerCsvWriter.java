@@ -5,6 +5,7 @@ import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.runtime.Futures;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * Writes a ledger as CSV. Decoding and formatting cost several times more than reading and writing,
@@ -78,11 +78,7 @@ public final class LedgerCsvWriter {
 
   private void writeChunksBeyond(int pendingCount) throws IOException {
     while (pendingChunks.size() > pendingCount) {
-      try {
-        output.write(pendingChunks.remove().join());
-      } catch (CompletionException exception) {
-        throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-      }
+      output.write(Futures.joinUnwrapped(pendingChunks.remove()));
     }
   }
 }

@@ -50,13 +50,12 @@ public final class RecordFile implements AutoCloseable {
 
   /** Appends a record, without waiting for the disk, and returns the new size of the file. */
   public long append(Encodable record) {
-    return appendAll(List.of(record), new ByteWriter())[0];
+    return appendAll(List.of(record), 0)[0];
   }
 
-  /**
-   * Appends records in one write through the empty {@code buffer}, and returns their end offsets.
-   */
-  public synchronized long[] appendAll(List<? extends Encodable> records, ByteWriter buffer) {
+  /** Appends records of about {@code expectedBytes} in one write, and returns their end offsets. */
+  public synchronized long[] appendAll(List<? extends Encodable> records, int expectedBytes) {
+    ByteWriter buffer = new ByteWriter(expectedBytes);
     long[] endOffsets = new long[records.size()];
     for (int index = 0; index < endOffsets.length; index++) {
       int offset = buffer.getSize();

@@ -58,7 +58,7 @@ final class SegmentWriter implements AutoCloseable {
       position = ranges.getLast().end();
       sizeBytes += Frames.HEADER_BYTES + block.getMaxEncodedBytes();
     }
-    long[] endOffsets = file.appendAll(ranges, new ByteWriter(sizeBytes));
+    long[] endOffsets = file.appendAll(ranges, sizeBytes);
     for (int rangeIndex = 0; rangeIndex < endOffsets.length; rangeIndex++) {
       BlockRange range = ranges.get(rangeIndex);
       index.addBlock(

@@ -82,10 +82,10 @@ final class DatabaseFilter implements AutoCloseable {
 
   private synchronized void startScanIfNeeded() {
     long idCount = database.estimateIdCount();
-    boolean hasRoom = idCount <= (long) MAX_WORD_COUNT * MAX_KEYS_PER_WORD;
-    if (hasRoom != isEffective) {
-      isEffective = hasRoom;
-      database.setFiltered(hasRoom);
+    boolean fitsLargestFilter = idCount <= (long) MAX_WORD_COUNT * MAX_KEYS_PER_WORD;
+    if (fitsLargestFilter != isEffective) {
+      isEffective = fitsLargestFilter;
+      database.setFiltered(fitsLargestFilter);
     }
     if (idCount > MAX_ID_COUNT) {
       completeFilter = null;
@@ -97,7 +97,7 @@ final class DatabaseFilter implements AutoCloseable {
     }
     IdFilter current = completeFilter;
     boolean isLargeEnough = current != null && current.getWordCount() >= wordCount;
-    if (nextFilter == null && !isLargeEnough && hasRoom) {
+    if (nextFilter == null && !isLargeEnough && fitsLargestFilter) {
       IdFilter filter = new IdFilter(wordCount);
       nextFilter = filter;
       scanQueue.submit(() -> scanKeys(filter, null));
