@@ -91,7 +91,7 @@ final class RocksOptions implements AutoCloseable {
 
   /** Sets the rate of compaction, which is behind by {@code excessFileCount} files. */
   void paceCompaction(long excessFileCount) {
-    double speedup = Math.pow(COMPACTION_SPEEDUP_PER_FILE, Math.max(0, excessFileCount));
+    double speedup = Math.pow(COMPACTION_SPEEDUP_PER_FILE, (double) Math.max(0, excessFileCount));
     rateLimiter.setBytesPerSecond(
         (long)
             Math.min(MIN_COMPACTION_BYTES_PER_SECOND * speedup, MAX_COMPACTION_BYTES_PER_SECOND));
