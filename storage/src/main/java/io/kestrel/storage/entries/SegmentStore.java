@@ -205,7 +205,13 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   private Hash resolveNode(int level, long index, EntryCursor cursor) {
-    Hash node = findStoredNode(level, index);
+    Hash node =
+        level < layout.blockLevel()
+            ? cursor.nodes.findNode(cursor.blocks.peekFirst(), level, index)
+            : null;
+    if (node == null) {
+      node = findStoredNode(level, index);
+    }
     if (node != null) {
       return node;
     }
@@ -255,6 +261,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
    */
   private static final class EntryCursor {
     final Deque<StoredBlock> blocks = new ArrayDeque<>();
+    final BlockNodeCache nodes = new BlockNodeCache();
 
     /** Drops the blocks below {@code position}, and returns whether the first one holds it. */
     boolean moveTo(long position) {
