@@ -21,8 +21,10 @@ final class StatePusher {
   /** With this interval a client still refuses writes within 5 s when all its voters hang. */
   private static final int MAX_INTERVAL_TICKS = 10;
 
-  // One tick has 4,000 pushes, twice what the largest number of sessions needs.
-  private static final int SLICE_SESSION_COUNT = 32;
+  // A tick's pushes are spread over most of it, so that no receipt waits behind many of them.
+  private static final int MAX_SLICES_PER_TICK = 100;
+  private static final int MIN_SLICE_SESSION_COUNT = 8;
+  private static final int CHANGE_SLICE_SESSION_COUNT = 32;
   private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final ExecutedState state;
@@ -36,6 +38,7 @@ final class StatePusher {
 
   private final SequencedSet<ClientSession> dueSessions = new LinkedHashSet<>();
   private final SequencedSet<ClientSession> outdatedSessions = new LinkedHashSet<>();
+  private int periodicSliceSessionCount = MIN_SLICE_SESSION_COUNT;
   private boolean isSliceScheduled;
 
   StatePusher(
@@ -65,6 +68,8 @@ final class StatePusher {
         dueSessions.add(session);
       }
     }
+    periodicSliceSessionCount =
+        Math.max(MIN_SLICE_SESSION_COUNT, Math.ceilDiv(dueSessions.size(), MAX_SLICES_PER_TICK));
     pushUnlessScheduled();
   }
 
@@ -82,7 +87,10 @@ final class StatePusher {
 
   private void pushSlice() {
     ReplicaState current = state.describeReplica();
-    for (int count = 0; count < SLICE_SESSION_COUNT && hasWaitingSessions(); count++) {
+    int maxCount =
+        Math.max(
+            periodicSliceSessionCount, outdatedSessions.isEmpty() ? 0 : CHANGE_SLICE_SESSION_COUNT);
+    for (int count = 0; count < maxCount && hasWaitingSessions(); count++) {
       ClientSession session;
       if (dueSessions.isEmpty()) {
         session = outdatedSessions.removeFirst();
