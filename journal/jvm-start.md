@@ -41,5 +41,5 @@ its start every method that the cache profiled, most of them a replica's. Three 
 | and the serial collector, without the statistics file | 2.12, 2.27, 2.49 |
 | and `-XX:CompileThresholdScaling=5` | 1.75, 1.88, 2.08 |
 
-The launcher sets all but the collector, which would conflict with one that `KESTREL_JAVA_OPTIONS` selects. A single `transfer submit` gets
+The launcher sets them; [cli-start.md](cli-start.md) has the later changes. A single `transfer submit` gets
 them too. The wrong guess was the polling: the regions are polled at once, and `status` takes as long under 10,000 transfers/s as when idle.

@@ -19,7 +19,7 @@ Every other test with processes, threads, sockets or wall time was then read for
 Only the last was seen to fail, at a load average of over 100 on 4 cores.
 
 **What remains.** A single `kestrel transfer submit` is refused if its region certifies nothing for 2 s, or if its own first connections take
-3 s. The other guides and the CLI's tests do not retry, so they fail on a machine that starves a process for that long.
+8 s ([3 s before](cli-start.md#a-refusal-for-a-slow-start)). The other guides and the CLI's tests do not retry, so they fail on a machine that starves a process for that long.
 `BenchCommandTest` needs a receipt in the 11 s before it kills every replica, and once had none on 2 cores under that load.
 
 **Two cores.** On an unshared virtual machine of 2 cores, all of `bin/test` passed on 007cdda in 35 minutes, with the models, the checker, the TypeScript client and the
