@@ -11,7 +11,7 @@ without it. All times are wall times of `account balance` on 8 virtual AMD EPYC 
 | G1 starts threads and tables that a short process never uses. | | The serial collector, as a default that `KESTREL_JAVA_OPTIONS` can override. | 0 to 0.04 |
 | Netty's transport, BoringSSL, the Corretto provider and protobuf's descriptors initialized in turn, after the arguments were parsed. | 0.33 | Three threads initialize them while the main thread parses. | the rest |
 
-Together they give 0.61 s instead of 1.07 s, and 1.5 s instead of 2.1 s without a cache. [docs/sizing.md](../docs/sizing.md#length-of-the-history) has each command.
+Together they give 0.61 s instead of 1.07 s, and 1.5 s instead of 2.1 s without a cache. [docs/sizing.md](../docs/sizing.md#commands-and-range-reads) has each command.
 
 **Wrong guesses.**
 
@@ -36,4 +36,13 @@ answers, the transfer waits for 8 s, the connections' own timeout. A refused con
 ## Export
 
 `ledger export` decoded and formatted on the thread that read and wrote, at 1.1 million entries a second. Chunks of 128 KiB are now formatted on the common pool and written
-in order; the bytes are the same. EXPORT_RESULT
+in order; the bytes are the same. 100 million entries take 37 s instead of 95 s. The one thread that reads the segments and writes 11.7 GB is now the
+limit: the process spends 21 s in the kernel.
+
+## Range reads and the live audit
+
+A verified range costs the SDK's thread about 0.7 µs per entry, of which hashing the leaves and their nodes is half. That bounds a connection at 1.4 million entries a second, and from the
+page cache it reaches 1.0 to 1.5 million, with 8 or 16 pages of 1,024 or 2,048 entries in flight. So nothing was changed.
+
+A live audit of 3.4 million entries takes 5.3 to 7.2 s, before and after these changes, and 21 to 27 CPU-seconds. It is warm-up that limits it: the compilers use as much CPU as the SDK's thread.
+Without the cache's profiles it took 6.3 to 6.5 s against 6.2 to 6.5 s, and with the parallel collector and huge pages 8.2 to 8.4 s, so its options stay.

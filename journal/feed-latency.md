@@ -42,3 +42,17 @@ replacement, whose cause was not established.
 
 **Remaining limit.** Each pushed entry has its own proof of about 800 bytes, and all of a connection's feeds go through two replicas. Entries that have left
 memory are proved by a worker, so a backlog drains slowly. One proof for all ranges of a frame would cut the bytes and the hashing several times. It changes the API, and was not built.
+
+## Sharing the hashing instead
+
+The cost of a proof was mostly hashing, and neighbouring proofs hash the same nodes. Three changes remove that without a change of the API. So the single proof per frame is still not built: it would save bytes only.
+
+| change | gain |
+| --- | --- |
+| `ParentHashCache` keeps the last parent at each level, for the ranges of one frame. It serves receipts too. | Per range, creating a proof takes 0.32 instead of 1.2 µs, and verifying it 1.4 instead of 4.4 µs. That is a microbenchmark: every fifth of the last 400 of 700,000 entries. |
+| `BlockNodeCache` keeps the nodes inside a stored block, which a backlog's proofs hashed again at each of 7 levels. | A feed of 1.2 million entries is read from disk at 238,000, 263,000 and 303,000 entries/s instead of 163,000, 168,000 and 227,000. The two versions ran in turn, on 8 cores. |
+| The runner gives a region one more connection per 40,000 feed entries a second. One thread had verified the feeds of all its banks. | Not measured alone. |
+
+**The collapse did not recur on a smaller network, with the old code either.** Two regions of 4 replicas on 8 cores carried 20,000 transfers/s with all 500 feeds, and the coordinator lost its quorum for 2 s.
+In three alternating rounds, the payees' worst p99 was within 90 ms of the payers' in both versions. The coordinator's payees had a median of 255 to 278 ms before and 239 to 261 ms after; the new version
+had the first and the third change, and other work on latency. The runner's CPU did not change, at 35 to 38 s. The run with 38 replicas at 40,000 transfers/s has not been repeated.
