@@ -20,7 +20,8 @@ and counts appended headers only. Three mutations confirm that the tests notice 
 | 25 × 4 | 1,545 | 1,037 | 33% |
 | 25 × 40 | 7,800 | 4,549 | 42% |
 
-The floor is the majority: a replica must verify the cut and 11 more of 24 certificates, or learn of the commit later. The gain in CPU was not timed by itself.
+The floor is the majority: a replica must verify the cut and 11 more of 24 certificates, or learn of the commit later. The gain in CPU was not timed by itself. Among 1,000 real replicas, a voter
+of one region verified 54% as many certificates as one of the coordinator.
 
 ## Options that were not built
 

@@ -19,20 +19,62 @@ interval under about 100 ms. At 90 ms, a replica of 25 × 40 verifies 4,500 sign
 | 7. The pacer | It added twice the excess agreement time to an interval of 90 ms: under 6 batches a second at about 60% CPU, and a p50 of 720 ms. | The excess is added to the configured 10 ms. | 1,000 replicas then ran at about 11 batches a second |
 | 8. A standing request for a term | 1,000 replicas verified nearly every certificate. | [deferred-certificates.md](deferred-certificates.md) | simulated only |
 
+## From a p99 of 3.2 s to 0.8 s
+
+The first run of 1,000 replicas, four on each machine of 4 cores, had a p99 of 0.9 to 3.2 s. Singapore refused 9% of its transfers after 12 of its 40 voters restarted.
+
+**A model at a tenth of the cost.** Singapore ran with 40 voters on 10 machines of 4 cores, beside 24 clusters of 4, at 40,000 transfers/s. An uncommitted patch made Singapore and the coordinator
+verify each small certificate nine times, set the batch interval to 90 ms, and logged counters every 2 s. Both symptoms appeared in its first run, although step 8 and the limit of eight fetches per
+peer were in it. Each column is one run, and each holds several changes, so the steps below have no separate timings. In run 2 one small cluster failed to start and the coordinator lacked CPU.
+
+| Singapore | 1: before | 2: steps 9 to 12 | 3: and step 13 | 4: 5 cores, and other work on the exchange |
+| --- | --- | --- | --- | --- |
+| agreement without events, median in ms | 40 to 66 | 21 to 31 | 37 to 47 | 30 to 36 |
+| replica thread, share of a core | 0.44 | 0.26 | 0.25 | 0.28 |
+| a replacement: worst p99 of 2 s, in ms | 5,181 | 1,016 | 689 | 621 |
+| 12 voters restart: the same | refusals until the end | 1,012 | 1,299 | 851 |
+| changes of leader after that restart | 8 in 24 s | 0 | 1 | 0 |
+| all 40 restart after 6 s | not run | no commit in 44 s | commits after about 35 s | not run |
+
+| step | evidence | change |
+| --- | --- | --- |
+| 9. Falling behind raised a replica's cost | Each pushed batch arrived above a gap, so its certificate was verified. Fetches of 4 MiB timed out in full send queues, were repeated, and each started a backup. The cluster served 140 MB/s of fetches, nine in ten of them failing, and its healthy machines reached 97% CPU. | A [lagging replica](../docs/protocol.md#catching-up) is sent nothing. It pulls 2.5 s of batches at a time from several local peers, with a long timeout and no backups. |
+| 10. Restarted voters were checkers | 55 attestation timeouts in 2 s, and leaders replaced as slow | Cold and lagging voters check and relay last. A large network checks batches of up to 5 ms without attestations. |
+| 11. Certificates on the voting thread | Signatures were 59% of it. | Workers verify deferrable certificates of 16 signatures or more. |
+| 12. The runner caused the tail of a replacement | Rounds took 482 ms before the joiner had fetched anything. Each of the region's ten runners started the SDK at that moment, and opened 40 TLS connections; the machines went from about 70% to 97% CPU. | Runners connect before the warm-up. |
+| 13. A whole region returns | No replica lags behind its peers then. Relays pushed their fetched backlog to 39 peers, and all ranks fetched it again. | A verified batch far above the tip starts the same pulling, and only rank 0 asks another region. |
+
+The second run of 1,000 replicas had these changes, and 5 cores for four replicas instead of 4. It had no refusal, no change of leader during the traffic, and no change of coordinator, also
+while Lagos caught up. Runs 3 and 4 suggest that the fifth core is worth about 10 ms per agreement, and more while voters restart.
+
+### What failed
+
+- Step 13 slowed the recovery of a small region on a thin link, in the simulator, from 14–20 s to 18–32 s over five seeds. It now applies only where the batch interval exceeds 10 ms.
+- Leaving cold voters out of the checkers altogether changed when a voter with an index gap abstains in a cluster of four, and a test failed. They come last instead.
+- The first test of the workers passed with their result ignored: the forged batches were found by another path. A mutation now guards it.
+
+### Not built
+
+| option | why not |
+| --- | --- |
+| Only f + 1 voters and a few spares verify a cut's acceptances | About 0.09 core, by arithmetic, but every replica that serves a client must verify them, and with 10,000 connections that is all of them. |
+| A batch interval of 70 ms | About 40 ms less for 0.1 core more, by arithmetic. `batch_interval_ms = 8` gives 72 ms; it was not run. |
+
 ## Wrong guesses
 
 - TLS handshakes were expected to limit the start. All 1,000 replicas accepted writes 39 s after the first started, and 15 s after the last host did. Connection set-up is unchanged.
 - Checkpoint signatures were expected to grow. They are 34 messages a second at 25 × 40, since only replicas with clients collect them.
 - Signatures were expected to limit `many-regions.toml`. They were a tenth of the replica thread.
 - Two cores were to carry four replicas. The virtual network alone took about 80 µs a packet, a third of such a machine.
+- Singapore's refusals were blamed on fetches that a peer dropped, and the tail of a replacement on the change of epoch. They were steps 9 and 12.
 - The serial collector was tried for dense machines. That run exhausted the machine's memory, beside a simulation of 21 GB, and gave no figure.
 
 ## Open
 
-- **Catching up with many chains.** A replica fetches each chain by itself, and a peer silently drops fetches beyond eight. After a restart in `many-regions.toml`, two fetches in three
-  failed, and a region of four accepted writes only 15 s after its two voters had restarted. The simulator shows the failures (44 at 25 clusters, none at 5), but recovers in 2 s.
-  A replica now sends a peer at most eight at once, which ends the simulated failures. No real run has confirmed that.
-- Singapore's refusals among 1,000 replicas followed the restart of 12 voters, with full send queues and several changes of leader. The same cause is likely.
-- After the traffic of that run, while Lagos's 40 replicas caught up, the coordinator changed three times. The cause was not examined.
-- The coordinator verifies every certificate, on the thread that votes.
+- **The p99 of 600 ms.** Without events, the five farthest regions have about 580 ms, so any event passes the target. Killing machines of the coordinator cost most regions 300 ms for a second.
+- From second 42 to 53, the median region's p99 was 560 to 700 ms instead of 530. The killed voters restarted from second 45 on; the cause of the first three seconds was not found.
+- A region that returns under full load is bound by CPU, with its code not yet compiled, and changes its leader about 20 times before it commits. A cluster of four on 3 cores, whose peers had
+  pruned its missing batches after 30 s, had not recovered when the traffic ended 24 s later.
+- After a restart in `many-regions.toml`, a region of four accepted writes only 15 s after its two voters had restarted. That run was not repeated for these steps.
+- The coordinator still verifies every certificate, though on workers.
 - A snapshot of a million accounts is the likely cause of the p99 peaks every 30 s, since all replicas take it at the same cut.
