@@ -41,6 +41,8 @@ refusal after the warm-up, but they also have eight replicas and a third of the 
 Wrong guess: that a compaction needs the index's size in free space. The throttled fill ran out of 22 GiB with 9 GiB of IDs. The likely
 cause is that RocksDB deletes no file that is newer than a running compaction, so the output of the small ones piles up behind a long one.
 
+That was also the one user path whose time depended on the size: the p99 of reads was 43 s. A CLI call took 1.1 to 1.7 s at every size, half of it the JVM's start.
+
 ## 4. Backfill
 
 The joiner hashed each entry to verify the range proof, and again to build the blocks. The proof is now checked against the nodes of the built
@@ -63,12 +65,77 @@ are promoted. Only a smaller `-Xmx` lowers that.
 The replica thread listed every segment four times a second to look for missing ranges, which is 30,000 after a year. It now starts at
 the end of the sealed prefix. The gain is not measured. Nothing read old segments, so a scrub was added.
 
+## 6. Memory followed `-Xmx`
+
+The hour was repeated with the smaller caches, and stopped after 30 minutes because it still drifted. Section 2 had found the smaller part.
+
+| a Frankfurt voter, MiB, at minute | 0 | 4 | 9 | 14 | 19 | 24 | 29 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| heap | 256 | 544 | 592 | 592 | 592 | 592 | 592 |
+| other anonymous memory | 122 | 205 | 218 | 234 | 243 | 250 | 260 |
+| resident | 416 | 788 | 849 | 865 | 874 | 881 | 890 |
+
+Only 80 MiB of that heap were live. The parallel collector grows the old generation to `-Xmx` before it collects it, and a young collection that
+touches new pages took up to 59 ms against the usual 3 to 12. The JVM's own tracking explained about 110 MiB outside the heap; the rest is `malloc`, for RocksDB and TLS.
+
+| option | result |
+| --- | --- |
+| a smaller `-Xmx` | Not tried: a large network or an overload needs the room, and running out stops the replica. |
+| `HeapLimiter`: a full collection at twice the live size, and at least 192 MiB | The heap stays at 290 MiB. The price is a pause of 60 to 160 ms every 5 minutes at peak rate on 2 cores. Before, it came every 6 minutes in Frankfurt and about every 20 in Lagos. |
+| reusing the ID tables | Frankfurt promotes 0.4 MB/s, like Lagos, instead of about 1.2. The rest is probably the batch headers that wait for a snapshot. |
+| `TrimNativeHeapInterval` | Returns what `malloc` has freed. It ran only together with the others. |
+
+## 7. The joiner collected more than it hashed
+
+Sixteen responses of 1 MiB, each decoded and rebuilt into blocks with spare capacity, overflowed the 12 MB survivor space. The runs below have 20 million
+entries, eight replicas and 1,000 transfers/s on one machine of 8 cores. Each is one run, and adds to the row above; the first two ran under the profiler.
+
+| change | fetch, MB/s | joiner's pauses, s | full collections | its resident MiB | its CPU, s | p99 of a second, before and during the fetch |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 114 | 4.6 | 9 | 866 | 80 | 210, 270 |
+| requests of 2,048 aligned entries, exact blocks, reads of 256 KiB, `HeapLimiter`, a batched ID index | 131 | 1.3 | 3 | 569 | 68 | 210, 255 |
+| one write per run of blocks, reused ID tables | 174, 194 | 0.7 | 0 | 494, 497 | 55, 55 | 202, 235 |
+
+Writing a response in one call took `pwrite` from 15% of the background threads' time to 6%. A read had opened the file for each 10 KB block, which
+defeats read-ahead. Hashing is now 26% of that time and the index 48%, besides its compaction. The plan to keep a response in one buffer was dropped, since
+decoding was 1.4%. Across regions a request still asks for 1 MiB, because the round trip sets the rate there.
+
+## 8. Yielding
+
+Twelve replicas at 10,000 transfers/s leave 8 cores little to spare. Each cell is the worst-region p99 of two runs, alternating but for the throttle's first cell, in ms.
+
+| variant | three replacements, 1.5 million entries | one join, 12 million entries |
+| --- | --- | --- |
+| low thread priority alone | 331, 332 | 322, 330 at 65, 67 MB/s |
+| compiler threads at low priority too | 329, 287 | |
+| a fixed 15 MB/s | 304, 300 | |
+| `BackfillThrottle` | 319, 315 | 285, 306 at 50, 61 MB/s |
+
+Between joins the p99 of a second is 220 to 260 ms. Even at 15 MB/s a join raises it to between 310 and 410 ms for three seconds, so most of a join's
+cost to its neighbors is the start and the compilation of a JVM. The compiler's priority gave one good and one bad run, and was left alone.
+
+## 9. Restart
+
+Class initialization times showed two steps that grow from 1 to 100 million entries: opening RocksDB, from 0.04–0.05 s to 0.06–0.39 s, and listing
+the segments, from 0.02 s to 0.07–0.14 s. Both now run while TLS loads, which takes 0.3 s. RocksDB opens its tables on 8 threads, and deletes leftovers later.
+
+The larger cause was the measurement. The preloader handed over an index in the middle of its compaction, so eight replicas on one machine each repeated
+that work during the run. Even the JVM's own start took up to twice as long then. Two runs at that size were discarded because the shared disk filled, probably with those copies, and the replicas stopped with `storage_failed`. The preloader now waits for it.
+
+## 10. Time to vote
+
+Each epoch's keys are proved by the one before. A year's 175,000 epochs took a joiner 30 s on 8 cores, for 413 MB of proofs.
+
+| option | result |
+| --- | --- |
+| checking f + 1 signatures instead of a quorum | Not built: under a factor of 2, and an unknown peer is served at 25 MB/s, which alone takes 17 s. |
+| a proof that skips epochs | Impossible: the keys that could sign it are erased when their epoch ends. |
+| a pin from the operator, who already supplies the genesis | 1 s. The SDK has the same option. |
+
+The backfill then verifies the earlier proofs on one low-priority thread. It used to run them on all cores at normal priority, beside ordering.
+
 ## Not done
 
-- **Restart** grows from 1.1–1.2 s to 1.3–1.8 s, which is over 25% and far under 5 s. It is no slower at 100 million than at 10, so the size
-  may not be the cause. The stores open in 0.3 s at each size.
-- **Time to vote** grows with the epochs. Each epoch's keys are proved by the one before, so no proof can be skipped without another trust anchor.
-- **User paths.** A CLI call takes 1.1 to 1.7 s at every size, half of it the JVM's start, and an export writes 1.1 million entries a second on one
-  thread. The one gap that depended on size was that of section 3, in which the p99 of reads was 43 s.
-
-One run at 100 million entries was discarded: the replicas shared a disk, which filled at 96% of the backfill. They stopped with `storage_failed`.
+- **A pin is optional,** so an operator who omits it still waits.
+- **Listing the segments** is linear in their number. It is hidden at 1,500, and was not measured at a year's 30,000.
+- **Installing a snapshot** was not changed. With 4,000 accounts it ends 0.12 s after the server starts.
