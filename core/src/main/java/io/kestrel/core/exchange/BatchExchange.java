@@ -93,7 +93,8 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   /** Returns whether a peer claims to have pruned batches that this replica needs. */
   public boolean isBehindPrunedLog() {
-    return followers.values().stream().anyMatch(ChainFollower::isBehindPrunedLog);
+    return followers.values().stream()
+        .anyMatch(follower -> follower.getRepairer().isBehindPrunedLog());
   }
 
   public void onMessage(PublicKey sender, byte[] bytes) {
@@ -134,7 +135,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   public void onPeerDisconnected(PublicKey peer) {
     if (directory.findPeer(peer) != null) {
-      followers.values().forEach(follower -> follower.onPeerFailed(peer));
+      followers.values().forEach(follower -> follower.getRepairer().onPeerFailed(peer));
       scheduleRepair();
     }
   }
@@ -143,7 +144,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   public void recordClaim(PublicKey peer, int clusterId, long height) {
     ChainFollower follower = findFollower(clusterId);
     if (follower != null) {
-      follower.recordClaim(peer, height);
+      follower.getRepairer().recordClaim(peer, height);
     }
   }
 
@@ -172,7 +173,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   @Override
   public void onRestored() {
-    followers.values().forEach(ChainFollower::onRestored);
+    followers.values().forEach(follower -> follower.getRepairer().onRestored());
   }
 
   private void onStatus(PublicKey sender, ExchangeMessage.Status status) {
@@ -197,7 +198,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     warmUp.forgetUnknownPeers();
     lag.forgetUnknownPeers();
     congestion.forgetUnknownPeers();
-    followers.values().forEach(ChainFollower::forgetUnknownPeers);
+    followers.values().forEach(follower -> follower.getRepairer().forgetUnknownPeers());
   }
 
   /** Appends the deferred batches that a cut has proved or that a proposal needs. */
@@ -246,7 +247,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   private int countOpenFetches(PublicKey peer) {
     return (int)
-        followers.values().stream().filter(follower -> follower.isFetchingFrom(peer)).count();
+        followers.values().stream()
+            .filter(follower -> follower.getRepairer().isFetchingFrom(peer))
+            .count();
   }
 
   private ChainFollower createFollower(int clusterId) {
