@@ -2,6 +2,7 @@ package io.kestrel.core.proposal;
 
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.ledger.Ledger;
@@ -92,7 +93,9 @@ public final class BatchBuilder {
       return Long.MAX_VALUE;
     }
     if (chain.getTip().headerHash().equals(proposedHash)) {
-      pacer.recordAgreement(chain.getLastLink().getArrivalNanos() - lastBuildNanos);
+      ChainLink link = chain.getLastLink();
+      pacer.recordAgreement(
+          link.getArrivalNanos() - lastBuildNanos, link.getLocation().payloadSizeBytes());
       proposedHash = null;
     }
     long intervalNanos = pacer.getIntervalNanos();

@@ -19,6 +19,11 @@ public final class BatchPacer {
   /** The fastest agreement ages by this much with each batch, in case the cluster has changed. */
   private static final long MINIMUM_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
 
+  // A large batch is slow also on idle machines, and a longer interval would make it larger still.
+  // Its usual time to send and execute does not count as waiting (journal/capacity.md).
+  private static final int SMALL_PAYLOAD_BYTES = 64 << 10;
+  private static final long NANOS_PER_PAYLOAD_BYTE = 100;
+
   private final long configuredIntervalNanos;
   private final PeerDirectory directory;
   private long meanAgreementNanos;
@@ -30,8 +35,12 @@ public final class BatchPacer {
   }
 
   /** Records the time from a proposal of this replica to its certificate. */
-  void recordAgreement(long durationNanos) {
-    long sampleNanos = Math.min(durationNanos, MAX_STRETCH * getBaseIntervalNanos());
+  void recordAgreement(long durationNanos, int payloadSizeBytes) {
+    long volumeNanos = Math.max(0, payloadSizeBytes - SMALL_PAYLOAD_BYTES) * NANOS_PER_PAYLOAD_BYTE;
+    // The estimate may be too high for these links, so it never makes an agreement the fastest.
+    long sampleNanos =
+        Math.max(durationNanos - volumeNanos, Math.min(durationNanos, fastestAgreementNanos));
+    sampleNanos = Math.min(sampleNanos, MAX_STRETCH * getBaseIntervalNanos());
     meanAgreementNanos += (sampleNanos - meanAgreementNanos) / SMOOTHING_COUNT;
     fastestAgreementNanos = Math.min(sampleNanos, fastestAgreementNanos + MINIMUM_DRIFT_NANOS);
   }
