@@ -43,4 +43,4 @@ These were measured together, with `kestrel bench` on 8 virtual cores: 12 replic
 | a million, before | 293 | 360, 357, 344 | 0.9–1.4 | 552–652 |
 | a million, after, on another machine | 232 | 342, 269, 236 | 0.3–0.5 | 428–436 |
 
-A restored table still copies each page once, since the decoded image is never released.
+On a machine 2.7 times as fast, two runs with a million accounts and one with 4,000 all had 186 ms, and no peak. A restored table still copies each page once, since the decoded image is never released.

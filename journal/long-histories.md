@@ -122,6 +122,13 @@ the segments, from 0.02 s to 0.07–0.14 s. Both now run while TLS loads, which 
 The larger cause was the measurement. The preloader handed over an index in the middle of its compaction, so eight replicas on one machine each repeated
 that work during the run. Even the JVM's own start took up to twice as long then. Two runs at that size were discarded because the shared disk filled, probably with those copies, and the replicas stopped with `storage_failed`. The preloader now waits for it.
 
+| restart on the two slower machines, s | 1 million entries | 100 million |
+| --- | --- | --- |
+| before, two runs of three restarts | 1.2 to 1.6 | 1.5 to 3.3 |
+| after, the same number, with a longer workload and a dropped page cache | 1.4 to 1.8 | 1.3 to 1.8 |
+
+The growth is gone, but a restart of a small ledger is no faster. The runs do not show how much of the gain is the preloader's.
+
 ## 10. Time to vote
 
 Each epoch's keys are proved by the one before. A year's 175,000 epochs took a joiner 30 s on 8 cores, for 413 MB of proofs.
