@@ -48,6 +48,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Checkpoint signatures on demand](checkpoints-on-demand.md)
 - [Reads without extra state](reads-without-extra-state.md)
 - [The payee's latency](feed-latency.md)
+- [Connected banks](connected-banks.md)
 - [Catching up on a feed](feed-catch-up.md)
 - [Overload](overload.md)
 
@@ -69,6 +70,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Long histories and long runs](long-histories.md)
 - [JVM options](jvm-options.md)
 - [JVM start](jvm-start.md)
+- [The start of a command](cli-start.md)
 - [BFT-SMaRt on the same machine](peer-bft-smart.md)
 
 ## Tests and reviews
