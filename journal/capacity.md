@@ -76,13 +76,42 @@ Frankfurt counted 38 timeouts, and the voters that do not check used 28 to 40 CP
 each 2 s. In the last 10 s, at 40,000/s, 8% were refused. No step stayed under 500 ms, with 25 of the 28 cores busy already at 20,000 to 26,000/s. Its gain has not been timed in alternating runs.
 
 **The SDK's thread** spends 40 µs per request, 14 of them signing, so one connection cannot carry Frankfurt's 37,500 requests/s of a run at 100,000/s. The runner now opens one
-per 16,000 requests a second. Separate machines were not measured again after these changes.
+per 16,000 requests a second.
 
 **The spare checker** now [checks only when another is late](bank-signature-checks.md#the-spare-checker), which makes 4.05 checks on average instead of 4.95.
 
 **Idle workers under a backlog.** On machines of 4 cores at 100,000/s, checkers fell behind while their 3 workers used only 1.1 to 1.4 cores. They held 192 requests, or 3 ms of work,
 and executing one cut takes the replica thread 10 to 20 ms. They now also hold what they checked in the last 25 ms, which stays small on a slow machine, where the order of the queue
 matters. The leader's workers then reached 1.8 cores at 90,000/s. Its gain by itself was not timed.
+
+## On separate machines
+
+[The results](separate-machines.md#after-the-work-on-the-cpu-per-transfer) are 250,000/s in large requests and 75,000/s with one signature each. The diagnosis used clusters of 13, 4 and 4, one machine of 4 cores per replica,
+and a build that logged each step of an agreement.
+
+**Wrong guess: execution is the limit.** At 300,000/s no replica thread was more than two-thirds busy, yet the run collapsed. A third of the time an agreement took over 120 ms, so the leader was replaced
+as persistently slow. Each successor inherited the backlog, and was replaced too. A second run on a later commit stayed stable, and showed that the latency follows the period of the batches: 40 ms more added about 200 ms.
+
+**The pacer made large batches larger.** An agreement took about 14 ms plus 0.06 ms per kB: the leader sends 12 copies at 350 to 490 MB/s, and each step may wait for the execution of a cut. The pacer read that as a lack
+of cores, and held the interval at its maximum of 50 ms while the leader idled for 15 ms of it. It now ignores 0.1 ms per kB above 64 KiB. Batches at 40,000/s are about that size or smaller. Runs alternated:
+
+| worst-region p99, ms | before | after |
+| --- | --- | --- |
+| 38 machines, 250,000/s | 574, 527 | 459, 459 |
+| 12 replicas on 8 cores, 110,000/s | 790, 670, 389 | 595, 580, 439 |
+| the same on a slower, overloaded machine | 807, 1,378, 656 | 4,160, 2,796, 1,198 |
+
+So it may cost capacity where the cores really are exhausted. That machine sped up during the series, and the new build ran first in each pair. The change stayed, since a replica normally has its own machine.
+The second pair on 38 machines also differs by a few other commits.
+
+**What limits large requests.** At 300,000/s Frankfurt's leader uses 0.79 of its replica thread, and sends 146 MB/s. In an earlier profile 43% of that thread was execution, two-thirds of it Merkle hashing, and 21% was writing to sockets.
+500,000/s would need about 1.3 threads. Two redesigns would be needed, and neither was built: hashing on another thread, with checkpoints that follow it, and proposals that refer to requests which the voters already hold.
+
+**What limits single signatures.** At 80,000/s Frankfurt's leader keeps 3.6 of its 4 cores busy: 1.9 for checks, 0.5 for the replica thread, and the rest mostly for the network's tunnel. Over 80% of a check is curve
+arithmetic in the library. 100,000/s would need more than the machine, unless [the checks are spread](bank-signature-checks.md#the-spare-checker). Near the limit, the backlog of a cold start takes 20 to 35 s to drain,
+with view changes and with relays that full pools drop.
+
+**These runs are 45 to 50 s long.** The ID filter is full at 25 million IDs, which Frankfurt reaches after 4.5 minutes at 250,000/s. Look-ups and compaction then cost more. Capacity on a long history was not measured.
 
 ## A burst
 

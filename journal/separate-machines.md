@@ -51,7 +51,28 @@ probably left too little time for the set-up; the hosts' logs were not kept.
 
 The runs on acc0461 share one new set of machines, so their gain over the older rows mixes code and hardware. 170,000 passes by 4 ms, in one run.
 At 100,000, only Frankfurt and Singapore refused. At 250,000, Frankfurt's p99 rose from 0.6 s to 5 s and fell back to 0.5 s within the run, and the
-median RSS was 851 MB, against 461 MB at 170,000. The cause was not examined.
+median RSS was 851 MB, against 461 MB at 170,000. [A later run](capacity.md#on-separate-machines) with such swings showed a series of view changes.
+
+### After the work on the CPU per transfer
+
+One new set of machines ran these in the order shown, with Lagos's and Sydney's banks on one machine. "Pacer" is the change that became 76c5515. No run had a violation, and no
+replica was resident with more than 532 MiB.
+
+| workload | offered per s | commit | saved per s | per signature | worst-region p50, p99 in ms |
+| --- | --- | --- | --- | --- | --- |
+| `capacity-batched.toml` | 250,000 | cc84c22, pacer | all | 68 | 385, 459 |
+| | 250,000 | 6c8f0b2 | all | 68 | 443, 574 |
+| `capacity-single.toml` | 80,000 | cc84c22, pacer | 79,684, the rest refused | 1 | 456, 3,637 |
+| `capacity-batched.toml` | 300,000 | cc84c22, pacer | all | 84 | 496, 757 |
+| `capacity-single.toml` | 75,000 | cc84c22, pacer | 74,779, the rest refused | 1 | 404, 3,543 |
+| `capacity-batched.toml` | **250,000** | 1d667fc, pacer | all | 67 | 392, 459 |
+| `capacity-single.toml` | 65,000 | 1d667fc, pacer | all | 1 | 357, 418 |
+| `capacity-batched.toml` | 250,000 | 6c8f0b2 | all | 68 | 424, 527 |
+| `capacity-single.toml` | **75,000** | 1d667fc, pacer | all | 1 | 388, 477 |
+
+**Both goals are missed.** 75,000/s passed once and failed once, on different commits; the runs do not show whether code or chance made the difference. Both failed single-signature runs were draining
+the backlog of their cold start, and their last 12 s had a p99 of about 500 ms or less. [Capacity](capacity.md#on-separate-machines) says what limits each. Another
+260 large machines were starting during the third and fourth runs. One more run is left out: its set-up ended late, and Frankfurt's banks sent nothing.
 
 ## Faults
 
