@@ -10,6 +10,7 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * a replica can prove every height that it restarts at.
  */
 final class SnapshotManager {
-  private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long BASE_SPREAD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The writes of a larger snapshot are spread over 2 s per MB. */
+  private static final long SPREAD_NANOS_PER_BYTE = 2_000;
 
   private final ReplicaStorage storage;
   private final Ledger ledger;
@@ -33,9 +37,6 @@ final class SnapshotManager {
   private final HistoryIndexer indexer;
   private final Environment environment;
 
-  /** All replicas capture a snapshot at one cut; each waits up to this long before its flushes. */
-  private final long maxWriteDelayNanos;
-
   /** The snapshot that is being written. A new buffer each time would fill the old generation. */
   private final ByteWriter encoded = new ByteWriter();
 
@@ -44,7 +45,10 @@ final class SnapshotManager {
   /** Waits for the write in progress. A newer one replaces it, as when a backlog executes. */
   private @Nullable Snapshot waitingSnapshot;
 
-  private long waitingFlushAtNanos;
+  private long waitingSinceNanos;
+
+  /** Ends the delay of the write in progress; null if that is not delayed. */
+  private @Nullable Runnable delayedWrite;
 
   SnapshotManager(
       ReplicaStorage storage,
@@ -61,7 +65,6 @@ final class SnapshotManager {
     this.archive = archive;
     this.indexer = indexer;
     this.environment = environment;
-    this.maxWriteDelayNanos = Math.min(MAX_WRITE_DELAY_NANOS, schedule.getDurationNanos() / 8);
   }
 
   /** Restores the newest intact snapshot, or else starts from {@code initialPoint}. Blocks. */
@@ -118,9 +121,7 @@ final class SnapshotManager {
       if (waitingSnapshot != null) {
         ledger.releaseSnapshot(waitingSnapshot.ledgerState());
       }
-      waitingFlushAtNanos =
-          environment.scheduler().getMonotonicNanos()
-              + environment.random().nextLong(maxWriteDelayNanos);
+      waitingSinceNanos = environment.scheduler().getMonotonicNanos();
       waitingSnapshot =
           new Snapshot(
               schedule.getSequence(),
@@ -128,6 +129,9 @@ final class SnapshotManager {
               executor.getExecutionPoint(),
               entries.copyFrontier(),
               ledger.captureSnapshot());
+      if (schedule.isAwaited() && delayedWrite != null) {
+        delayedWrite.run();
+      }
       writeWaitingSnapshot();
     }
   }
@@ -152,7 +156,7 @@ final class SnapshotManager {
     Snapshot snapshot = waitingSnapshot;
     long sequence = snapshot.sequence();
     ExecutionPoint point = snapshot.point();
-    long flushAtNanos = waitingFlushAtNanos;
+    long captureNanos = waitingSinceNanos;
     waitingSnapshot = null;
     environment
         .workers()
@@ -161,11 +165,34 @@ final class SnapshotManager {
             () -> encoded.reset().write(snapshot),
             _ -> {
               ledger.releaseSnapshot(snapshot.ledgerState());
-              Scheduler scheduler = environment.scheduler();
-              scheduler.schedule(
-                  Math.max(0, flushAtNanos - scheduler.getMonotonicNanos()),
-                  () -> flushStores(() -> submitWrite(sequence, point)));
+              delayWrite(captureNanos, () -> flushStores(() -> submitWrite(sequence, point)));
             });
+  }
+
+  /** All replicas capture a snapshot at one cut, and must not all write it at once. */
+  private void delayWrite(long captureNanos, Runnable write) {
+    long spreadNanos = Math.min(BASE_SPREAD_NANOS, schedule.getDurationNanos() / 8);
+    if (!schedule.isAwaited()) {
+      spreadNanos =
+          Math.clamp(
+              encoded.getSize() * SPREAD_NANOS_PER_BYTE,
+              spreadNanos,
+              schedule.getDurationNanos() / 3);
+    }
+    Scheduler scheduler = environment.scheduler();
+    long dueNanos = captureNanos + environment.random().nextLong(spreadNanos);
+    Runnable startWrite =
+        () -> {
+          delayedWrite = null;
+          write.run();
+        };
+    Cancellable timer =
+        scheduler.schedule(Math.max(0, dueNanos - scheduler.getMonotonicNanos()), startWrite);
+    delayedWrite =
+        () -> {
+          timer.cancel();
+          startWrite.run();
+        };
   }
 
   private void flushStores(Runnable onDurable) {

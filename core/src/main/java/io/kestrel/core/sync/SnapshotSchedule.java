@@ -14,25 +14,33 @@ final class SnapshotSchedule {
 
   private final SnapshotInterval interval;
   private final Ledger ledger;
+  private final int ownClusterId;
   private long sequence;
   private long timestampMillis;
   private long ledgerSize;
   private int cutCount;
   private long membershipVersion;
   private int memberCount;
+  private int servedMemberCount;
+  private boolean awaited;
 
-  SnapshotSchedule(SnapshotInterval interval, Ledger ledger) {
+  SnapshotSchedule(SnapshotInterval interval, Ledger ledger, int ownClusterId) {
     this.interval = interval;
     this.ledger = ledger;
-    this.membershipVersion = ledger.getMembershipVersion();
-    this.memberCount = countMembers();
+    this.ownClusterId = ownClusterId;
+    recordMembers();
   }
 
-  /** Returns the sequence of the last snapshot that execution has passed; 0 before the first. */
   long getDurationNanos() {
     return TimeUnit.MILLISECONDS.toNanos(interval.durationMillis());
   }
 
+  /** Returns whether a joiner may wait for this replica's copy of the last snapshot. */
+  boolean isAwaited() {
+    return awaited;
+  }
+
+  /** Returns the sequence of the last snapshot that execution has passed; 0 before the first. */
   long getSequence() {
     return sequence;
   }
@@ -43,8 +51,7 @@ final class SnapshotSchedule {
     timestampMillis = snapshotTimestampMillis;
     ledgerSize = snapshotLedgerSize;
     cutCount = 0;
-    membershipVersion = ledger.getMembershipVersion();
-    memberCount = countMembers();
+    recordMembers();
   }
 
   /**
@@ -52,6 +59,7 @@ final class SnapshotSchedule {
    */
   boolean recordCut(long cutTimestampMillis, long cutLedgerSize, boolean endsNetworkEpoch) {
     cutCount++;
+    int previousServedCount = servedMemberCount;
     boolean due =
         recordMemberAdmission()
             || endsNetworkEpoch
@@ -60,6 +68,7 @@ final class SnapshotSchedule {
             || cutLedgerSize - ledgerSize >= interval.entryCount()
             || cutCount >= MAX_CUT_COUNT;
     if (due) {
+      awaited = endsNetworkEpoch || servedMemberCount > previousServedCount;
       resetTo(sequence + 1, cutTimestampMillis, cutLedgerSize);
     }
     return due;
@@ -71,12 +80,21 @@ final class SnapshotSchedule {
       return false;
     }
     int previousCount = memberCount;
-    membershipVersion = ledger.getMembershipVersion();
-    memberCount = countMembers();
+    recordMembers();
     return memberCount > previousCount;
   }
 
-  private int countMembers() {
-    return ledger.listClusterIds().stream().mapToInt(id -> ledger.listMembers(id).size()).sum();
+  /** This replica serves the joiners of its own cluster, and of clusters that have not started. */
+  private void recordMembers() {
+    membershipVersion = ledger.getMembershipVersion();
+    memberCount = 0;
+    servedMemberCount = 0;
+    for (int clusterId : ledger.listClusterIds()) {
+      int count = ledger.listMembers(clusterId).size();
+      memberCount += count;
+      if (clusterId == ownClusterId || !ledger.getTopology().clusterIds().contains(clusterId)) {
+        servedMemberCount += count;
+      }
+    }
   }
 }

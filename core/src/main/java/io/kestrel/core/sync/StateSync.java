@@ -75,7 +75,7 @@ public final class StateSync implements ExecutionListener {
     long bytesPerSecond = settings.backfillBytesPerSecond();
 
     indexer = new HistoryIndexer(storage, ledger, chains, identityKey, workers);
-    schedule = new SnapshotSchedule(genesis.getSnapshotInterval(), ledger);
+    schedule = new SnapshotSchedule(genesis.getSnapshotInterval(), ledger, settings.clusterId());
     archive = new SnapshotArchive(storage.snapshots(), executor, scheduler, workers);
     snapshots =
         new SnapshotManager(storage, ledger, executor, schedule, archive, indexer, environment);
