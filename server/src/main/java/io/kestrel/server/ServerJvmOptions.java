@@ -21,13 +21,14 @@ public final class ServerJvmOptions {
   private ServerJvmOptions() {}
 
   /**
-   * Returns the options of the file, this JVM's native libraries and AOT cache, and the user's
+   * Returns the options of the file, {@code machineOptions}, this JVM's native libraries and AOT cache, and the user's
    * overrides.
    */
-  public static List<String> listOptions() {
+  public static List<String> listOptions(List<String> machineOptions) {
     String overrides = Objects.requireNonNullElse(System.getenv("KESTREL_JAVA_OPTIONS"), "");
     return Stream.of(
             readResource().lines().filter(line -> !line.startsWith("#")),
+            machineOptions.stream(),
             Stream.of("-Djava.library.path=" + System.getProperty("java.library.path")),
             ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(INHERITED_OPTION.asPredicate()),

@@ -1,8 +1,10 @@
 package io.kestrel.testkit.network;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.kestrel.server.ServerJvmOptions;
 import java.io.File;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,8 +13,8 @@ import java.util.stream.Collectors;
 
 /** Builds the command line of a replica JVM, with this JVM's runtime and class path. */
 final class JavaLauncher {
-  /** Above this many replicas per core, their full heaps may not fit in memory. */
-  private static final int MAX_REPLICAS_PER_CORE_FOR_FULL_HEAP = 3;
+  /** A replica's usual peak. With less memory for each, heaps start small and untouched. */
+  private static final long FULL_HEAP_RESIDENT_BYTES = 600L << 20;
 
   private final List<String> command = new ArrayList<>();
 
@@ -21,15 +23,18 @@ final class JavaLauncher {
     int coreCount = Runtime.getRuntime().availableProcessors();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // Each JVM sizes its thread pools for its share of the machine.
-    command.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, replicaCount)));
+    List<String> options = new ArrayList<>();
+    options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, replicaCount)));
     if (replicaCount > coreCount) {
       // A pause would otherwise last until each of its threads has been given a core.
-      command.add("-XX:ParallelGCThreads=1");
+      options.add("-XX:ParallelGCThreads=1");
     }
-    command.addAll(ServerJvmOptions.listOptions());
-    if (replicaCount > MAX_REPLICAS_PER_CORE_FOR_FULL_HEAP * coreCount) {
-      command.addAll(List.of("-Xms192m", "-Xmn32m", "-XX:-AlwaysPreTouch"));
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    if (replicaCount * FULL_HEAP_RESIDENT_BYTES > memoryBytes) {
+      options.addAll(List.of("-Xms192m", "-Xmn32m", "-XX:-AlwaysPreTouch"));
     }
+    command.addAll(ServerJvmOptions.listOptions(options));
     command.addAll(List.of("-cp", getAbsoluteClassPath()));
   }
 
