@@ -60,8 +60,8 @@ final class DeferredChecks {
     }
   }
 
-  void startOverdueChecks() {
-    startChecksThrough(scheduler.getMonotonicNanos() - TIMEOUT_NANOS);
+  void startOverdueChecks(long toleranceNanos) {
+    startChecksThrough(scheduler.getMonotonicNanos() - TIMEOUT_NANOS - toleranceNanos);
   }
 
   void startAllChecks() {

@@ -14,7 +14,6 @@ final class OverdueRequests {
   /** Only the oldest overdue requests are spread, so that overload does not multiply traffic. */
   private static final int MAX_ESCALATION_COUNT = 8;
 
-  private static final long REPEAT_INTERVAL_NANOS = 2 * OVERDUE_AGE_NANOS;
   private static final int MAX_REPEAT_COUNT = 256;
 
   private final PendingRequestTable table;
@@ -37,8 +36,9 @@ final class OverdueRequests {
   void resendRequests(long nowNanos) {
     List<PendingRequest> overdue = new ArrayList<>();
     overdueOwners.clear();
+    long overdueAgeNanos = OVERDUE_AGE_NANOS + router.getWaitToleranceNanos();
     for (PendingRequest pending : table.getAll()) {
-      if (nowNanos - pending.arrivalNanos < OVERDUE_AGE_NANOS) {
+      if (nowNanos - pending.arrivalNanos < overdueAgeNanos) {
         break;
       }
       overdueOwners.add(pending.owner);
@@ -47,22 +47,22 @@ final class OverdueRequests {
       }
     }
     router.escalate(overdue);
-    repeatForwarding(nowNanos);
+    repeatForwarding(nowNanos, 2 * overdueAgeNanos);
   }
 
   /** A leader drops requests beyond its limits, and would then be suspected of censoring them. */
-  private void repeatForwarding(long nowNanos) {
+  private void repeatForwarding(long nowNanos, long intervalNanos) {
     if (!router.isFollowing()) {
       return;
     }
     List<PendingRequest> repeated = new ArrayList<>();
     for (PendingRequest pending : table.getAll()) {
-      if (nowNanos - pending.arrivalNanos < REPEAT_INTERVAL_NANOS
+      if (nowNanos - pending.arrivalNanos < intervalNanos
           || repeated.size() == MAX_REPEAT_COUNT) {
         break;
       }
       if (pending.submittedHere
-          && nowNanos - pending.forwardNanos >= REPEAT_INTERVAL_NANOS
+          && nowNanos - pending.forwardNanos >= intervalNanos
           && isAwaitingBatch.test(pending)) {
         pending.forwardNanos = nowNanos;
         pending.informedLeader = null;

@@ -266,8 +266,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   /** Drops obsolete requests, and spreads overdue ones. Called periodically. */
   public void maintain() {
-    deferredChecks.startOverdueChecks();
     long nowNanos = scheduler.getMonotonicNanos();
+    deferredChecks.startOverdueChecks(router.getWaitToleranceNanos());
     if (nowNanos >= nextPurgeNanos) {
       nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
       table.removeIf(pending -> isObsolete(pending, nowNanos));

@@ -10,6 +10,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestRouter {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
+
+  /** A request's wait for a batch in a small network whose replicas are short of cores. */
+  private static final long BASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final PeerDirectory directory;
   private final int clusterId;
@@ -81,6 +85,11 @@ public final class RequestRouter {
   /** Returns the usual time from a request's arrival at the leader to the end of its checks. */
   long getCheckDelayNanos() {
     return 2 * relayIntervalNanos.getAsLong();
+  }
+
+  /** Returns how much longer a request may wait for a batch because the network is large. */
+  long getWaitToleranceNanos() {
+    return directory.scaleInterval(BASE_WAIT_NANOS) - BASE_WAIT_NANOS;
   }
 
   /** Returns whether another replica leads. */
