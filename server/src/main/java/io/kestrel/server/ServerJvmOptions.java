@@ -21,8 +21,8 @@ public final class ServerJvmOptions {
   private ServerJvmOptions() {}
 
   /**
-   * Returns the options of the file, {@code machineOptions}, this JVM's native libraries and AOT cache, and the user's
-   * overrides.
+   * Returns the options of the file, {@code machineOptions}, this JVM's native libraries and AOT
+   * cache, and the user's overrides.
    */
   public static List<String> listOptions(List<String> machineOptions) {
     String overrides = Objects.requireNonNullElse(System.getenv("KESTREL_JAVA_OPTIONS"), "");

@@ -45,6 +45,7 @@ public final class PeerDirectory implements ChainListener {
   private final Map<Integer, List<PublicKey>> relaysByClusterId = new HashMap<>();
   private List<PublicKey> localPeers = List.of();
   private long membershipVersion = -1;
+  private double signatureFactor = 1;
   private double intervalFactor = 1;
   private boolean stale = true;
 
@@ -161,6 +162,14 @@ public final class PeerDirectory implements ChainListener {
     return contact != null;
   }
 
+  /**
+   * Returns the factor by which the number of clusters alone lengthens the interval; at least 1.
+   */
+  public double getClusterCountFactor() {
+    refresh();
+    return intervalFactor / signatureFactor;
+  }
+
   public void recordDisconnection(PublicKey peerKey) {
     Contact contact = contacts.get(peerKey);
     if (contact != null) {
@@ -218,15 +227,15 @@ public final class PeerDirectory implements ChainListener {
           }
         });
     localPeers = List.copyOf(local);
-    intervalFactor = computeIntervalFactor();
+    computeFactors();
   }
 
-  private double computeIntervalFactor() {
+  private void computeFactors() {
     List<Integer> clusterIds = ledger.getTopology().clusterIds();
     int signatureCount =
         clusterIds.stream().mapToInt(id -> ledger.getConfiguration(id).getQuorumSize()).sum();
-    return Math.max(
-        1, Math.max(clusterIds.size() / BASE_CLUSTER_COUNT, signatureCount / BASE_SIGNATURE_COUNT));
+    signatureFactor = Math.max(1, signatureCount / BASE_SIGNATURE_COUNT);
+    intervalFactor = Math.max(clusterIds.size() / BASE_CLUSTER_COUNT, signatureFactor);
   }
 
   private List<PublicKey> selectRelays(int clusterId) {

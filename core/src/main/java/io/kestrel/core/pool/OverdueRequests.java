@@ -57,8 +57,7 @@ final class OverdueRequests {
     }
     List<PendingRequest> repeated = new ArrayList<>();
     for (PendingRequest pending : table.getAll()) {
-      if (nowNanos - pending.arrivalNanos < intervalNanos
-          || repeated.size() == MAX_REPEAT_COUNT) {
+      if (nowNanos - pending.arrivalNanos < intervalNanos || repeated.size() == MAX_REPEAT_COUNT) {
         break;
       }
       if (pending.submittedHere

@@ -104,7 +104,9 @@ public final class BatchBuilder {
     }
     if (getOldestRecordNanos(chain) != Long.MAX_VALUE
         || epochChanges.findDue(chain.getConfiguration()) != null) {
-      return lastBuildNanos + (followingCuts ? pacer.getCutTimeoutNanos() : intervalNanos);
+      Chain coordinator = chains.findChain(plan.merge().acceptedCut().clusterId());
+      return lastBuildNanos
+          + (followingCuts ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
     }
     return lastBuildNanos + computeHeartbeatDelayNanos(chain, plan);
   }

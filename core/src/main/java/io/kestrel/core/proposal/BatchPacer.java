@@ -1,7 +1,9 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.PeerDirectory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The least time between a leader's batches. Each batch costs every replica of the network a fixed
@@ -10,7 +12,10 @@ import java.util.concurrent.TimeUnit;
  * spare it stays near its base value, however slow the cluster's links and disks are.
  */
 public final class BatchPacer {
-  private static final int STRETCH_PER_EXCESS = 2;
+  /** Many small clusters get the higher value; see journal/many-processes.md. */
+  private static final int MIN_STRETCH_PER_EXCESS = 2;
+
+  private static final int MAX_STRETCH_PER_EXCESS = 6;
   private static final int MAX_STRETCH = 5;
 
   /** The average covers about this many agreements, so that one pause does not move it far. */
@@ -23,6 +28,9 @@ public final class BatchPacer {
   // Its usual time to send and execute does not count as waiting (journal/capacity.md).
   private static final int SMALL_PAYLOAD_BYTES = 64 << 10;
   private static final long NANOS_PER_PAYLOAD_BYTE = 100;
+
+  /** The shortest gap between this many cuts is about the coordinator's interval. */
+  private static final int OBSERVED_CUT_COUNT = 8;
 
   private final long configuredIntervalNanos;
   private final PeerDirectory directory;
@@ -40,7 +48,13 @@ public final class BatchPacer {
     // The estimate may be too high for these links, so it never makes an agreement the fastest.
     long sampleNanos =
         Math.max(durationNanos - volumeNanos, Math.min(durationNanos, fastestAgreementNanos));
-    sampleNanos = Math.min(sampleNanos, MAX_STRETCH * getBaseIntervalNanos());
+    // One pause must not lengthen the interval of a large network for seconds.
+    long maxSampleNanos =
+        Math.clamp(
+            2 * meanAgreementNanos,
+            MAX_STRETCH * configuredIntervalNanos,
+            MAX_STRETCH * getBaseIntervalNanos());
+    sampleNanos = Math.min(sampleNanos, maxSampleNanos);
     meanAgreementNanos += (sampleNanos - meanAgreementNanos) / SMOOTHING_COUNT;
     fastestAgreementNanos = Math.min(sampleNanos, fastestAgreementNanos + MINIMUM_DRIFT_NANOS);
   }
@@ -53,17 +67,33 @@ public final class BatchPacer {
    * Returns how long records wait for the next cut, so that they leave with its acceptance. The
    * coordinator is usually the larger cluster, whose interval has grown by more than this one's.
    */
-  long getCutTimeoutNanos() {
+  long getCutTimeoutNanos(@Nullable Chain coordinator) {
     long baseNanos = getBaseIntervalNanos();
-    return baseNanos * 3 / 2 + 3 * (getIntervalNanos() - baseNanos);
+    long expectedNanos = baseNanos + 2 * (getIntervalNanos() - baseNanos);
+    long observedNanos = coordinator == null ? 0 : findShortestGapNanos(coordinator);
+    return Math.max(expectedNanos, Math.min(observedNanos, MAX_STRETCH * baseNanos)) * 3 / 2;
+  }
+
+  private static long findShortestGapNanos(Chain chain) {
+    long firstHeight = Math.max(chain.getBaseHeight(), chain.getHeight() - OBSERVED_CUT_COUNT);
+    long shortestMillis = Long.MAX_VALUE;
+    for (long height = chain.getHeight(); height > firstHeight; height--) {
+      long gapMillis =
+          chain.getHeader(height).timestampMillis() - chain.getHeader(height - 1).timestampMillis();
+      shortestMillis = Math.min(shortestMillis, gapMillis);
+    }
+    return TimeUnit.MILLISECONDS.toNanos(shortestMillis);
   }
 
   public long getIntervalNanos() {
     long baseNanos = getBaseIntervalNanos();
     long excessNanos = meanAgreementNanos - fastestAgreementNanos;
-    // The longer interval of a large network already leaves room for a slow agreement.
+    // A large quorum's agreements vary even with free cores, so it keeps the lowest factor.
+    double stretchPerExcess =
+        Math.min(
+            MIN_STRETCH_PER_EXCESS * directory.getClusterCountFactor(), MAX_STRETCH_PER_EXCESS);
     return Math.clamp(
-        configuredIntervalNanos + STRETCH_PER_EXCESS * excessNanos,
+        configuredIntervalNanos + Math.round(stretchPerExcess * excessNanos),
         baseNanos,
         MAX_STRETCH * baseNanos);
   }
