@@ -29,6 +29,9 @@ final class SnapshotManager {
   /** The writes of a larger snapshot are spread over 2 s per MB. */
   private static final long SPREAD_NANOS_PER_BYTE = 2_000;
 
+  /** The encoding waits for at most about this many entries, each of which may copy two pages. */
+  private static final int MAX_ENCODING_DELAY_ENTRY_COUNT = 16_384;
+
   private final ReplicaStorage storage;
   private final Ledger ledger;
   private final CutExecutor executor;
@@ -48,7 +51,7 @@ final class SnapshotManager {
   private long waitingSinceNanos;
 
   /** Ends the delay of the write in progress; null if that is not delayed. */
-  private @Nullable Runnable delayedWrite;
+  private @Nullable Runnable delayedStep;
 
   SnapshotManager(
       ReplicaStorage storage,
@@ -129,8 +132,8 @@ final class SnapshotManager {
               executor.getExecutionPoint(),
               entries.copyFrontier(),
               ledger.captureSnapshot());
-      if (schedule.isAwaited() && delayedWrite != null) {
-        delayedWrite.run();
+      if (schedule.isAwaited() && delayedStep != null) {
+        delayedStep.run();
       }
       writeWaitingSnapshot();
     }
@@ -147,17 +150,38 @@ final class SnapshotManager {
     archive.add(manifest, snapshot.point());
   }
 
-  /** Encodes before the delay, since execution copies pages until the snapshot is released. */
+  /**
+   * All replicas capture a snapshot at one cut, and must not all work on it at once. The encoding
+   * has the shorter delay, since execution copies pages until the snapshot is released.
+   */
   private void writeWaitingSnapshot() {
     if (writing || waitingSnapshot == null) {
       return;
     }
     writing = true;
     Snapshot snapshot = waitingSnapshot;
+    waitingSnapshot = null;
+    long spreadNanos = computeSpreadNanos();
+    long writeNanos = waitingSinceNanos + environment.random().nextLong(spreadNanos);
+    long encodingSpreadNanos =
+        Math.min(spreadNanos, schedule.getNanosPerEntry() * MAX_ENCODING_DELAY_ENTRY_COUNT);
+    long encodingNanos =
+        waitingSinceNanos
+            + (long) ((double) (writeNanos - waitingSinceNanos) * encodingSpreadNanos / spreadNanos);
+    delayStep(encodingNanos, () -> encodeSnapshot(snapshot, writeNanos));
+  }
+
+  private long computeSpreadNanos() {
+    long baseNanos = Math.min(BASE_SPREAD_NANOS, schedule.getDurationNanos() / 8);
+    return schedule.isAwaited()
+        ? baseNanos
+        : Math.clamp(
+            encoded.getSize() * SPREAD_NANOS_PER_BYTE, baseNanos, schedule.getDurationNanos() / 3);
+  }
+
+  private void encodeSnapshot(Snapshot snapshot, long writeNanos) {
     long sequence = snapshot.sequence();
     ExecutionPoint point = snapshot.point();
-    long captureNanos = waitingSinceNanos;
-    waitingSnapshot = null;
     environment
         .workers()
         .submit(
@@ -165,33 +189,25 @@ final class SnapshotManager {
             () -> encoded.reset().write(snapshot),
             _ -> {
               ledger.releaseSnapshot(snapshot.ledgerState());
-              delayWrite(captureNanos, () -> flushStores(() -> submitWrite(sequence, point)));
+              delayStep(writeNanos, () -> flushStores(() -> submitWrite(sequence, point)));
             });
   }
 
-  /** All replicas capture a snapshot at one cut, and must not all write it at once. */
-  private void delayWrite(long captureNanos, Runnable write) {
-    long spreadNanos = Math.min(BASE_SPREAD_NANOS, schedule.getDurationNanos() / 8);
-    if (!schedule.isAwaited()) {
-      spreadNanos =
-          Math.clamp(
-              encoded.getSize() * SPREAD_NANOS_PER_BYTE,
-              spreadNanos,
-              schedule.getDurationNanos() / 3);
-    }
+  /** Runs {@code step} at {@code dueNanos}, or once it holds up a snapshot that a joiner awaits. */
+  private void delayStep(long dueNanos, Runnable step) {
     Scheduler scheduler = environment.scheduler();
-    long dueNanos = captureNanos + environment.random().nextLong(spreadNanos);
-    Runnable startWrite =
+    Runnable startStep =
         () -> {
-          delayedWrite = null;
-          write.run();
+          delayedStep = null;
+          step.run();
         };
-    Cancellable timer =
-        scheduler.schedule(Math.max(0, dueNanos - scheduler.getMonotonicNanos()), startWrite);
-    delayedWrite =
+    boolean blocksAwaited = waitingSnapshot != null && schedule.isAwaited();
+    long delayNanos = blocksAwaited ? 0 : Math.max(0, dueNanos - scheduler.getMonotonicNanos());
+    Cancellable timer = scheduler.schedule(delayNanos, startStep);
+    delayedStep =
         () -> {
           timer.cancel();
-          startWrite.run();
+          startStep.run();
         };
   }
 

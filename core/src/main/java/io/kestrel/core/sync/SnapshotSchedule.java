@@ -23,6 +23,7 @@ final class SnapshotSchedule {
   private int memberCount;
   private int servedMemberCount;
   private boolean awaited;
+  private long nanosPerEntry;
 
   SnapshotSchedule(SnapshotInterval interval, Ledger ledger, int ownClusterId) {
     this.interval = interval;
@@ -33,6 +34,11 @@ final class SnapshotSchedule {
 
   long getDurationNanos() {
     return TimeUnit.MILLISECONDS.toNanos(interval.durationMillis());
+  }
+
+  /** Returns the mean time between the entries that the last snapshot added. */
+  long getNanosPerEntry() {
+    return nanosPerEntry;
   }
 
   /** Returns whether a joiner may wait for this replica's copy of the last snapshot. */
@@ -68,6 +74,10 @@ final class SnapshotSchedule {
             || cutLedgerSize - ledgerSize >= interval.entryCount()
             || cutCount >= MAX_CUT_COUNT;
     if (due) {
+      nanosPerEntry =
+          TimeUnit.MILLISECONDS.toNanos(
+                  Math.clamp(cutTimestampMillis - timestampMillis, 0, interval.durationMillis()))
+              / Math.max(1, cutLedgerSize - ledgerSize);
       awaited = endsNetworkEpoch || servedMemberCount > previousServedCount;
       resetTo(sequence + 1, cutTimestampMillis, cutLedgerSize);
     }
