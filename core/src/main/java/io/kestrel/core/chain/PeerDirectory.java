@@ -35,6 +35,11 @@ public final class PeerDirectory implements ChainListener {
 
   private static final double BASE_SIGNATURE_COUNT = 75;
 
+  private static final double FACTOR_PER_CLUSTER = 0.4;
+
+  /** Keeps the default batch interval below the heartbeat interval. */
+  private static final double MAX_CLUSTER_FACTOR = 40;
+
   private final PublicKey identityKey;
   private final ChainStore chains;
   private final Ledger ledger;
@@ -235,7 +240,9 @@ public final class PeerDirectory implements ChainListener {
     int signatureCount =
         clusterIds.stream().mapToInt(id -> ledger.getConfiguration(id).getQuorumSize()).sum();
     signatureFactor = Math.max(1, signatureCount / BASE_SIGNATURE_COUNT);
-    intervalFactor = Math.max(clusterIds.size() / BASE_CLUSTER_COUNT, signatureFactor);
+    // A further cluster adds a batch to each round, and an import to every header.
+    double clusterFactor = 1 + (clusterIds.size() - BASE_CLUSTER_COUNT) * FACTOR_PER_CLUSTER;
+    intervalFactor = Math.max(Math.min(clusterFactor, MAX_CLUSTER_FACTOR), signatureFactor);
   }
 
   private List<PublicKey> selectRelays(int clusterId) {

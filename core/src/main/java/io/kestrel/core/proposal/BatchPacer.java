@@ -2,6 +2,7 @@ package io.kestrel.core.proposal;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.runtime.ReplicaSettings;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +34,14 @@ public final class BatchPacer {
   private static final int OBSERVED_CUT_COUNT = 8;
 
   private final long configuredIntervalNanos;
+  private final long heartbeatIntervalNanos;
   private final PeerDirectory directory;
   private long meanAgreementNanos;
   private long fastestAgreementNanos;
 
-  public BatchPacer(long configuredIntervalNanos, PeerDirectory directory) {
-    this.configuredIntervalNanos = configuredIntervalNanos;
+  public BatchPacer(ReplicaSettings settings, PeerDirectory directory) {
+    this.configuredIntervalNanos = settings.batchIntervalNanos();
+    this.heartbeatIntervalNanos = settings.heartbeatIntervalNanos();
     this.directory = directory;
   }
 
@@ -71,7 +74,7 @@ public final class BatchPacer {
     long baseNanos = getBaseIntervalNanos();
     long expectedNanos = baseNanos + 2 * (getIntervalNanos() - baseNanos);
     long observedNanos = coordinator == null ? 0 : findShortestGapNanos(coordinator);
-    return Math.max(expectedNanos, Math.min(observedNanos, MAX_STRETCH * baseNanos)) * 3 / 2;
+    return Math.min(Math.max(expectedNanos, observedNanos), getMaxIntervalNanos()) * 3 / 2;
   }
 
   private static long findShortestGapNanos(Chain chain) {
@@ -95,6 +98,14 @@ public final class BatchPacer {
     return Math.clamp(
         configuredIntervalNanos + Math.round(stretchPerExcess * excessNanos),
         baseNanos,
-        MAX_STRETCH * baseNanos);
+        getMaxIntervalNanos());
+  }
+
+  /**
+   * A stretched interval must not delay a batch beyond its heartbeat, or voters suspect the leader.
+   */
+  private long getMaxIntervalNanos() {
+    long baseNanos = getBaseIntervalNanos();
+    return Math.max(baseNanos, Math.min(MAX_STRETCH * baseNanos, heartbeatIntervalNanos / 2));
   }
 }

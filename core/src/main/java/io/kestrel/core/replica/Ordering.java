@@ -74,7 +74,7 @@ final class Ordering {
             ledger, chains, state.executor, directory, coverage, environment.scheduler());
     evidence =
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
-    pacer = new BatchPacer(settings.batchIntervalNanos(), directory);
+    pacer = new BatchPacer(settings, directory);
     CheckerSelection checkers = new CheckerSelection(chains, directory, settings);
     attestations = new RequestAttestations(checkers, directory, environment);
     requests = createRequestPool(storage.idIndex(), coverage, checkers);

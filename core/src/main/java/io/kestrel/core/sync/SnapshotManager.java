@@ -167,7 +167,8 @@ final class SnapshotManager {
         Math.min(spreadNanos, schedule.getNanosPerEntry() * MAX_ENCODING_DELAY_ENTRY_COUNT);
     long encodingNanos =
         waitingSinceNanos
-            + (long) ((double) (writeNanos - waitingSinceNanos) * encodingSpreadNanos / spreadNanos);
+            + (long)
+                ((double) (writeNanos - waitingSinceNanos) * encodingSpreadNanos / spreadNanos);
     delayStep(encodingNanos, () -> encodeSnapshot(snapshot, writeNanos));
   }
 

@@ -26,7 +26,7 @@ class HeapLimiterTest {
   void promotedGarbageDoesNotGrowTheHeapToItsMaximum() throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ServerJvmOptions.listOptions());
+    command.addAll(ServerJvmOptions.listOptions(List.of()));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 

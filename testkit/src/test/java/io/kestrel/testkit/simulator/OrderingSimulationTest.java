@@ -73,6 +73,31 @@ class OrderingSimulationTest {
   }
 
   @Test
+  void idleClustersMakeAboutTwoBatchesPerSecondAndSettleTheNextTransferAtOnce() {
+    for (int clusterId = FRANKFURT; clusterId <= SYDNEY; clusterId++) {
+      waitUntilIdle();
+      long startHeight = getLeaderHeight(clusterId);
+      simulation.runFor(Duration.ofSeconds(9));
+
+      assertThat(getLeaderHeight(clusterId) - startHeight).isBetween(19L, 21L);
+      assertThat(measureTimeToReceipt(clusterId)).isLessThanOrEqualTo(Duration.ofMillis(300));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"crash, 1000", "hang, 2000", "lost quorum, 3000"})
+  void idleNetworkKeepsTheDeadlinesAfterACoordinatorFault(String fault, int deadlineMillis) {
+    waitUntilIdle();
+    switch (fault) {
+      case "crash" -> simulation.findLeader(FRANKFURT).kill();
+      case "hang" -> simulation.findLeader(FRANKFURT).setPaused(true);
+      default -> simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::losePower);
+    }
+
+    assertThat(measureTimeToReceipt(SYDNEY)).isLessThan(Duration.ofMillis(deadlineMillis));
+  }
+
+  @Test
   void preferredCoordinatorReturnsAfterEightHealthySecondsWhichDoubleWithEachFailure() {
     simulation.getBanks().startTraffic(5);
     for (int expectedSeconds : List.of(8, 16, 32, 64)) {
@@ -181,6 +206,15 @@ class OrderingSimulationTest {
 
   private CompletableFuture<Outcome> submit(int clusterId) {
     return simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(clusterId));
+  }
+
+  private void waitUntilIdle() {
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private long getLeaderHeight(int clusterId) {
+    return simulation.findLeader(clusterId).getReplica().getStatus().ordering().height();
   }
 
   private Duration measureTimeToReceipt(int clusterId) {
