@@ -67,6 +67,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Capacity](capacity.md)
 - [Separate machines](separate-machines.md)
 - [From 38 replicas to 1,000](many-replicas.md)
+- [What an idle replica costs](idle-cost.md)
+- [142 replicas on one machine](many-processes.md)
 - [Long histories and long runs](long-histories.md)
 - [JVM options](jvm-options.md)
 - [JVM start](jvm-start.md)

@@ -1,0 +1,68 @@
+# 142 replicas on one machine
+
+**Problem.** `many-regions.toml` should have a p99 under 600 ms on 32 cores. It had 3.4 to 4.8 s on 28, and left 2% unsaved. **The goal is still missed;**
+[docs/sizing.md](../docs/sizing.md#replicas-and-clusters) has the figures.
+
+**Roofline.** A replica has 0.225 core. The longest path is 290 ms, and a transfer waits for up to two batch intervals, so at 100 ms about 110 ms remain for its 30 or so
+wake-ups. At 80% utilization a wake-up waits about 1 ms on average, and much longer when a cut makes all 142 replicas work at once.
+
+## Profile
+
+Per replica on 32 cores, in percent of a core: replica thread 13, compilers 1.8 (7 in the first 20 s of traffic), bank signatures 0.9, storage and snapshots 1, and the banks' process 0.6.
+
+The replica thread was profiled with the same workload on four machines of 8 cores. Everything runs with cold caches, and the profile is flat.
+
+| share | work |
+| --- | --- |
+| 19% | kernel: sockets and waking up |
+| 17% | certificates |
+| 15% | execution |
+| about 20% | TLS, Netty and decoding |
+| 5% | the exchange's maintenance of 25 chains |
+| 5% | appending batches |
+
+## Changes, in the order found
+
+| evidence | change | effect |
+| --- | --- | --- |
+| Each process extracted its own copy of three native libraries. | They are in `lib/native`. | Together with the next, and with the timers of [idle-cost.md](idle-cost.md): p50 530 to 430 ms in nine clusters of 4 on 8 cores |
+| Half of a snapshot's CPU went to writing single bytes. | A page is encoded with one store per value. | |
+| By reading: requests counted as overdue after 120 and 150 ms, less than they wait for a batch. | Those limits grow with the network. | not measured alone |
+| By reading: a cluster made two batches per cut when the coordinator's interval had grown more than its own. | It also observes the gaps between cuts. | not measured alone |
+| Replicas grew from 360 to 650 MiB, and the collector touched the new pages in its pauses: 1 to 3% of a core. | The launcher starts small heaps only if memory is short. | The collector is under 0.3%. |
+| The p99 doubled for 2 s at each snapshot of 8 MB. | Writes are spread over up to 10 s, and the encoding over 16,384 entries. | The encoding's spread alone: peaks of 900 ms against 1,450, on a host whose steal time varied |
+| The pacer settled at 90% utilization. | Six times the excess in place of twice, for many small clusters | Nine clusters, Singapore's p50: 424, 413 and 347 ms at factors 2, 4 and 6 |
+| Clusters with a short interval outran the coordinator. | 90 ms at 25 clusters, not 50 | See below. With free cores it costs about 60 ms, by arithmetic. |
+| By reading: a stretched wait for a cut could reach the leader timeout. | The interval stops at half a heartbeat. | |
+
+A factor of 6 is not used everywhere. A quorum of 27 has slow agreements even with free cores, and would lengthen its interval for nothing.
+
+## Trials on 32 cores
+
+One run each, with `kestrel bench workloads/many-regions.toml` and the pacer's constants overridden. None had a violation. The range is over the 24 regions that keep their quorum.
+
+| least interval, ms | factor | other | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 50 | 3 | | 413–623 | 1,069–1,351 |
+| 80 | 3 | heap of 384 MiB | 384–578 | 824–1,051 |
+| 50 | 6 | the same | 342–535 | 826–1,114 |
+| 110 | 3 | the same, compilers at low priority | 382–562 | 645–1,042 |
+| 80 | 3 | young generation of 192 MiB, compilers at low priority | 397–594 | 808–1,030 |
+| 50 | 6 | 4 to 8% steal time | 476–625 | 1,043–1,490 |
+| 50 | 6 | from here on the encoding is spread; 2 to 7% steal time | 451–591 | 813–1,085 |
+| 50 | 9 | at most 150 ms; 3 to 8% steal time | 473–653 | 818–1,221 |
+| 100 | 6 | at most 200 ms; `AOTCompileEagerly` | 391–531 | 591–739 |
+
+## Wrong guesses
+
+- The compilers were expected to be the cure. In nine clusters on 8 cores, C1 alone cost the replica thread 14.5% against 11.5% plus 2.5% for C2. Higher thresholds for C2, low priority,
+  deeper inlining, no uncommon traps, and huge pages for `malloc` changed nothing beyond the noise.
+- Four machines of 8 cores were to stand in for one of 32. They stayed saturated at an interval of 250 ms, and predicted nothing but the profile.
+
+## What still limits it
+
+- Between events, the p99 of 4 s is 580 to 700 ms at an interval of 100 ms. Both a shorter and a longer interval raise it, so a round must become cheaper: it costs a replica about 13 ms.
+- A replacement raises the p99 for 8 s. All replicas take a snapshot, compile the code of a configuration change, and the joiner's JVM starts.
+- The set-up and the start of the warm-up still change leaders and coordinators several times, while the compilers take a third of the machine.
+
+Not tried: a relay could hold the acceptances that no commit needs until its next write to the same peers. By arithmetic that saves a third of the local batch messages, or under a tenth of the thread.
