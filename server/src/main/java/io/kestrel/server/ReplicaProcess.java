@@ -36,8 +36,8 @@ public final class ReplicaProcess {
   public void awaitTermination() {
     try {
       server.getReplicaThread().getTermination().join();
-    } catch (CompletionException e) {
-      haltOnFailure(Objects.requireNonNullElse(e.getCause(), e));
+    } catch (CompletionException exception) {
+      haltOnFailure(Objects.requireNonNullElse(exception.getCause(), exception));
     }
   }
 

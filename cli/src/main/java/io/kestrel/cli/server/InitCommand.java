@@ -41,8 +41,8 @@ public final class InitCommand implements Callable<Integer> {
     public PinnedConfiguration convert(String text) {
       try {
         return PinnedConfiguration.parse(text);
-      } catch (IllegalArgumentException e) {
-        throw new TypeConversionException(e.getMessage());
+      } catch (IllegalArgumentException exception) {
+        throw new TypeConversionException(exception.getMessage());
       }
     }
   }

@@ -194,7 +194,7 @@ final class SnapshotManager {
             });
   }
 
-  /** Runs {@code step} at {@code dueNanos}, or once it holds up a snapshot that a joiner awaits. */
+  /** Runs {@code step} at {@code dueNanos}, or once it delays a snapshot that a joiner awaits. */
   private void delayStep(long dueNanos, Runnable step) {
     Scheduler scheduler = environment.scheduler();
     Runnable startStep =

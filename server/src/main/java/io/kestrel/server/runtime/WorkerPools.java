@@ -112,7 +112,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
       for (ThreadPoolExecutor executor : executors.values()) {
         executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       }
-    } catch (InterruptedException e) {
+    } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
   }

@@ -86,8 +86,8 @@ record ReplicaFiles(ReplicaDirectory directory, Path logFile) {
           .lines()
           .filter(line -> !line.isEmpty() && !line.startsWith("\t"))
           .reduce("the log is empty", (_, later) -> later);
-    } catch (IOException e) {
-      return "cannot read " + logFile + ": " + e;
+    } catch (IOException exception) {
+      return "cannot read " + logFile + ": " + exception;
     }
   }
 

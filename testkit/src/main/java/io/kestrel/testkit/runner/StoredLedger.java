@@ -83,8 +83,8 @@ record StoredLedger(LedgerTable table, Map<Long, String> rootsBySize) {
     try {
       output.writeInt(bytes.length);
       output.write(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -102,8 +102,8 @@ record StoredLedger(LedgerTable table, Map<Long, String> rootsBySize) {
   private static void writeRow(LedgerCsvWriter csv, byte[] entry) {
     try {
       csv.writeEntry(entry);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 }
