@@ -40,6 +40,8 @@ certificates, the step of chain time, and the stall after which a claim of a pru
 At 2 transfers/s after five idle minutes, Frankfurt's median was 193 ms before and 198 ms after, and Singapore's 288 and 330 ms among a few transfers; 274 and 286 ms in the next 10 s.
 More of the code is still uncompiled then. `OrderingSimulationTest` checks the first transfer and the deadlines of an idle network.
 
+`peak.toml` and `burst.toml` were not compared with and without these changes.
+
 ## Memory
 
 Of 411 MiB, 256 were the pre-touched heap. It now starts at 224 MiB, with the same young generation, and a replica is resident with 378 MiB.

@@ -53,6 +53,9 @@ One run each, with `kestrel bench workloads/many-regions.toml` and the pacer's c
 | 50 | 9 | at most 150 ms; 3 to 8% steal time | 473–653 | 818–1,221 |
 | 100 | 6 | at most 200 ms; `AOTCompileEagerly` | 391–531 | 591–739 |
 
+The chosen values are 90 ms, factor 6 and at most 250 ms, without eager compilation, which [harmed a burst](jvm-options.md). They gave 740 to 888 ms and 935 to 1,126 ms, and so did not
+repeat the last trial. Whether its interval, its limit, eager compilation or a quiet host made the difference is not known.
+
 ## Wrong guesses
 
 - The compilers were expected to be the cure. In nine clusters on 8 cores, C1 alone cost the replica thread 14.5% against 11.5% plus 2.5% for C2. Higher thresholds for C2, low priority,
