@@ -51,6 +51,7 @@ final class ChainSubscriptions {
   private @Nullable PublicKey backup;
   private boolean receiving;
   private boolean senderLeads;
+  private boolean chainStalled;
   private boolean backupFromCoordinator;
   private int senderAttempt;
   private int coordinatorAttempt;
@@ -186,14 +187,18 @@ final class ChainSubscriptions {
         && nowNanos - Math.max(senderStartNanos, lastArrivalNanos) > senderTimeoutNanos) {
       senderTimeoutNanos =
           Math.min(senderTimeoutNanos + SENDER_TIMEOUT_NANOS / 8, MAX_SENDER_TIMEOUT_NANOS);
-      replaceSender();
+      // A stall may not be the leader's fault, so it is skipped only until the chain grows.
+      chainStalled = true;
+      rotateSender();
     } else if (lastArrivalNanos > senderStartNanos) {
+      chainStalled = false;
       senderTimeoutNanos = SENDER_TIMEOUT_NANOS;
     }
     List<PublicKey> relays = directory.getRelays(clusterId);
     PublicKey leader = chain.getTip().getExpectedLeader();
     senderLeads =
         rank == 0
+            && !chainStalled
             && !roles.isOwnChain()
             && relays.contains(leader)
             && leaderPreference.isPreferred(leader, nowNanos);
@@ -261,10 +266,14 @@ final class ChainSubscriptions {
   }
 
   private void replaceSender() {
-    diagnostics.countEvent("batch_sender_replaced");
     if (senderLeads && sender != null) {
       leaderPreference.recordFailure(sender, scheduler.getMonotonicNanos());
     }
+    rotateSender();
+  }
+
+  private void rotateSender() {
+    diagnostics.countEvent("batch_sender_replaced");
     previousSender = sender;
     sender = null;
     senderAttempt++;

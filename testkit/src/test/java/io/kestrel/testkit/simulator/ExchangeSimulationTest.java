@@ -194,8 +194,7 @@ class ExchangeSimulationTest {
     Simulation simulation = scenario.simulation;
     for (int clusterId = 0; clusterId < 2; clusterId++) {
       simulation.findLeader(clusterId).kill();
-      // A backup outlasts the failed route by 30 s.
-      simulation.runFor(Duration.ofSeconds(40));
+      simulation.runFor(Duration.ofSeconds(8));
 
       assertThat(recordTransmissions(scenario))
           .allMatch(
