@@ -50,3 +50,18 @@ them young, which grows to 592 MB before its first full collection. That keeps a
 368 ms), for no more compiler time. Level 15 with larger limits and escape analysis took 40% more compiler time during the warm-up.
 `AOTCompileEagerly` and compiling without traps (`PerMethodTrapLimit=0`) showed no clear gain. With 38 replicas and a load that jumps from 63 to
 40,000 transfers/s, eager compilation had a p99 of 2,412 ms against 711 ms, in one run each.
+
+## Compiling in the same second
+
+About 20 s after the load began, every run had one second with a p99 of 550 to 750 ms. We blamed the first snapshot, and then the return of the
+coordinator. A profile in windows of 1 s showed the optimizing compiler at 7.3 cores instead of 3. Compiled code reports a method's count only every
+1,024 or 2,048 calls, so the methods that run once per batch all reached their first check together, in all 38 replicas.
+
+| option, one run each on 31 cores | result |
+| --- | --- |
+| compile thresholds at a fifth | The slow second stayed. |
+| compiler threads at nice 10 | It stayed, and the warm-up took longer. |
+| a check every 128 calls in tier 3 | It stayed. |
+| a check every 128 calls in tiers 2 and 3 (chosen) | It is gone, in three runs. |
+
+`AlwaysPreTouch` also gives each replica a private copy of the 67 MB start-up cache, so `ArchiveRelocationMode=0` shared nothing.
