@@ -1,7 +1,7 @@
 # Design review
 
 **Question.** What would a new maintainer stumble over? A model that wrote none of the code followed one transfer from `BankClient` through the pool, agreement
-and execution to its receipt, read the guides as a new bank developer and a new operator, and ran scripts over the whole tree. No change below alters behavior.
+and execution to its receipt, read the guides as a new bank developer and a new operator, and ran scripts over the whole tree. It then read the product code that the work on speed added from `007cdda` to `aec46db`. No change below alters the protocol.
 
 ## Found and fixed
 
@@ -22,12 +22,23 @@ and execution to its receipt, read the guides as a new bank developer and a new 
 | The guides did not say where `kestrel` comes from, or that the SDK needs `genesis.bin` from the operators. | Added. |
 | The journal had over 50 entries and no index. | [README.md](README.md) |
 
+## In the work on speed
+
+| finding | change |
+| --- | --- |
+| The catch-up of a lagging replica had grown `ChainFollower` to 455 lines and two jobs. | `GapRepairer` fetches missing batches. The report of 100 simulator seeds was identical before and after. |
+| Three classes unwrapped a `CompletionException` in the same way. | `Futures.joinUnwrapped` |
+| The constructor of `ReplicaServer` had reached 73 lines. | 65 lines. |
+| `RecordFile.appendAll` took a buffer that had to be empty. | It takes the expected size. |
+| Two tests of the ID index no longer compiled. | They use the batched methods, with the same limits. |
+| docs/storage.md had the old lowest rate of compaction, and docs/protocol.md described four roles in the check of a request in one paragraph. | Corrected, and a table. |
+
 ## Searches that found nothing
 
 - **Long methods.** Apart from the two constructors, none had over 70 lines.
-- **Dead code.** Every class and method has a caller, and every tuning key is read. Each package states its job. Each switch that is off by default says what it gains and when to turn it on.
-- **Tests without an assertion.** A script listed 21. Each waits for a condition that fails on a timeout, or runs under the simulator's checkers.
-- **Copies.** A search by shape gave 514 pairs of 6 lines or more, of which 8 were the same to the letter. The 60 longest are mostly option declarations, field assignments and record codecs.
+- **Dead code.** Every class and method has a caller, a few only in tests, and every tuning key is read. Each package states its job. Each switch that is off by default says what it gains and when to turn it on.
+- **Tests without an assertion.** A script listed 21. Ten call a wait that fails on a timeout. Eight of the others were read: they assert or wait in a helper method, or run under the simulator's checkers.
+- **Copies.** A search by shape gave 514 pairs of 6 lines or more, of which 8 were the same to the letter. Those of the 60 longest that were opened are option declarations, field assignments and record codecs.
   A search for 26 equal tokens found the copies above.
 
 ## Options that were dropped
@@ -38,8 +49,11 @@ and execution to its receipt, read the guides as a new bank developer and a new 
 ## Left as it is
 
 - `TwoPhaseEngine` has over 500 lines. Its parts share the current round, so a split would pass that state back and forth.
+- `SnapshotManager` both restores snapshots and schedules their delayed encoding and writing. The second job is new, and should become a class.
+- `BatchPacer` now combines five corrections of the interval, each with constants from a few runs. It is the hardest code to predict.
+- `ReplicaLink` holds both the open calls and several counters of silence, and the SDK repeats the replica's bounds on the push interval.
 - `Tuning` repeats seven fields of `ReplicaSettings`. Holding a `ReplicaSettings` would need a copy method of the same length.
 - `Principal` and `Failures` exist in both the SDK and the replica, for the two sides of one concept. `Topology` and `LeaderLocator` still name two things each, one of them in the test kit.
 - Boolean fields start with `is` in the SDK and storage, and mostly do not in `core` and `consensus`.
 - Two CSV libraries are in the distribution. Only `kestrel transfer` loads Commons CSV.
-- The TypeScript client, the Python checker, the dashboard's script and most of storage, exchange and sync were searched by script, and not read.
+- The TypeScript client, the Python checker, the dashboard's script and the older parts of storage, exchange and sync were searched by script, and not read.
