@@ -18,6 +18,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Cuts instead of rounds](cuts-instead-of-rounds.md)
 - [How batches cross between regions](wide-area-payloads.md)
 - [Hand-over and repair in the exchange](exchange-repair.md)
+- [Shortening the path of a cut](leader-to-leader.md)
 - [Verifying only the certificates that something waits for](deferred-certificates.md)
 - [Peer transport](peer-transport.md)
 

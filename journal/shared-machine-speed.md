@@ -36,25 +36,33 @@ and 295 ms at p99. The rest is time spent waiting for a core.
 
 ## Where the time goes now
 
-Timestamps inside the replicas, on 28 cores at 40,000 transfers/s, gave these medians for a transfer of Singapore. Its floor is 245 ms.
+Timestamps inside the replicas gave these means for batches of Singapore, whose floor is 245 ms. The first column is 28 cores at 40,000 transfers/s, before
+[the shorter path of a cut](leader-to-leader.md) and [the work on execution](capacity.md#overlapping-the-cache-misses). The others are 28 cores at 34,000/s after them, which
+is about as busy as 32 cores at 40,000/s. They follow the first request of a batch, which waits for a whole interval.
 
-| step | ms |
-| --- | --- |
-| waiting for its request, and for the receipt's verification | 6 |
-| from the replica that received it to its batch, whose interval is 22 ms | 16 |
-| agreement at home, of which the log's sync is 2 | 9 |
-| waiting for the next cut | 12 |
-| agreement in Frankfurt | 11 |
-| waiting for the acceptance, and its agreement | 8 |
-| three crossings of the exchange, beyond their round trips | 15 |
-| execution and checkpoint | 3 |
+| step, ms | median request, before | median batch | slowest 3% of the batches |
+| --- | --- | --- | --- |
+| waiting for its request, and for the receipt's verification | 6 | not traced | not traced |
+| waiting for its batch | 16 | 23 | 37 |
+| agreement at home, of which the log's sync is 2.5 | 9 | 15 | 27 |
+| waiting for the next cut | 12 | 11 | 16 |
+| agreement in Frankfurt | 11 | 13 | 21 |
+| waiting for the acceptance, and its agreement | 8 | 8 | 11 |
+| three crossings of the exchange, beyond their round trips | 15 | 16 | 25 |
+| execution and checkpoint | 3 | 3 | 5 |
 
-The machine then uses 22.5 cores: 13.6 in the replica threads, 4.1 for bank signatures, 1.6 in the storage threads, 1.5 in the banks' process
-and 0.9 in the compilers. A replica thread spends 18% on execution, 17% on certificates, and 22% on TLS, sockets and waking up. A joiner
-adds 13 CPU-seconds within 4 s, and that is when the p99 is set.
+In that run a fault, since fixed, could keep the leaders from sending, and the crossing to Frankfurt took 7 ms.
 
-A round of batches costs about 0.1 CPU-second, so an interval of 10 ms would need 5 more cores. Each of a transfer's 30 or so wake-ups waits
-about 0.25 ms for a core. A p99 of 320 ms leaves 70 ms for all steps at once, which is less than their medians add up to here.
+At 40,000/s on 31 cores the machine uses 24: 14.6 in the replica threads, 4.2 for bank signatures, 2.1 in the storage threads, 2 in the banks' process and 0.7 in the compilers.
+A replica thread spends 17% on execution, 16% on signatures and about 36% on TLS, sockets and waking up. That is about 180 µs per message, ten times our estimate
+for a warm core. Under a tenth of its time is in code that is not yet optimized.
+
+A round of batches costs about 0.12 CPU-second, and the pacer turns every freed core into more rounds. An interval of 10 ms would need 7 more cores. A p99 of 320 ms leaves 70 ms for all
+steps at once, which is less than their medians add up to here. In the quietest 5 s of a run the p99 is about 350 ms.
+
+**The slow seconds** had four causes, all of them work that every replica did at the same moment: [deleting log files](disk-bursts.md), [merging the ID index](id-index.md#pacing-compaction),
+[compiling](jvm-options.md#compiling-in-the-same-second), and a backfill at full speed. What remains is the first 4 s of a join, in which a new JVM takes 2.5 cores and the p99 is 400 to 460 ms.
+A backfill that slowed with the lag of the joiner's timers did not help (438 against 420 ms); the one that follows [the delay of cuts](long-histories.md) replaced it.
 
 ## Not tried
 
