@@ -48,6 +48,25 @@ The new schedules were written from the docs, without reading the product's code
 acc0461 and 97dddb8 also had a run with [power losses on 38 machines](separate-machines.md#repeats); ab3284a, which changes how free log files are deleted, did not.
 All three had a [campaign](separate-machines.md#campaign).
 
+### Repeat after the work on speed
+
+On aec46db, each workload ran once at its file's own rate, on virtual machines of 8 cores with virtual disks. The runner and `bin/check-run` found no violation in
+any of the 24. 169e717 differs from it only in two JIT options.
+
+| workloads | machines each | submissions | transfers per signature |
+| --- | --- | --- | --- |
+| all 17 files of `workloads/faults/` | 1 | 3,044,771 | 1.0 to 44.5 |
+| `byzantine.toml` | 4 | 970,572 | 1.5 |
+| `quorum-loss.toml` | 4 | 1,617,258 | 1.6 |
+| `peak-crash.toml` | 5 | 4,038,911 | 2.5 |
+| `regions.toml` | 4 | 1,175,902 | 1.5 |
+| `churn.toml` | 4 | 1,413,876 | 1.6 |
+| `join.toml` | 1 | 2,825,694 | 2.2 |
+| `overload.toml`, with the replicas on 4 cores | 1 | 1,309,846 | 1.0 |
+
+Four of the 17 files are new: `wide-cluster`, `hot-accounts`, `withholding-relays` and `shrinking-network`. Their author had read the code, and they had passed once
+before, on a19d626. The same commit had a [campaign](separate-machines.md#campaign) and a run with [power losses](separate-machines.md#with-the-outages-declared).
+
 ## Findings
 
 **Liars on real processes were partly inactive. Fixed.** The agent did not pass its replica to the `Liar`, so `forge` sent no forged certified batch, and

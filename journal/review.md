@@ -113,6 +113,18 @@ Simulated: regions of 7, 4, 4 and 4 voters, f followers of each with the `withho
 The first change alone was a wrong guess. What remains is mostly the first failure of each route and client, so the p99 of a short run can still be 800 ms.
 A shorter failover timeout would lower it, but 750 ms is only twice the normal latency.
 
+### The changes after 007cdda
+
+The same model read the changes up to aec46db as they landed: execution in groups, the ID index, snapshots and page release, segment writes, the pinned configuration,
+the spare checker, certificate workers, catch-up, the API thread and the SDK. It found no safety fault. It did not read the command line's changes, the write-once baseline,
+or the move of fetching into `GapRepairer`.
+
+One test had been loosened from 8 to 40 s, on the guess that a backup outlasted it. In fact the stall at each start, or in any outage, counted as a failure of the
+leader as the sender, with a backoff of 30 s to an hour. A stalled chain now skips the leader only until it grows, and the test has its 8 s again.
+
+**Recovery on a thin link depends on the seed. Open.** `repairsDoNotKeepLinkOfTwiceTheChainsRateCongested` runs one seed. On a build from just after 0e0a92f,
+2 of 4 seeds still had latencies of 0.9 to 1.4 s after 30 s. With the code of aec46db, 5 of 5 recover; without the longer hold of a slow backup, 3 of 5. That is too few seeds to call it fixed.
+
 ### Left as it is
 
 - Liars could use up one voter's budget at the leader with valid commands, so that this voter suspects it. By reading, each round of that needs commands that then execute,

@@ -119,6 +119,23 @@ The same faults and a one-way partition, for 200 s each. A time is from the rest
 `bin/check-run` exits with 1 on both records, for those stalls alone. They span São Paulo's power loss, Sydney's partition and the power loss of all
 machines, of which it is not told. Every refusal falls in an outage of its own region or in the recovery from it.
 
+### With the outages declared
+
+`bin/check-run --external-events` now reads the injected faults, and judges them like a workload's own. One run on aec46db: Singapore 7 (the coordinator), São Paulo 4
+and Lagos 4, with a machine of 2 cores for each replica and for each region's banks. It ran for 200 s at 6,000 transfers/s, 2.6 per signature, with retries, conflicts, overdrafts and reads.
+
+| fault | first receipt after its end | highest latency elsewhere |
+| --- | --- | --- |
+| power loss of one machine in Singapore for 5 s | | 0.33 s, in Singapore too |
+| in São Paulo, a pause of 20 s and, within it, another machine's power loss | 2.2 s | 0.62 s |
+| Lagos and its banks cut off for 14 s | 2.7 s | 0.60 s |
+| Singapore split into 3 and 4 for 12 s | 0.8 s | 2.0 s |
+| all of Singapore paused for 13 s | 2.4 s | 2.2 s |
+| power loss of all 15 machines for 9 s | 7.7 to 8.5 s | |
+
+Of 1,433,679 submissions none ended as unknown, and `bench-merge` found no violation. `bin/check-run` exits with 0 given the faults, and with 1, for
+three P6 stalls, without them. A similar run on a19d626 had the same result.
+
 ## Campaign
 
 | commit | seeds | machines of 8 cores | failed |
@@ -126,6 +143,7 @@ machines, of which it is not told. Every refusal falls in an outage of its own r
 | acc0461 | 1 to 30,000 | 7 | 0 |
 | 97dddb8 | 1 to 100,000 | 14 | 0 |
 | ab3284a | 1 to 100,000 | 24 | 0 |
+| aec46db | 1 to 100,000 | 20 | 0 |
 
 The seeds on 97dddb8 reached 92 kinds of event. The rarest were `session_closed` (31 seeds), `sync_response_invalid` (1,344) and `invalid_complaint` (1,818).
 

@@ -23,4 +23,5 @@ Only the last was seen to fail, at a load average of over 100 on 4 cores.
 `BenchCommandTest` needs a receipt in the 11 s before it kills every replica, and once had none on 2 cores under that load.
 
 **Two cores.** On an unshared virtual machine of 2 cores, all of `bin/test` passed on 007cdda in 35 minutes, with the models, the checker, the TypeScript client and the
-dashboard. `bin/kestrel demo` took 114 s there, its build included. The Maven repository and npm's cache were filled beforehand.
+dashboard. `bin/kestrel demo` took 114 s there, its build included. The Maven repository and npm's cache were filled beforehand. On 4599947 all passed in 33 minutes, except two
+simulator tests of the exchange that failed on any machine and have since been fixed. No later commit was run there in full.
