@@ -22,7 +22,7 @@ and the scan at 25 million IDs. RocksDB's cache has 16 MiB, since uniform look-u
 
 The price is 28 to 31 µs per new ID in a large index, flat from 100 to 302 million. The gain: filling the index alone to 100 million peaked
 at 752 MiB instead of 1,065. A 25-minute run of the new code grew by 150 MiB, but its machine was so overloaded that a quarter of the transfers were
-refused, and it shows nothing. **That the drift is gone is not shown.**
+refused, and it shows nothing. Section 6 shows that the drift was not gone.
 
 ## 3. A minute of refusals at 100 million entries
 
@@ -84,6 +84,10 @@ touches new pages took up to 59 ms against the usual 3 to 12. The JVM's own trac
 | `HeapLimiter`: a full collection at twice the live size, and at least 192 MiB | The heap stays at 290 MiB. The price is a pause of 60 to 160 ms every 5 minutes at peak rate on 2 cores. Before, it came every 6 minutes in Frankfurt and about every 20 in Lagos. |
 | reusing the ID tables | Frankfurt promotes 0.4 MB/s, like Lagos, instead of about 1.2. The rest is probably the batch headers that wait for a snapshot. |
 | `TrimNativeHeapInterval` | Returns what `malloc` has freed. It ran only together with the others. |
+
+With all three, a whole hour stayed under 583 MiB, and its p99 was 381 ms against 585 ms; changes to the exchange and the index have a share in that. Native
+memory still grows by 4 to 5 MiB in ten minutes in Singapore, and less in Frankfurt by the end. The cause was not found; RocksDB's per-table metadata and
+larger compactions are the suspects. Checking the record took 12 minutes, in 30 GiB of heap.
 
 ## 7. The joiner collected more than it hashed
 
