@@ -118,6 +118,9 @@ Twelve replicas at 10,000 transfers/s leave 8 cores little to spare. Each cell i
 Between joins the p99 of a second is 220 to 260 ms. Even at 15 MB/s a join raises it to between 310 and 410 ms for three seconds, so most of a join's
 cost to its neighbors is the start and the compilation of a JVM. The compiler's priority gave one good and one bad run, and was left alone.
 
+The throttle costs rate wherever the machine is noisy. Section 7's last workload, repeated with it 75 minutes later, fetched at 80 to 88 MB/s in four runs, against 194. The
+p99 before the join had also gone from 202 to about 230 ms, so the machine had slowed; the two effects were not separated.
+
 ## 9. Restart
 
 Class initialization times showed two steps that grow from 1 to 100 million entries: opening RocksDB, from 0.04–0.05 s to 0.06–0.39 s, and listing
