@@ -49,7 +49,6 @@ and execution to its receipt, read the guides as a new bank developer and a new 
 ## Left as it is
 
 - `TwoPhaseEngine` has over 500 lines. Its parts share the current round, so a split would pass that state back and forth.
-- `SnapshotManager` both restores snapshots and schedules their delayed encoding and writing. The second job is new, and should become a class.
 - `BatchPacer` now combines five corrections of the interval, each with constants from a few runs. It is the hardest code to predict.
 - `ReplicaLink` holds both the open calls and several counters of silence, and the SDK repeats the replica's bounds on the push interval.
 - `Tuning` repeats seven fields of `ReplicaSettings`. Holding a `ReplicaSettings` would need a copy method of the same length.

@@ -26,7 +26,7 @@ final class CatchUp {
   /** How long a voter with an empty disk searches its own cluster alone. */
   private static final int EMPTY_DISK_LOCAL_TICK_COUNT = 25;
 
-  private final SnapshotManager snapshots;
+  private final SnapshotRestorer restorer;
   private final SnapshotSchedule schedule;
   private final PeerSelector peers;
   private final PeerDirectory directory;
@@ -46,13 +46,13 @@ final class CatchUp {
    * @param isBehindPrunedLog whether a peer claims to have pruned batches that this replica needs
    */
   CatchUp(
-      SnapshotManager snapshots,
+      SnapshotRestorer restorer,
       SnapshotSchedule schedule,
       PeerSelector peers,
       PeerDirectory directory,
       BooleanSupplier isMember,
       BooleanSupplier isBehindPrunedLog) {
-    this.snapshots = snapshots;
+    this.restorer = restorer;
     this.schedule = schedule;
     this.peers = peers;
     this.directory = directory;
@@ -133,7 +133,7 @@ final class CatchUp {
     if (current.isFinished()) {
       download = null;
       installing = true;
-      snapshots.install(current, () -> installing = false);
+      restorer.install(current, () -> installing = false);
     }
   }
 

@@ -43,7 +43,8 @@ public final class StateSync implements ExecutionListener {
   private final SyncServer server;
   private final SnapshotSchedule schedule;
   private final SnapshotArchive archive;
-  private final SnapshotManager snapshots;
+  private final SnapshotWriter writer;
+  private final SnapshotRestorer restorer;
   private final SnapshotLocator locator;
   private final CatchUp catchUp;
   private final BackfillThrottle throttle;
@@ -77,8 +78,9 @@ public final class StateSync implements ExecutionListener {
     indexer = new HistoryIndexer(storage, ledger, chains, identityKey, workers);
     schedule = new SnapshotSchedule(genesis.getSnapshotInterval(), ledger, settings.clusterId());
     archive = new SnapshotArchive(storage.snapshots(), executor, scheduler, workers);
-    snapshots =
-        new SnapshotManager(storage, ledger, executor, schedule, archive, indexer, environment);
+    writer = new SnapshotWriter(storage, ledger, executor, schedule, archive, indexer, environment);
+    restorer =
+        new SnapshotRestorer(storage, ledger, executor, schedule, archive, indexer, environment);
     EpochKeys epochKeys = new EpochKeys(identityKey, storage.epochKeys());
     OfferSigner offerSigner = new OfferSigner(signing, settings.clusterId(), ledger, epochKeys);
     server = new SyncServer(storage, archive, offerSigner, directory, bytesPerSecond, environment);
@@ -88,7 +90,7 @@ public final class StateSync implements ExecutionListener {
     ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
     catchUp =
         new CatchUp(
-            snapshots,
+            restorer,
             schedule,
             peers,
             directory,
@@ -123,7 +125,7 @@ public final class StateSync implements ExecutionListener {
 
   /** Restores the ledger and the executor from the data directory, before the log is replayed. */
   public void restoreNewestSnapshot() {
-    snapshots.restoreAtStart(
+    restorer.restoreAtStart(
         ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()));
   }
 
@@ -181,7 +183,7 @@ public final class StateSync implements ExecutionListener {
     if (endsNetworkEpoch) {
       indexer.updateSources();
     }
-    snapshots.onCutExecuted(cut, endsNetworkEpoch);
+    writer.onCutExecuted(cut, endsNetworkEpoch);
   }
 
   @Override

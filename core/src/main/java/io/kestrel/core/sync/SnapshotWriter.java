@@ -9,21 +9,20 @@ import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes snapshots and restores them. Used on the replica thread, where it only copies state;
- * encoding, hashing and disk access run on workers.
+ * Takes snapshots. Used on the replica thread, where it only copies state; encoding, hashing and
+ * disk access run on workers.
  *
  * <p>A restart does not execute what precedes its snapshot. So a snapshot is written only once the
  * entries, the ID index and the configuration proofs are durable that far. The log is too, so that
  * a replica can prove every height that it restarts at.
  */
-final class SnapshotManager {
+final class SnapshotWriter {
   private static final long BASE_SPREAD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The writes of a larger snapshot are spread over 2 s per MB. */
@@ -53,7 +52,7 @@ final class SnapshotManager {
   /** Ends the delay of the write in progress; null if that is not delayed. */
   private @Nullable Runnable delayedStep;
 
-  SnapshotManager(
+  SnapshotWriter(
       ReplicaStorage storage,
       Ledger ledger,
       CutExecutor executor,
@@ -68,54 +67,6 @@ final class SnapshotManager {
     this.archive = archive;
     this.indexer = indexer;
     this.environment = environment;
-  }
-
-  /** Restores the newest intact snapshot, or else starts from {@code initialPoint}. Blocks. */
-  void restoreAtStart(ExecutionPoint initialPoint) {
-    long indexedSize = indexer.loadCoverage();
-    for (long sequence : storage.snapshots().listSequences().reversed()) {
-      byte[] bytes = storage.snapshots().read(sequence);
-      if (bytes != null) {
-        restore(
-            Snapshot.fromBytes(bytes),
-            SnapshotManifest.compute(sequence, bytes, bytes.length),
-            indexedSize);
-        return;
-      }
-      environment.diagnostics().recordEvent("snapshot_damaged", "sequence=%d", sequence);
-    }
-    storage.entries().reset(new MerkleFrontier());
-    indexer.recordJump(indexedSize, 0);
-    executor.restore(initialPoint);
-  }
-
-  /** Stores a finished download and jumps to it, unless execution reaches it first. */
-  void install(SnapshotDownload download, Runnable onFinished) {
-    SnapshotManifest manifest = download.getManifest();
-    environment
-        .workers()
-        .submit(
-            Workers.Pool.MAINTENANCE,
-            () -> {
-              byte[] bytes = download.assembleSnapshot();
-              Snapshot snapshot = Snapshot.fromBytes(bytes);
-              storage.snapshots().write(manifest.sequence(), bytes);
-              return snapshot;
-            },
-            snapshot -> {
-              if (snapshot.sequence() > schedule.getSequence()) {
-                restore(snapshot, manifest, storage.entries().getSize());
-                environment
-                    .diagnostics()
-                    .recordEvent(
-                        "snapshot_installed",
-                        "sequence=%d ledgerSize=%d sizeBytes=%d",
-                        snapshot.sequence(),
-                        snapshot.frontier().getSize(),
-                        manifest.sizeBytes());
-              }
-              onFinished.run();
-            });
   }
 
   void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
@@ -137,17 +88,6 @@ final class SnapshotManager {
       }
       writeWaitingSnapshot();
     }
-  }
-
-  private void restore(Snapshot snapshot, SnapshotManifest manifest, long indexedSize) {
-    long ledgerSize = snapshot.frontier().getSize();
-    storage.entries().reset(snapshot.frontier());
-    ledger.restore(snapshot.ledgerState());
-    schedule.resetTo(snapshot.sequence(), snapshot.timestampMillis(), ledgerSize);
-    // Before the executor's listeners run, so that none takes the index to be complete.
-    indexer.recordJump(indexedSize, ledgerSize);
-    executor.restore(snapshot.point());
-    archive.add(manifest, snapshot.point());
   }
 
   /**

@@ -1,0 +1,96 @@
+package io.kestrel.core.sync;
+
+import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+
+/** Restores a snapshot from the disk or from a download. Used on the replica thread. */
+final class SnapshotRestorer {
+  private final ReplicaStorage storage;
+  private final Ledger ledger;
+  private final CutExecutor executor;
+  private final SnapshotSchedule schedule;
+  private final SnapshotArchive archive;
+  private final HistoryIndexer indexer;
+  private final Environment environment;
+
+  SnapshotRestorer(
+      ReplicaStorage storage,
+      Ledger ledger,
+      CutExecutor executor,
+      SnapshotSchedule schedule,
+      SnapshotArchive archive,
+      HistoryIndexer indexer,
+      Environment environment) {
+    this.storage = storage;
+    this.ledger = ledger;
+    this.executor = executor;
+    this.schedule = schedule;
+    this.archive = archive;
+    this.indexer = indexer;
+    this.environment = environment;
+  }
+
+  /** Restores the newest intact snapshot, or else starts from {@code initialPoint}. Blocks. */
+  void restoreAtStart(ExecutionPoint initialPoint) {
+    long indexedSize = indexer.loadCoverage();
+    for (long sequence : storage.snapshots().listSequences().reversed()) {
+      byte[] bytes = storage.snapshots().read(sequence);
+      if (bytes != null) {
+        restore(
+            Snapshot.fromBytes(bytes),
+            SnapshotManifest.compute(sequence, bytes, bytes.length),
+            indexedSize);
+        return;
+      }
+      environment.diagnostics().recordEvent("snapshot_damaged", "sequence=%d", sequence);
+    }
+    storage.entries().reset(new MerkleFrontier());
+    indexer.recordJump(indexedSize, 0);
+    executor.restore(initialPoint);
+  }
+
+  /** Stores a finished download and jumps to it, unless execution reaches it first. */
+  void install(SnapshotDownload download, Runnable onFinished) {
+    SnapshotManifest manifest = download.getManifest();
+    environment
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> {
+              byte[] bytes = download.assembleSnapshot();
+              Snapshot snapshot = Snapshot.fromBytes(bytes);
+              storage.snapshots().write(manifest.sequence(), bytes);
+              return snapshot;
+            },
+            snapshot -> {
+              if (snapshot.sequence() > schedule.getSequence()) {
+                restore(snapshot, manifest, storage.entries().getSize());
+                environment
+                    .diagnostics()
+                    .recordEvent(
+                        "snapshot_installed",
+                        "sequence=%d ledgerSize=%d sizeBytes=%d",
+                        snapshot.sequence(),
+                        snapshot.frontier().getSize(),
+                        manifest.sizeBytes());
+              }
+              onFinished.run();
+            });
+  }
+
+  private void restore(Snapshot snapshot, SnapshotManifest manifest, long indexedSize) {
+    long ledgerSize = snapshot.frontier().getSize();
+    storage.entries().reset(snapshot.frontier());
+    ledger.restore(snapshot.ledgerState());
+    schedule.resetTo(snapshot.sequence(), snapshot.timestampMillis(), ledgerSize);
+    // Before the executor's listeners run, so that none takes the index to be complete.
+    indexer.recordJump(indexedSize, ledgerSize);
+    executor.restore(snapshot.point());
+    archive.add(manifest, snapshot.point());
+  }
+}
