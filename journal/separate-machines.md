@@ -10,7 +10,7 @@ traffic passes through tunnels that use the same cores, and their processors dif
 
 ## Peak
 
-`workloads/peak.toml`: 40,000 transfers/s, 2.7 per signature, or 2.5 on acc0461. Every run saved every transfer, without a violation.
+`workloads/peak.toml`: 40,000 transfers/s, 2.7 per signature, or 2.5 on acc0461 and 169e717. Every run in the table saved every transfer, without a violation.
 
 | commit | a joiner runs | worst-region p50, p99, p99.9 in ms | replacements, s | replica RSS in MB: median, maximum |
 | --- | --- | --- | --- | --- |
@@ -19,6 +19,9 @@ traffic passes through tunnels that use the same cores, and their processors dif
 | 7909516 | on its own 8 cores | 337, 371, 390 | 3.5, 4.3, 4.6 | 610, 639 |
 | acc0461 | on its own 4 cores | 331, 372, 410 | 4.0, 4.7, 7.7 | 494, 799 |
 | acc0461 | on its own 4 cores | 335, 373, 399 | 5.4, 3.9, 6.4 | 493, 807 |
+| 169e717 | on its own 4 cores | 323, 358, 377 | 2.6, 3.2, 3.3 | 424, 447 |
+| 169e717 | on its own 4 cores | 323, 361, 378 | 2.7, 3.1, 2.9 | 424, 448 |
+| 169e717 | on its own 4 cores | 338, 400, 420 | 3.0, 3.1, 3.5 | 425, 449 |
 
 **The goal of a p99 of 320 ms is missed.** Without any event, the median outside Frankfurt is 315-340 ms and the p99 is 340-380 ms. At
 10,000 transfers/s they were still about 315 and 335 ms, so load is a small part. The longest emulated round trip is 250 ms. The rest is
@@ -27,6 +30,22 @@ batching and the hops inside regions, each of which costs at least 1.5 ms here; 
 **A mistake in the layout.** The second run's tail comes from two seconds after Frankfurt's change of epoch. The next leader shared its
 4 cores with the joiner, which was fetching the history. The third run has no such spike, but its code differs too, so the runs do not
 show which change removed it. One more launch on acc0461 measured nothing: its `--start-at` had passed, and every host refused it.
+
+**The runs on 169e717** share one new set of AMD EPYC machines, with ext4 and the AOT cache, so their difference from acc0461 mixes code and hardware.
+Frankfurt's p99 was 261, 266 and 297 ms. In the third, the p99 of a 2 s interval was 380-445 ms for 18 s after Frankfurt's replacement, and then
+about 20 ms above the first run's. Its replicas verified a fifth fewer certificates, which suggests a longer batch interval; the cause was not found.
+
+**Two more runs on 169e717 have no report, because they overlapped the run before.** Each set-up began 210 s after the previous `--start-at`, but a few hosts
+took 212 s to stop. Runs with one seed and one hosts file have the same keys and network ID, so the old replicas' signatures are valid in the new run.
+The set-up of this commit's second row had the same overlap; the third had its own `base_port` and none. Give each run its own `base_port`, or wait for every host to exit.
+
+- In a run of `peak.toml`, two of Singapore's hosts never finished their set-up, so its replacement did not happen. One of their replicas ran for 14 s into the next set-up.
+- In that next run, with `feed_share = 1`, the host of Frankfurt's joiner did not finish its set-up either. After Singapore's replacement, its banks rejected
+  121 replies for the signature of voter 9, the joiner, which the replicas accepted. 27,161 of that region's submissions were refused. `bench-merge` could not check the run.
+
+The likely cause, by reading only: a starting client or replica fetches configuration proofs, and got an earlier run's. The proof store keeps the first proof of an epoch, and a joiner's
+epoch key differs in every run. It was not reproduced, and the run with feeds was not repeated, so a fault of the product is not excluded. Key-dependent verification was a wrong
+guess: 30,000 random keys all verified. The payee's latency with all feeds open, and `uneven.toml`, were not measured on these machines.
 
 ## Capacity
 
