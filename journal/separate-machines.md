@@ -47,6 +47,9 @@ The likely cause, by reading only: a starting client or replica fetches configur
 epoch key differs in every run. It was not reproduced, and the run with feeds was not repeated, so a fault of the product is not excluded. Key-dependent verification was a wrong
 guess: 30,000 random keys all verified. The payee's latency with all feeds open, and `uneven.toml`, were not measured on these machines.
 
+The second row's logs show that messages did cross between runs. Two replicas rejected a complaint as they started. After the traffic, they rejected voter 9's signature in
+the `VIEW_STATUS` of a voter whose old process had outlasted their start. That was at about the previous run's last height, until which they would have buffered its messages.
+
 ## Capacity
 
 The limit is a worst-region p99 of 500 ms with everything saved. No run had a violation.
