@@ -113,6 +113,23 @@ with view changes and with relays that full pools drop.
 
 **These runs are 45 to 50 s long.** The ID filter is full at 25 million IDs, which Frankfurt reaches after 4.5 minutes at 250,000/s. Look-ups and compaction then cost more. Capacity on a long history was not measured.
 
+## On one machine, after these changes
+
+Unmodified workloads, one run each. Those on 1d667fc had 31 cores, and still had [the slow second](jvm-options.md#compiling-in-the-same-second).
+
+| workload | offered per s | commit | saved per s | worst-region p99, ms |
+| --- | --- | --- | --- | --- |
+| batched, tmpfs | 140,000 | 1d667fc | all | 604 |
+| | 200,000 | 1d667fc | 199,012 | infinite |
+| single | 40,000 | 1d667fc | 35,334 | infinite |
+| batched, tmpfs | 140,000 | c08fa63 | all | 437 |
+| | 150,000 | c08fa63 | all | 513 |
+| single | 30,000 | c08fa63 | all | 402 |
+| | 35,000 | c08fa63 | 34,875 | 6,840 |
+
+Both limits are the cores. At 200,000/s, 29 were busy: 13.6 in the replica threads, 3.3 writing entries, 3.9 in the ID index and 2.7 in the compilers. At 40,000 single signatures a second, 28 were:
+11.5 for the checks, 9 in the replica threads and 3 in the optimizing compiler.
+
 ## A burst
 
 `burst.toml` with 20 s of warm-up and 5 s before the burst, on one machine with a real disk, on the same build as the batched run: all saved, worst p99 **988 ms**. The first

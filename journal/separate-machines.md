@@ -44,8 +44,10 @@ The set-up of this commit's second row had the same overlap; the third had its o
   121 replies for the signature of voter 9, the joiner, which the replicas accepted. 27,161 of that region's submissions were refused. `bench-merge` could not check the run.
 
 The likely cause, by reading only: a starting client or replica fetches configuration proofs, and got an earlier run's. The proof store keeps the first proof of an epoch, and a joiner's
-epoch key differs in every run. It was not reproduced, and the run with feeds was not repeated, so a fault of the product is not excluded. Key-dependent verification was a wrong
+epoch key differs in every run. It was not reproduced, and the run with feeds was not repeated on separate machines, so a fault of the product is not excluded. Key-dependent verification was a wrong
 guess: 30,000 random keys all verified. The payee's latency with all feeds open, and `uneven.toml`, were not measured on these machines.
+
+On one machine, without an overlap, `peak.toml` with `feed_share = 1` then saved and delivered everything (c08fa63).
 
 The second row's logs show that messages did cross between runs. Two replicas rejected a complaint as they started. After the traffic, they rejected voter 9's signature in
 the `VIEW_STATUS` of a voter whose old process had outlasted their start. That was at about the previous run's last height, until which they would have buffered its messages.

@@ -64,6 +64,14 @@ steps at once, which is less than their medians add up to here. In the quietest 
 [compiling](jvm-options.md#compiling-in-the-same-second), and a backfill at full speed. What remains is the first 4 s of a join, in which a new JVM takes 2.5 cores and the p99 is 400 to 460 ms.
 A backfill that slowed with the lag of the joiner's timers did not help (438 against 420 ms); the one that follows [the delay of cuts](long-histories.md) replaced it.
 
+## Stalls on a second machine
+
+On the machine of these profiles, no recent run of `peak.toml` refused anything in its measured period. On a second one of the same size, the runs of 169e717 had a lower median, 313 to 317 ms, but a p99 of 732 ms, 570 ms and
+infinite. In the last, all five regions stalled for 2.7 to 3.3 s and refused about 3.4 s of their traffic each. A run of the baseline there did the same. So the four causes above are not all.
+
+**The cause was not found:** the logs were not kept, and the disk was not probed. A fault in one region would not make all refuse alike, and the emulated links stayed punctual, so the cores were
+available. We suspect the one disk, to which 38 replicas write 350 to 550 MB/s. The next step is a run there beside a probe of `fsync`.
+
 ## Not tried
 
 - Proposals that name requests by digest. A leader sends each request to its checkers twice; all its sending is under 1% of the machine.
