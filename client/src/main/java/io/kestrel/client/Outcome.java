@@ -2,7 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.api.ErrorCode;
 
-/** How one submission of a transfer ended. */
+/** How one submission of a transfer ended (docs/outcomes.md). */
 public sealed interface Outcome {
   /**
    * The transfer is recorded, by this submission or an earlier one. Money moved only if the
@@ -16,8 +16,8 @@ public sealed interface Outcome {
   record Conflict(TransferReceipt receipt) implements Outcome {}
 
   /**
-   * This submission is not recorded and never will be. That says nothing about an earlier
-   * submission of the same ID whose outcome was {@link Unknown}.
+   * This submission will never be recorded, and neither will any earlier one of the ID by this
+   * connection, or by one that shares its state file.
    */
   record Refused(ErrorCode code, String detail) implements Outcome {}
 

@@ -29,9 +29,15 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
     return timeout;
   }
 
-  /** Reads the ledger's current size and root. */
+  /** Reads the ledger's size and root, and whether they may be stale. */
+  public final CompletableFuture<Verified<Checkpoint>> getLedgerHead() {
+    return runRead(core.getReads()::readCheckpoint)
+        .thenApply(head -> head.withValue(head.checkpoint()));
+  }
+
+  /** Returns the value of {@link #getLedgerHead}, for a caller that needs any certified prefix. */
   public final CompletableFuture<Checkpoint> getCheckpoint() {
-    return runRead(core.getReads()::readCheckpoint).thenApply(Verified::checkpoint);
+    return getLedgerHead().thenApply(Verified::value);
   }
 
   /**
