@@ -43,6 +43,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Clients and reads
 
 - [What the SDK concludes from replicas that may lie](client-trust.md)
+- [What the TypeScript client trusted](typescript-trust.md)
 - [How long a transfer waits for others](client-batching.md)
 - [Which replicas a connection uses](replica-choice.md)
 - [Failover from a silent replica](failover-from-a-silent-replica.md)

@@ -1,26 +1,14 @@
+import { once, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "./cluster.js";
 import { requireValid } from "./codec.js";
 import type { Configuration } from "./configuration.js";
 import { SigningContext } from "./crypto.js";
 import type { Genesis } from "./genesis.js";
-import {
-  decodeCheckpoint,
-  decodeRange,
-  verifyReceipt,
-  type Checkpoint,
-  type ProvenRange,
-} from "./receipt.js";
-import type { Session } from "./session.js";
-import {
-  decodeTransferEntry,
-  encodeTransfer,
-  getTransferId,
-  MAX_TRANSFER_COUNT,
-  signRequest,
-  type BankKey,
-  type Transfer,
-} from "./transfer.js";
+import { lookUpTransfers } from "./lookup.js";
+import { SentIds } from "./sent-ids.js";
+import { Submission, type Outcome } from "./submission.js";
+import { signRequest, type BankKey, type Transfer } from "./transfer.js";
 
 export interface BankClientOptions extends BankKey {
   genesis: Genesis;
@@ -32,40 +20,22 @@ export interface BankClientOptions extends BankKey {
   trustedConfiguration?: Configuration;
 }
 
-/** A verified entry. With "conflict" it is that of another transfer with the same ID. */
-export interface Recorded {
-  status: "saved" | "conflict";
-  position: bigint;
-  /** 0 if the money moved; otherwise a result code of docs/ledger.md. */
-  resultCode: number;
-  checkpoint: Checkpoint;
-  range: ProvenRange;
-}
-
-/** "refused" means that nothing was sent. After "unknown", submit the same ID again. */
-export interface Unrecorded {
-  status: "refused" | "unknown";
-  detail: string;
-}
-
-export type Outcome = Recorded | Unrecorded;
-
-interface Submission {
-  /** The encoded transfers without a receipt, by ID. */
-  pending: Map<string, Buffer>;
-  recorded: Map<string, Recorded>;
-  sent: boolean;
-}
-
 const ATTEMPT_TIMEOUT_MILLIS = 3_000;
-const RETRY_DELAY_MILLIS = 100;
+const LOOKUP_TIMEOUT_MILLIS = 1_000;
+const MIN_RETRY_DELAY_MILLIS = 100;
+const MAX_RETRY_DELAY_MILLIS = 1_000;
 const REQUEST_LIFETIME_MILLIS = 30_000n;
 
 /** Submits one bank's transfers, and trusts no single replica. */
 export class BankClient {
   private readonly context: SigningContext;
   private readonly cluster: Cluster;
-  private confirmed = false;
+  private readonly openSubmissions = new Set<Submission>();
+  private readonly sentIds = new SentIds();
+  /** The confirmation in progress, which concurrent submissions share. */
+  private confirmation: Promise<void> | undefined;
+  private isConfirmed = false;
+  private isClosed = false;
   private voterIndex: number;
 
   constructor(private readonly options: BankClientOptions) {
@@ -88,91 +58,111 @@ export class BankClient {
 
   /** Submits `transfers` under one signature, trying one voter after another until the timeout. */
   async submitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
-    const pending = new Map(
-      transfers.map(encodeTransfer).map((bytes) => [getTransferId(bytes), bytes]),
+    const submission = new Submission(this.options.bankId, transfers);
+    this.openSubmissions.add(submission);
+    const detail = await this.retrySubmission(submission, performance.now() + timeoutMillis);
+    this.openSubmissions.delete(submission);
+    submission.recorded.forEach((_, id) => this.sentIds.markRecorded(id));
+    return submission.ids.map(
+      (id) =>
+        submission.recorded.get(id) ?? {
+          status: this.mayBeRecorded(id) ? "unknown" : "refused",
+          detail,
+        },
     );
-    if (pending.size !== transfers.length || transfers.length > MAX_TRANSFER_COUNT) {
-      throw new RangeError(
-        `transferCount=${transfers.length} with ${pending.size} distinct IDs, ` +
-          `expected at most ${MAX_TRANSFER_COUNT} transfers with distinct IDs`,
-      );
-    }
-    const ids = [...pending.keys()];
-    const submission: Submission = { pending, recorded: new Map(), sent: false };
-    const deadline = performance.now() + timeoutMillis;
-    let detail = "";
-    while (pending.size > 0 && performance.now() < deadline) {
-      const remainingMillis = Math.max(0, Math.ceil(deadline - performance.now()));
+  }
+
+  /** Like `submitTransfers`, for IDs that another process may have sent. It never says "refused". */
+  async resubmitTransfers(transfers: Transfer[], timeoutMillis?: number): Promise<Outcome[]> {
+    return (await this.submitTransfers(transfers, timeoutMillis)).map((outcome) =>
+      outcome.status === "refused" ? { ...outcome, status: "unknown" } : outcome,
+    );
+  }
+
+  close(): Promise<void> {
+    this.isClosed = true;
+    this.cluster.close();
+    return Promise.resolve();
+  }
+
+  private mayBeRecorded(id: string): boolean {
+    return (
+      this.sentIds.hasId(id) ||
+      [...this.openSubmissions].some(({ pending, recorded }) => pending.has(id) || recorded.has(id))
+    );
+  }
+
+  /** Returns the reason why transfers are still pending. */
+  private async retrySubmission(submission: Submission, deadline: number): Promise<string> {
+    let detail = this.isClosed ? "CONNECTION_CLOSED: the application closed the client" : "";
+    let delayMillis = MIN_RETRY_DELAY_MILLIS;
+    const limitToDeadline = (millis: number) =>
+      Math.max(0, Math.ceil(Math.min(millis, deadline - performance.now())));
+    const mayRetry = () =>
+      submission.pending.size > 0 && performance.now() < deadline && !this.isClosed;
+    while (mayRetry()) {
+      const { voterIndex } = this;
       try {
         await this.attemptSubmission(
           submission,
-          AbortSignal.timeout(Math.min(ATTEMPT_TIMEOUT_MILLIS, remainingMillis)),
+          voterIndex,
+          createTimeout(limitToDeadline(ATTEMPT_TIMEOUT_MILLIS)),
         );
       } catch (error) {
         // An attempt that the deadline cuts short says less than the failure before it.
         detail = detail !== "" && performance.now() >= deadline - 1 ? detail : String(error);
-        this.confirmed = false;
-        this.voterIndex++;
-        await sleep(RETRY_DELAY_MILLIS);
+        this.isConfirmed = false;
+        // Concurrent failures of one voter advance by one, and so cannot cycle back to it.
+        this.voterIndex = Math.max(this.voterIndex, voterIndex + 1);
+        await lookUpTransfers(
+          this.cluster,
+          submission,
+          this.sentIds,
+          createTimeout(limitToDeadline(LOOKUP_TIMEOUT_MILLIS)),
+        );
+        if (mayRetry()) {
+          await sleep(limitToDeadline(delayMillis * (0.5 + Math.random())));
+          delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
+        }
       }
     }
-    const status = submission.sent ? "unknown" : "refused";
-    return ids.map((id) => submission.recorded.get(id) ?? { status, detail });
+    return detail;
   }
 
-  close(): Promise<void> {
-    return this.cluster.close();
-  }
-
-  private async attemptSubmission(submission: Submission, signal: AbortSignal): Promise<void> {
-    if (!this.confirmed) {
-      await this.cluster.confirmConfiguration(signal);
-      this.confirmed = true;
+  private async attemptSubmission(
+    submission: Submission,
+    voterIndex: number,
+    signal: AbortSignal,
+  ): Promise<void> {
+    if (!this.isConfirmed || !this.cluster.hasConnectedQuorum()) {
+      this.confirmation ??= this.cluster
+        .confirmConfiguration(createTimeout(ATTEMPT_TIMEOUT_MILLIS - MIN_RETRY_DELAY_MILLIS))
+        .finally(() => (this.confirmation = undefined));
+      await Promise.race([this.confirmation, once(signal, "abort")]);
+      signal.throwIfAborted();
+      this.isConfirmed = true;
     }
-    const { clusterId, voters } = this.getConfiguration();
-    const session = await this.cluster.getSession(
-      voters[this.voterIndex % voters.length]!.apiAddress,
-      signal,
-    );
-    const expiryMillis = session.requireWritable() + REQUEST_LIFETIME_MILLIS;
+    const { sessions, chainTimeMillis } = this.cluster.requireWritable();
+    const session = sessions[voterIndex % sessions.length]!;
+    const { clusterId } = this.getConfiguration();
+    const expiryMillis = chainTimeMillis + REQUEST_LIFETIME_MILLIS;
     const request = signRequest(this.context, this.options, { clusterId, expiryMillis }, [
       ...submission.pending.values(),
     ]);
-    submission.sent = true;
+    submission.pending.forEach((_, id) => this.sentIds.markSent(id, expiryMillis));
     for await (const { receipts } of session.startCall({ submit: { request } }, signal)) {
-      requireValid(receipts?.ranges[0] !== undefined, "the answer has no receipt");
-      const checkpoint = decodeCheckpoint(receipts.checkpoint);
-      const range = decodeRange(receipts.ranges[0].range);
-      await this.verifyUnderNewestEpoch(session, checkpoint, range, signal);
-      this.recordEntries(submission, checkpoint, range);
+      requireValid(receipts !== undefined, "the answer has no receipt");
+      submission.addReceipts(await this.cluster.verifyEntries(session, receipts, signal));
       if (submission.pending.size === 0) {
         return;
       }
     }
   }
+}
 
-  private async verifyUnderNewestEpoch(
-    session: Session,
-    checkpoint: Checkpoint,
-    range: ProvenRange,
-    signal: AbortSignal,
-  ): Promise<void> {
-    if (checkpoint.epoch > this.getConfiguration().epoch) {
-      await this.cluster.followProofs(session, signal);
-    }
-    verifyReceipt(this.context, this.getConfiguration(), checkpoint, range);
-  }
-
-  private recordEntries(submission: Submission, checkpoint: Checkpoint, range: ProvenRange): void {
-    range.entries.map(decodeTransferEntry).forEach(({ bankId, transfer, resultCode }, index) => {
-      const id = getTransferId(transfer);
-      const submitted = submission.pending.get(id);
-      if (bankId === this.options.bankId && submitted !== undefined) {
-        const status = submitted.equals(transfer) ? "saved" : "conflict";
-        const position = range.firstPosition + BigInt(index);
-        submission.recorded.set(id, { status, position, resultCode, checkpoint, range });
-        submission.pending.delete(id);
-      }
-    });
-  }
+/** Returns a signal to which one call per voter may listen. */
+function createTimeout(timeoutMillis: number): AbortSignal {
+  const signal = AbortSignal.timeout(timeoutMillis);
+  setMaxListeners(0, signal);
+  return signal;
 }

@@ -1,22 +1,40 @@
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { ByteReader, requireValid } from "./codec.js";
 import {
-  encodeEpochId,
+  getFaultTolerance,
   getQuorumSize,
+  readEpochId,
   readVoterSignature,
   verifyConfigurationProof,
   verifySignatures,
   type Configuration,
 } from "./configuration.js";
 import { Domain, type SigningContext } from "./crypto.js";
+import { convertFailure, type ProvenEntries } from "./frames.js";
+import {
+  decodeCheckpoint,
+  decodeRange,
+  verifyCheckpoint,
+  verifyRange,
+  type Checkpoint,
+  type ProvenRange,
+} from "./receipt.js";
 import { Session } from "./session.js";
 import type { BankKey } from "./transfer.js";
 
 const NONCE_BYTES = 32;
 
+interface Endpoint {
+  apiAddress: string;
+  identityKey?: Buffer;
+}
+
 /** Follows one cluster's configuration by proofs, and keeps sessions to its replicas. */
 export class Cluster {
-  private readonly sessions = new Map<string, Promise<Session>>();
+  /** By `getEndpointId`. */
+  private readonly sessions = new Map<string, Session>();
+  private isClosed = false;
 
   constructor(
     private readonly context: SigningContext,
@@ -30,99 +48,191 @@ export class Cluster {
     return this.configuration;
   }
 
-  async getSession(address: string, signal: AbortSignal): Promise<Session> {
-    const cached = this.sessions.get(address);
-    const session = await cached?.catch(() => undefined);
-    if (session?.isOpen()) {
-      return session;
+  hasConnectedQuorum(): boolean {
+    return this.listClaims().length >= getQuorumSize(this.configuration);
+  }
+
+  /** Returns the authenticated sessions to voters, each with what its voter claims. */
+  listClaims() {
+    return this.configuration.voters.flatMap((voter) => {
+      const session = this.sessions.get(getEndpointId(voter));
+      const claim = session?.getWriteClaim();
+      return session && claim ? [{ session, ...claim }] : [];
+    });
+  }
+
+  /**
+   * Returns the voters that accept writes, and throws unless a correct one is among them. The
+   * chain time is the (f + 1)-th highest of a quorum, so it lies between those of correct voters.
+   */
+  requireWritable(): { sessions: Session[]; chainTimeMillis: bigint } {
+    const claims = this.listClaims();
+    if (!this.hasConnectedQuorum()) {
+      throw new Error(`UNREACHABLE: connectedVoterCount=${claims.length}, expected a quorum`);
     }
-    // A concurrent caller may have replaced the closed session meanwhile.
-    if (this.sessions.get(address) === cached) {
-      const voter = this.configuration.voters.find(({ apiAddress }) => apiAddress === address);
-      this.sessions.set(
-        address,
-        Session.open(this.context, this.key, address, voter?.identityKey, signal),
+    const faultTolerance = getFaultTolerance(this.configuration);
+    const sessions = claims.filter(({ refusal }) => !refusal).map(({ session }) => session);
+    if (sessions.length <= faultTolerance) {
+      const refusals = claims.flatMap(({ refusal }) => refusal ?? []);
+      const countRefusals = (code: string) =>
+        refusals.filter((other) => other.code === code).length;
+      throw convertFailure(
+        refusals.toSorted((a, b) => countRefusals(b.code) - countRefusals(a.code))[0]!,
       );
     }
-    return this.sessions.get(address)!;
+    const times = claims
+      .map(({ chainTimeMillis }) => chainTimeMillis)
+      .sort((a, b) => Number(b - a));
+    return { sessions, chainTimeMillis: times[faultTolerance]! };
+  }
+
+  /** Learns newer configurations, and throws unless a quorum of the newest confirms it. */
+  async confirmConfiguration(signal: AbortSignal): Promise<void> {
+    let configuration;
+    do {
+      configuration = this.configuration;
+      signal.throwIfAborted();
+      await this.pollConfirmations(configuration, signal);
+    } while (configuration !== this.configuration);
+    const voterIds = configuration.voters.map(getEndpointId);
+    this.closeSessions((id) => !voterIds.includes(id));
+  }
+
+  /** Verifies what `session` sent under the newest epoch, and returns one receipt per entry. */
+  async verifyEntries(
+    session: Session,
+    entries: ProvenEntries,
+    signal: AbortSignal,
+  ): Promise<{ checkpoint: Checkpoint; range: ProvenRange }[]> {
+    const checkpoint = decodeCheckpoint(entries.checkpoint);
+    if (checkpoint.epoch > this.configuration.epoch) {
+      await this.followProofs(session, signal);
+    }
+    verifyCheckpoint(this.context, this.configuration, checkpoint);
+    return entries.ranges
+      .flatMap(({ range }) => verifyRange(checkpoint, decodeRange(range)))
+      .map((range) => ({ checkpoint, range }));
+  }
+
+  /** Verifies that one voter of the newest configuration signed `statement`. */
+  verifyStatement<T>(statement: Buffer, domain: Domain, readFields: (reader: ByteReader) => T) {
+    return ByteReader.decode(statement, (reader) => {
+      const [{ id, fields }, message] = reader.capture(() => ({
+        id: readEpochId(reader, "statement"),
+        fields: readFields(reader),
+      }));
+      const signature = readVoterSignature(reader);
+      verifySignatures(
+        this.context,
+        this.configuration,
+        { ...id, domain, message, signatures: [signature] },
+        1,
+      );
+      return { fields, voterIndex: signature.voterIndex };
+    });
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.closeSessions(() => true);
+  }
+
+  /** Returns once a quorum has confirmed `configuration`, or a proof has replaced it. */
+  private async pollConfirmations(
+    configuration: Configuration,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const nonce = randomBytes(NONCE_BYTES);
+    const signers = new Set<number>();
+    const problems = new Set<string>();
+    const isDecided = () =>
+      this.configuration !== configuration ||
+      (signers.size >= getQuorumSize(configuration) && this.hasConnectedQuorum());
+    const endpoints: Endpoint[] = [
+      ...configuration.voters,
+      ...this.seedAddresses.map((apiAddress) => ({ apiAddress })),
+    ];
+    const attempts = endpoints.map(async (endpoint) => {
+      try {
+        const session = this.getOrOpenSession(endpoint);
+        await session.refreshWriteClaim(signal);
+        await this.followProofs(session, signal);
+        if (endpoint.identityKey && !isDecided()) {
+          signers.add(await this.requestConfirmation(session, nonce, signal));
+        }
+      } catch (error) {
+        problems.add(String(error));
+      }
+      requireValid(isDecided(), "too few voters have confirmed");
+    });
+    await Promise.race([Promise.any(attempts).catch(() => {}), once(signal, "abort")]);
+    if (!isDecided()) {
+      throw new Error(
+        `epoch=${configuration.epoch} has confirmationCount=${signers.size}, expected ` +
+          `${getQuorumSize(configuration)}: ${[...problems].join("; ")}`,
+      );
+    }
+  }
+
+  private getOrOpenSession(endpoint: Endpoint): Session {
+    if (this.isClosed) {
+      throw new Error("CONNECTION_CLOSED: the application closed the client");
+    }
+    let session = this.sessions.get(getEndpointId(endpoint));
+    if (!session?.isOpen()) {
+      session = new Session(this.context, this.key, endpoint.apiAddress, endpoint.identityKey);
+      this.sessions.set(getEndpointId(endpoint), session);
+    }
+    return session;
+  }
+
+  private closeSessions(isObsolete: (endpointId: string) => boolean): void {
+    for (const [id, session] of this.sessions) {
+      if (isObsolete(id)) {
+        session.close();
+        this.sessions.delete(id);
+      }
+    }
   }
 
   /** Verifies the configuration proofs that `session` has beyond the newest verified epoch. */
-  async followProofs(session: Session, signal: AbortSignal): Promise<void> {
+  private async followProofs(session: Session, signal: AbortSignal): Promise<void> {
     for (let hasMore = true; hasMore;) {
-      let verified = this.configuration;
+      const { clusterId, epoch } = this.configuration;
       const { configurationProofs: page } = await session.makeCall(
-        {
-          getConfigurationProofs: {
-            clusterId: verified.clusterId,
-            firstEpoch: String(verified.epoch),
-          },
-        },
+        { getConfigurationProofs: { clusterId, firstEpoch: String(epoch) } },
         signal,
       );
       requireValid(page !== undefined, "the answer has no configuration proofs");
-      for (const proof of page.proofs) {
-        verified = verifyConfigurationProof(this.context, verified, proof);
-      }
-      if (verified.epoch > this.configuration.epoch) {
-        this.configuration = verified;
+      // Another session may have delivered the first ones meanwhile.
+      for (const proof of page.proofs.slice(Number(this.configuration.epoch - epoch))) {
+        this.configuration = verifyConfigurationProof(this.context, this.configuration, proof);
       }
       hasMore = page.hasMore && page.proofs.length > 0;
     }
   }
 
-  /** Learns newer configurations, and throws unless a quorum of the newest confirms it. */
-  async confirmConfiguration(signal: AbortSignal): Promise<void> {
-    const configuration = this.configuration;
-    const voterAddresses = configuration.voters.map(({ apiAddress }) => apiAddress);
-    const nonce = randomBytes(NONCE_BYTES);
-    const signers = new Set<number>();
-    const attempts = [...new Set([...voterAddresses, ...this.seedAddresses])].map(
-      async (address) => {
-        const session = await this.getSession(address, signal);
-        await this.followProofs(session, signal);
-        signers.add(await this.requestConfirmation(session, configuration, nonce, signal));
-        requireValid(signers.size >= getQuorumSize(configuration), "too few voters have confirmed");
-      },
-    );
-    await Promise.any(attempts).catch(({ errors }: AggregateError) => {
-      throw new Error(
-        `epoch=${configuration.epoch} has confirmationCount=${signers.size}, expected ` +
-          `${getQuorumSize(configuration)}: ${[...new Set(errors.map(String))].join("; ")}`,
-      );
-    });
-  }
-
-  async close(): Promise<void> {
-    await Promise.allSettled(
-      [...this.sessions.values()].map(async (session) => (await session).close()),
-    );
-  }
-
-  /** Returns the index of the voter that signed `configuration` and `nonce`. */
+  /** Returns the index of the voter that signed the newest configuration and `nonce`. */
   private async requestConfirmation(
     session: Session,
-    configuration: Configuration,
     nonce: Buffer,
     signal: AbortSignal,
   ): Promise<number> {
     const { statement } = await session.makeCall(
-      { minEpoch: String(configuration.epoch), confirmConfiguration: { nonce } },
+      { minEpoch: String(this.configuration.epoch), confirmConfiguration: { nonce } },
       signal,
     );
     requireValid(statement !== undefined, "the answer has no statement");
-    const message = Buffer.concat([encodeEpochId(configuration), nonce]);
-    const signature = ByteReader.decode(statement, (reader) => {
-      requireValid(reader.readRaw(message.length).equals(message), "the replica has another epoch");
-      return readVoterSignature(reader);
-    });
-    const signed = {
-      ...configuration,
-      domain: Domain.ConfigurationStatement,
-      message,
-      signatures: [signature],
-    };
-    verifySignatures(this.context, configuration, signed, 1);
-    return signature.voterIndex;
+    const { fields, voterIndex } = this.verifyStatement(
+      statement,
+      Domain.ConfigurationStatement,
+      (reader) => reader.readRaw(NONCE_BYTES),
+    );
+    requireValid(fields.equals(nonce), "the statement has another nonce");
+    return voterIndex;
   }
+}
+
+function getEndpointId({ apiAddress, identityKey }: Endpoint): string {
+  return `${identityKey?.toString("hex") ?? "any"}@${apiAddress}`;
 }

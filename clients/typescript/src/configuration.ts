@@ -13,6 +13,8 @@ export interface Voter {
   apiAddress: string;
   /** Absent for a voter that counts in n but cannot sign. */
   signingKey: Buffer | undefined;
+  /** Whether it holds the whole history, and so may sign that an ID is absent. */
+  complete?: boolean;
 }
 
 /** The cluster and the epoch whose voters sign a message. */
@@ -81,7 +83,8 @@ export function verifySignatures(
   for (const { voterIndex, signature } of signed.signatures) {
     const key = configuration.voters[voterIndex]?.signingKey;
     requireValid(
-      voterIndex > previousIndex &&
+      Number.isInteger(voterIndex) &&
+        voterIndex > previousIndex &&
         key !== undefined &&
         context.isValidSignature(key, signed.domain, signed.message, signature),
       `the signature of voterIndex=${voterIndex} is repeated, out of order or invalid`,
@@ -134,8 +137,7 @@ export function readConfiguration(reader: ByteReader): Configuration {
     reader.readString(); // peerAddress
     const apiAddress = reader.readString();
     const signingKey = reader.readOptionalRaw(KEY_BYTES);
-    reader.readU8(); // complete
-    return { identityKey, apiAddress, signingKey };
+    return { identityKey, apiAddress, signingKey, complete: reader.readU8() === 1 };
   });
   reader.readU16(); // firstLeaderIndex
   return { ...id, voters };

@@ -14,6 +14,7 @@ export enum Domain {
   Checkpoint = 0x1c,
   Session = 0x20,
   TlsBinding = 0x21,
+  AbsenceStatement = 0x40,
   ConfigurationStatement = 0x41,
 }
 

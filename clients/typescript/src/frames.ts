@@ -16,6 +16,7 @@ export interface ClientFrame {
   submit?: { request: Buffer };
   getConfigurationProofs?: { clusterId: number; firstEpoch: string };
   confirmConfiguration?: { nonce: Buffer };
+  findTransfers?: { bankId: number; transferIds: Buffer[]; absentBeforeMillis: string };
 }
 
 export interface Failure {
@@ -26,6 +27,12 @@ export interface Failure {
 export interface ReplicaState {
   writeRefusal: Failure | null;
   chainTimeMillis: string;
+  pushIntervalMillis: number;
+}
+
+export interface ProvenEntries {
+  checkpoint: Buffer;
+  ranges: { callId: string; range: Buffer }[];
 }
 
 export interface ServerFrame {
@@ -34,7 +41,8 @@ export interface ServerFrame {
   state?: ReplicaState;
   failure?: Failure;
   acknowledgement?: { writeRefusal: Failure | null };
-  receipts?: { checkpoint: Buffer; ranges: { callId: string; range: Buffer }[] };
+  receipts?: ProvenEntries;
+  transferStatuses?: { recorded: ProvenEntries | null; absence: Buffer };
   configurationProofs?: { proofs: Buffer[]; hasMore: boolean };
   statement?: Buffer;
 }

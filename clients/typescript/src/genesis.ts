@@ -47,6 +47,7 @@ export function parseGenesis(toml: string): Genesis {
       identityKey: parseKey(voter.identity_key),
       apiAddress: voter.api_address,
       signingKey: parseKey(voter.signing_keys[0]),
+      complete: true,
     }));
     regions.set(region.name, { clusterId, epoch: 0n, voters });
   });

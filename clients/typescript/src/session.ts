@@ -1,80 +1,77 @@
 import { EventEmitter, on } from "node:events";
-import { Client, credentials, type ClientDuplexStream } from "@grpc/grpc-js";
-import { fetchCertificate, type ReplicaCertificate } from "./certificate.js";
+import { verifyBinding } from "./certificate.js";
 import { requireValid, VERSION } from "./codec.js";
 import { Domain, type SigningContext } from "./crypto.js";
+import { FrameStream } from "./frame-stream.js";
 import {
   convertFailure,
-  OPEN_SESSION,
   type ClientFrame,
+  type Failure,
   type ReplicaState,
   type ServerFrame,
 } from "./frames.js";
 import type { BankKey } from "./transfer.js";
 
 const PUSHED_CALL_ID = "0";
+const MAX_PUSH_INTERVAL_MILLIS = 2_500;
+/** How long a state may be overdue before the connection counts as half-open. */
+const SILENCE_MARGIN_MILLIS = 2_500;
+const AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
 
-/** One bank's authenticated stream to one replica. Nothing that it returns is verified. */
+/** What one replica says about the bank's writes. */
+export interface WriteClaim {
+  chainTimeMillis: bigint;
+  refusal: Failure | null;
+}
+
+/** One bank's stream to one replica. Nothing that it returns is verified. */
 export class Session {
-  private readonly channel: Client;
-  private readonly stream: ClientDuplexStream<ClientFrame, ServerFrame>;
+  /** Settles when the replica's identity is verified and it has accepted the bank's key. */
+  private readonly authenticated: Promise<void>;
+  private readonly stream: FrameStream;
   /** Emits each frame under its call ID, and "error" when the stream ends. */
   private readonly frames = new EventEmitter().setMaxListeners(0).on("error", () => {});
   private lastCallId = 0;
   private state: ReplicaState | undefined;
+  private authentication: { call: ClientFrame; refusal: Failure | null } | undefined;
+  private silenceTimer: NodeJS.Timeout | undefined;
   private endReason: Error | undefined;
 
-  private constructor(address: string, certificate: ReplicaCertificate) {
-    const pinned = credentials.createSsl(certificate.pem, null, null, {
-      checkServerIdentity: () => undefined,
-    });
-    // A replica's name is not checked, and TLS does not allow an IP address as a server name.
-    this.channel = new Client(address, pinned, { "grpc.ssl_target_name_override": "replica" });
-    this.stream = this.channel
-      .makeBidiStreamRequest(
-        OPEN_SESSION.path,
-        OPEN_SESSION.requestSerialize,
-        OPEN_SESSION.responseDeserialize,
-      )
-      .on("data", (frame: ServerFrame) => this.dispatchFrame(frame))
-      .on("error", (error) => this.close(error))
-      .on("end", () => this.close());
-  }
-
-  /** Connects and authenticates. Only a seed address has no `expectedIdentityKey`. */
-  static async open(
+  /** Connects and authenticates. Only a bootstrap address has no `expectedIdentityKey`. */
+  constructor(
     context: SigningContext,
     key: BankKey,
-    address: string,
+    readonly address: string,
     expectedIdentityKey: Buffer | undefined,
-    signal: AbortSignal,
-  ): Promise<Session> {
-    const certificate = await fetchCertificate(context, address, signal);
-    requireValid(
-      expectedIdentityKey?.equals(certificate.identityKey) !== false,
-      `address=${address} has identityKey=${certificate.identityKey.toString("hex")}, expected the voter's`,
-    );
-    const session = new Session(address, certificate);
-    try {
-      await session.authenticate(context, key, certificate.identityKey, signal);
-      return session;
-    } catch (error) {
-      session.close();
-      throw error;
-    }
+  ) {
+    this.stream = new FrameStream(address, {
+      onFrame: (frame) => this.dispatchFrame(frame),
+      onEnd: (reason) => this.close(reason),
+    });
+    this.restartSilenceTimer();
+    this.authenticated = this.answerHello(context, key, expectedIdentityKey);
+    this.authenticated.catch((error: Error) => this.close(error));
   }
 
   isOpen(): boolean {
     return this.endReason === undefined;
   }
 
-  /** Returns the chain's time, or throws the reason why the replica refuses writes. */
-  requireWritable(): bigint {
-    requireValid(this.state !== undefined, "the replica has sent no state");
-    if (this.state.writeRefusal) {
-      throw convertFailure(this.state.writeRefusal);
-    }
-    return BigInt(this.state.chainTimeMillis);
+  /** Returns the replica's newest claim while the session is authenticated and open. */
+  getWriteClaim(): WriteClaim | undefined {
+    return this.isOpen() && this.authentication && this.state
+      ? {
+          chainTimeMillis: BigInt(this.state.chainTimeMillis),
+          refusal: this.authentication.refusal ?? this.state.writeRefusal,
+        }
+      : undefined;
+  }
+
+  /** Asks again whether the bank is suspended or has moved, which no state reports. */
+  async refreshWriteClaim(signal: AbortSignal): Promise<void> {
+    await (this.authentication
+      ? this.authenticate(this.authentication.call, signal)
+      : this.authenticated);
   }
 
   /** Starts a call and yields its answers. A failure, an abort or the stream's end throws. */
@@ -83,7 +80,7 @@ export class Session {
       throw this.endReason;
     }
     const callId = String(++this.lastCallId);
-    this.stream.write({ ...call, callId });
+    this.stream.sendFrame({ ...call, callId });
     return this.readFrames(callId, signal);
   }
 
@@ -94,19 +91,26 @@ export class Session {
   close(reason = new Error("the session has ended")): void {
     if (this.isOpen()) {
       this.endReason = reason;
+      clearTimeout(this.silenceTimer);
       this.frames.emit("error", reason);
-      this.stream.cancel();
-      this.channel.close();
+      this.stream.close();
     }
   }
 
-  private async authenticate(
+  private async answerHello(
     context: SigningContext,
     key: BankKey,
-    identityKey: Buffer,
-    signal: AbortSignal,
+    expectedIdentityKey: Buffer | undefined,
   ): Promise<void> {
+    const signal = AbortSignal.timeout(AUTHENTICATION_TIMEOUT_MILLIS);
     const { hello } = await takeFirst(this.readFrames(PUSHED_CALL_ID, signal));
+    const certificate = this.stream.getCertificate();
+    requireValid(certificate !== undefined, `address=${this.address} has no certificate`);
+    const identityKey = verifyBinding(context, certificate);
+    requireValid(
+      expectedIdentityKey?.equals(identityKey) !== false,
+      `address=${this.address} has identityKey=${identityKey.toString("hex")}, expected the voter's`,
+    );
     requireValid(
       hello !== undefined && hello.identityKey.equals(identityKey),
       "the first frame is not a Hello with the certificate's identity key",
@@ -114,15 +118,17 @@ export class Session {
     const challenge = Buffer.concat([VERSION, identityKey, hello.challenge]);
     const signature = context.sign(key.privateKey, Domain.Session, challenge);
     const { bankId, keyId } = key;
-    const { acknowledgement } = await this.makeCall(
+    await this.authenticate(
       {
         authenticate: { networkId: context.networkId, role: "ROLE_BANK", bankId, keyId, signature },
       },
       signal,
     );
-    if (acknowledgement?.writeRefusal) {
-      throw convertFailure(acknowledgement.writeRefusal);
-    }
+  }
+
+  private async authenticate(call: ClientFrame, signal: AbortSignal): Promise<void> {
+    const { acknowledgement } = await this.makeCall(call, signal);
+    this.authentication = { call, refusal: acknowledgement?.writeRefusal ?? null };
   }
 
   private async *readFrames(
@@ -142,6 +148,9 @@ export class Session {
 
   /** A receipts frame serves many calls, so each gets a copy with one of its ranges. */
   private dispatchFrame(frame: ServerFrame): void {
+    if (!this.isOpen()) {
+      return;
+    }
     if (frame.state) {
       this.state = frame.state;
     } else if (frame.receipts) {
@@ -152,6 +161,21 @@ export class Session {
     } else {
       this.frames.emit(frame.callId, frame);
     }
+    this.restartSilenceTimer();
+  }
+
+  private restartSilenceTimer(): void {
+    const timeoutMillis =
+      Math.min(this.state?.pushIntervalMillis ?? Infinity, MAX_PUSH_INTERVAL_MILLIS) +
+      SILENCE_MARGIN_MILLIS;
+    clearTimeout(this.silenceTimer);
+    this.silenceTimer = setTimeout(
+      () =>
+        this.close(
+          new Error(`UNREACHABLE: address=${this.address} sent nothing for ${timeoutMillis} ms`),
+        ),
+      timeoutMillis,
+    );
   }
 }
 

@@ -29,7 +29,7 @@ export interface TransferEntry {
 
 export const MAX_TRANSFER_COUNT = 1024;
 const MAX_REFERENCE_BYTES = 140;
-const ID_BYTES = 16;
+export const ID_BYTES = 16;
 const FIXED_TRANSFER_BYTES = 43;
 const TRANSFER_ENTRY_KIND = 1;
 

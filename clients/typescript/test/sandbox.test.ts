@@ -4,23 +4,31 @@ import { createPrivateKey, generateKeyPairSync, randomUUID } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { FrameStream } from "../src/frame-stream.js";
+import type { ClientFrame } from "../src/frames.js";
 import {
   BankClient,
   parseGenesis,
+  SigningContext,
+  verifyReceipt,
   type BankClientOptions,
   type Outcome,
   type Recorded,
   type Transfer,
 } from "../src/index.js";
+import { Session, type WriteClaim } from "../src/session.js";
+import { TcpProxy } from "./tcp-proxy.js";
 
 interface SampleBank {
   accounts: { EUR: number };
 }
 
 const INSUFFICIENT_FUNDS = 14;
+const EXPIRY_OFFSET = 11;
+const OUTAGE = { code: "NO_QUORUM", message: "injected by the test" };
 const directory = mkdtempSync(join(tmpdir(), "kestrel-typescript-"));
 const clients: BankClient[] = [];
 let banks: SampleBank[];
@@ -57,6 +65,51 @@ function createTransfer(amount: bigint): Transfer {
 
 function requireRecorded(outcomes: Outcome[]): Recorded[] {
   return outcomes.map((outcome) => ("position" in outcome ? outcome : assert.fail(outcome.detail)));
+}
+
+function getGenesisConfiguration() {
+  return parseGenesis(readSandboxFile("genesis.toml")).regions.get("frankfurt")!;
+}
+
+/** Overrides the claims of the voters at `voterIndexes`. Bank 1 starts at the one with index 1. */
+function falsifyClaims(
+  context: TestContext,
+  voterIndexes: number[],
+  overrides: Partial<WriteClaim>,
+) {
+  const addresses = voterIndexes.map(
+    (index) => getGenesisConfiguration().voters[index]!.apiAddress,
+  );
+  // eslint-disable-next-line @typescript-eslint/unbound-method
+  const { getWriteClaim } = Session.prototype;
+  return context.mock.method(Session.prototype, "getWriteClaim", function (this: Session) {
+    const claim = getWriteClaim.call(this);
+    return claim && addresses.includes(this.address) ? { ...claim, ...overrides } : claim;
+  }).mock;
+}
+
+/** Returns a list that collects the submitted requests, which reach no replica if `isDropping`. */
+function interceptRequests(context: TestContext, isDropping = false): Buffer[] {
+  const requests: Buffer[] = [];
+  // eslint-disable-next-line @typescript-eslint/unbound-method
+  const { sendFrame } = FrameStream.prototype;
+  context.mock.method(
+    FrameStream.prototype,
+    "sendFrame",
+    function (this: FrameStream, frame: ClientFrame) {
+      if (frame.submit) {
+        requests.push(frame.submit.request);
+      }
+      if (!frame.submit || !isDropping) {
+        sendFrame.call(this, frame);
+      }
+    },
+  );
+  return requests;
+}
+
+function listStatuses(outcomes: Outcome[]): string[] {
+  return outcomes.map(({ status }) => status);
 }
 
 before(async () => {
@@ -101,6 +154,118 @@ test("saves a request of the maximum size", async () => {
   const receipts = requireRecorded(await openClient().submitTransfers(transfers));
 
   assert.equal(new Set(receipts.map(({ position }) => position)).size, transfers.length);
+});
+
+test("gives each transfer a receipt that discloses no other", async () => {
+  const client = openClient();
+  const signing = new SigningContext(parseGenesis(readSandboxFile("genesis.toml")).networkId);
+
+  const outcomes = await client.submitTransfers(
+    Array.from({ length: 13 }, () => createTransfer(1n)),
+  );
+
+  for (const { checkpoint, range, position } of requireRecorded(outcomes)) {
+    assert.deepEqual([range.firstPosition, range.entries.length], [position, 1]);
+    verifyReceipt(signing, client.getConfiguration(), checkpoint, range);
+  }
+});
+
+for (const chainTimeMillis of [0n, BigInt(Date.now() + 3_600_000), (1n << 64n) - 1n]) {
+  test(`ignores one voter's chainTimeMillis=${chainTimeMillis}`, async (context) => {
+    falsifyClaims(context, [1], { chainTimeMillis });
+    const requests = interceptRequests(context);
+    const startMillis = Date.now();
+
+    requireRecorded(await openClient().submitTransfers([createTransfer(1n)]));
+
+    assert.notEqual(requests.length, 0);
+    for (const request of requests) {
+      const expiryMillis = Number(request.readBigInt64BE(EXPIRY_OFFSET));
+      assert.ok(
+        expiryMillis > startMillis && expiryMillis < Date.now() + 60_000,
+        `expiryMillis=${expiryMillis}`,
+      );
+    }
+  });
+}
+
+test("saves although one voter claims an outage", async (context) => {
+  falsifyClaims(context, [1], { refusal: OUTAGE });
+
+  assert.deepEqual(listStatuses(await openClient().submitTransfers([createTransfer(1n)])), [
+    "saved",
+  ]);
+});
+
+test("sends nothing while only one voter accepts writes, and still finds a saved ID", async (context) => {
+  const saved = createTransfer(1n);
+  requireRecorded(await openClient().submitTransfers([saved]));
+  const client = openClient();
+  requireRecorded(await client.submitTransfers([createTransfer(1n)]));
+  falsifyClaims(context, [0, 2, 3, 4], { refusal: OUTAGE });
+  const requests = interceptRequests(context);
+
+  const outcomes = await Promise.all([
+    client.submitTransfers([saved, createTransfer(1n)], 3_000),
+    client.resubmitTransfers([{ ...saved, amount: 2n }, createTransfer(1n)], 3_000),
+  ]);
+
+  assert.deepEqual(listStatuses(outcomes.flat()), ["saved", "refused", "conflict", "unknown"]);
+  assert.deepEqual(requests, []);
+});
+
+test("never calls an ID refused that it has seen saved", async () => {
+  const client = openClient();
+  const transfer = createTransfer(1n);
+  requireRecorded(await client.submitTransfers([transfer]));
+  await client.close();
+
+  assert.deepEqual(listStatuses(await client.submitTransfers([transfer])), ["unknown"]);
+});
+
+test("calls a sent ID unknown in later submissions, until its absence is proved", async (context) => {
+  const client = openClient();
+  const [unexpired, expired] = [createTransfer(1n), createTransfer(1n)];
+  const voterIndexes = [0, 1, 2, 3, 4];
+  requireRecorded(await client.submitTransfers([createTransfer(1n)]));
+  const requests = interceptRequests(context, true);
+  for (const [transfer, offsetMillis] of [
+    [unexpired, 240_000],
+    [expired, -240_000],
+  ] as const) {
+    const claims = falsifyClaims(context, voterIndexes, {
+      chainTimeMillis: BigInt(Date.now() + offsetMillis),
+    });
+    for (requests.length = 0; requests.length === 0;) {
+      await client.submitTransfers([transfer], 200);
+    }
+    claims.restore();
+  }
+  falsifyClaims(context, voterIndexes, { refusal: OUTAGE });
+
+  const outcomes = await Promise.all(
+    [unexpired, expired].map((transfer) => client.submitTransfers([transfer], 3_000)),
+  );
+
+  assert.deepEqual(listStatuses(outcomes.flat()), ["unknown", "refused"]);
+});
+
+test("reconnects when all its connections are half-open", async (context) => {
+  const configuration = getGenesisConfiguration();
+  const proxies = await Promise.all(
+    configuration.voters.map(({ apiAddress }) => TcpProxy.start(apiAddress)),
+  );
+  context.after(() => proxies.forEach((proxy) => proxy.close()));
+  const voters = configuration.voters.map((voter, index) => ({
+    ...voter,
+    apiAddress: proxies[index]!.getAddress(),
+  }));
+  const client = openClient({ trustedConfiguration: { ...configuration, voters } });
+  requireRecorded(await client.submitTransfers([createTransfer(1n)]));
+
+  proxies.forEach((proxy) => proxy.stopForwarding());
+
+  assert.deepEqual(listStatuses(await client.submitTransfers([createTransfer(1n)])), ["saved"]);
 });
 
 test("reports a wrong key as refused, with the reason", async () => {

@@ -3,8 +3,8 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { ByteReader, VerificationError } from "../src/codec.js";
 import { readConfiguration, verifyConfigurationProof } from "../src/configuration.js";
-import { SigningContext } from "../src/crypto.js";
-import { decodeCheckpoint, decodeRange, verifyReceipt } from "../src/receipt.js";
+import { computeHash, Domain, SigningContext } from "../src/crypto.js";
+import { decodeCheckpoint, decodeRange, verifyRange, verifyReceipt } from "../src/receipt.js";
 import { decodeTransferEntry } from "../src/transfer.js";
 
 const vectorText = readFileSync(
@@ -87,4 +87,29 @@ test("rejects every changed byte of a checkpoint, a range or a configuration pro
       VerificationError,
     );
   }
+});
+
+test("rejects a receipt whose size and root are not the signed ones", () => {
+  const entry = Buffer.from("forged");
+  const forged = { ...checkpoint, size: 1n, root: computeHash(Domain.MerkleLeaf, entry) };
+
+  assert.throws(
+    () =>
+      verifyReceipt(context, configuration, forged, {
+        firstPosition: 0n,
+        entries: [entry],
+        proof: [],
+      }),
+    /differ from its signed message/,
+  );
+});
+
+test("rejects an entry at a negative position, which no proof covers", () => {
+  const entries = [Buffer.from("forged"), Buffer.from("recorded")];
+  const treeHead = { ...checkpoint, size: 1n, root: computeHash(Domain.MerkleLeaf, entries[1]!) };
+
+  assert.throws(
+    () => verifyRange(treeHead, { firstPosition: -1n, entries, proof: [] }),
+    VerificationError,
+  );
 });

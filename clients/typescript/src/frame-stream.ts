@@ -1,0 +1,97 @@
+import type { X509Certificate } from "node:crypto";
+import { connect as connectHttp2, type ClientHttp2Stream } from "node:http2";
+import { connect as connectTls, type TLSSocket } from "node:tls";
+import { encodeUnsigned, requireValid } from "./codec.js";
+import { OPEN_SESSION, type ClientFrame, type ServerFrame } from "./frames.js";
+
+/** A gRPC message starts with a compression flag and its length. */
+const PREFIX_BYTES = 5;
+const MAX_FRAME_BYTES = 16 << 20;
+
+export interface FrameListener {
+  onFrame(frame: ServerFrame): void;
+  onEnd(reason: Error): void;
+}
+
+export function parseAddress(address: string): { host: string; port: number } {
+  const { hostname, port } = new URL(`tls://${address}`);
+  return { host: hostname.replace(/^\[|\]$/g, ""), port: Number(port) };
+}
+
+/**
+ * The gRPC stream `OpenSession` on a TLS connection of its own. It does not use grpc-js, which
+ * withholds a self-signed certificate from the caller.
+ */
+export class FrameStream {
+  private readonly socket: TLSSocket;
+  private readonly stream: ClientHttp2Stream;
+  private chunks: Buffer[] = [];
+  private missingBytes = PREFIX_BYTES;
+
+  constructor(address: string, listener: FrameListener) {
+    const reportEnd = (reason: Error) => listener.onEnd(reason);
+    this.socket = connectTls({
+      ...parseAddress(address),
+      ALPNProtocols: ["h2"],
+      minVersion: "TLSv1.3",
+      // The session verifies the certificate's identity binding before it sends a frame.
+      rejectUnauthorized: false,
+    });
+    this.stream = connectHttp2("https://replica", { createConnection: () => this.socket })
+      .on("error", reportEnd)
+      .request({
+        ":method": "POST",
+        ":path": OPEN_SESSION.path,
+        "content-type": "application/grpc",
+        te: "trailers",
+      })
+      .on("error", reportEnd)
+      .on("end", () => reportEnd(new Error("the replica has ended the session")))
+      .on("data", (chunk: Buffer) => {
+        try {
+          this.decodeFrames(chunk).forEach((frame) => listener.onFrame(frame));
+        } catch (error) {
+          reportEnd(error as Error);
+        }
+      });
+  }
+
+  getCertificate(): X509Certificate | undefined {
+    return this.socket.getPeerX509Certificate();
+  }
+
+  sendFrame(frame: ClientFrame): void {
+    const message = OPEN_SESSION.requestSerialize(frame);
+    this.stream.write(Buffer.concat([encodeUnsigned(message.length, PREFIX_BYTES), message]));
+  }
+
+  close(): void {
+    this.stream.session?.destroy();
+    this.socket.destroy();
+  }
+
+  private decodeFrames(chunk: Buffer): ServerFrame[] {
+    const frames: ServerFrame[] = [];
+    this.chunks.push(chunk);
+    this.missingBytes -= chunk.length;
+    if (this.missingBytes > 0) {
+      return frames;
+    }
+    for (let bytes = Buffer.concat(this.chunks); ;) {
+      // A compression flag other than 0 reads as an excessive length.
+      const length = bytes.length < PREFIX_BYTES ? 0 : bytes.readUIntBE(0, PREFIX_BYTES);
+      requireValid(
+        length <= MAX_FRAME_BYTES,
+        `frame length=${length}, expected at most ${MAX_FRAME_BYTES}`,
+      );
+      const end = PREFIX_BYTES + length;
+      if (bytes.length < end) {
+        this.chunks = [bytes];
+        this.missingBytes = end - bytes.length;
+        return frames;
+      }
+      frames.push(OPEN_SESSION.responseDeserialize(bytes.subarray(PREFIX_BYTES, end)));
+      bytes = bytes.subarray(end);
+    }
+  }
+}
