@@ -6,6 +6,7 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
@@ -13,19 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Determines from this replica's own chain whether its cluster can commit a write now. */
 public final class WriteAvailability {
-  private static final long QUORUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
+  /** Covers a change of leader after its timeout, a heartbeat and a round trip. */
+  private static final long LEADER_CHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_250);
 
-  /**
-   * Longer than a change of coordinator takes, so that healthy regions refuse nothing during one.
-   */
-  private static final long ORDERING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_750);
+  /** Covers a change of coordinator after its timeout, so healthy regions refuse nothing in one. */
+  private static final long COORDINATOR_CHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_350);
 
-  /**
-   * Clusters import each other's batches whoever coordinates, so this timeout need not cover a
-   * change of coordinator. It covers a round trip, a heartbeat and a change of leader.
-   */
-  private static final long IMPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
+  /** Also limits the wait for an import, since clusters import batches whoever coordinates. */
+  private final long quorumTimeoutNanos;
 
+  private final long unorderedTimeoutNanos;
   private final Ledger ledger;
   private final ChainStore chains;
   private final CutExecutor executor;
@@ -39,7 +37,10 @@ public final class WriteAvailability {
       CutExecutor executor,
       PeerDirectory directory,
       IndexCoverage coverage,
+      ReplicaSettings settings,
       Scheduler scheduler) {
+    this.quorumTimeoutNanos = settings.leaderTimeoutNanos() + LEADER_CHANGE_NANOS;
+    this.unorderedTimeoutNanos = settings.orderingTimeoutNanos() + COORDINATOR_CHANGE_NANOS;
     this.ledger = ledger;
     this.chains = chains;
     this.executor = executor;
@@ -65,7 +66,7 @@ public final class WriteAvailability {
           chain.getClusterId());
     }
     if (scheduler.getMonotonicNanos() - chain.getLastLink().getArrivalNanos()
-        > QUORUM_TIMEOUT_NANOS) {
+        > quorumTimeoutNanos) {
       return Refusal.create(
           RefusalCode.NO_QUORUM,
           "clusterId=%d has certified no batch after height=%d; responsiveVoterCount=%d,"
@@ -76,8 +77,8 @@ public final class WriteAvailability {
           chain.getConfiguration().getQuorumSize());
     }
     long unorderedNanos = getUnorderedNanos();
-    if (unorderedNanos > ORDERING_TIMEOUT_NANOS
-        || (unorderedNanos > IMPORT_TIMEOUT_NANOS && isCutOff(chain))) {
+    if (unorderedNanos > unorderedTimeoutNanos
+        || (unorderedNanos > quorumTimeoutNanos && isCutOff(chain))) {
       return Refusal.create(
           RefusalCode.NOT_ORDERED,
           "clusterId=%d is at height=%d, but a majority of clusters has ordered only height=%d",
@@ -105,7 +106,7 @@ public final class WriteAvailability {
       if (other != null && clusterId != own.getClusterId()) {
         long nextHeight = other.getTip().header().imports().getHeight(own.getClusterId()) + 1;
         if (nextHeight > own.getBaseHeight()
-            && getAgeNanos(own, nextHeight) <= IMPORT_TIMEOUT_NANOS) {
+            && getAgeNanos(own, nextHeight) <= quorumTimeoutNanos) {
           importerCount++;
         }
       }

@@ -46,6 +46,9 @@ public final class CoordinatorMonitor implements ChainListener {
   private static final long STABLE_TERM_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_BACKOFF_EXPONENT = 2;
 
+  /** Leaves a change of coordinator the time to end within the 10 s of promise P6. */
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
   private final SigningContext signing;
   private final PublicKey identityKey;
   private final ChainStore chains;
@@ -164,7 +167,10 @@ public final class CoordinatorMonitor implements ChainListener {
   private long selectTerm(Topology topology, long currentTerm, long nowNanos) {
     int clusterCount = topology.clusterIds().size();
     long unorderedNanos = Math.min(availability.getUnorderedNanos(), nowNanos - termStartNanos);
-    long timeoutNanos = orderingTimeoutNanos << backoffExponent;
+    // The backoff gives a new term the time to start, and ends once the term has ordered a cut.
+    boolean termStarted = executor.getExecutedCut().term() == currentTerm;
+    long timeoutNanos =
+        Math.min(orderingTimeoutNanos << (termStarted ? 0 : backoffExponent), MAX_TIMEOUT_NANOS);
     // A backlog that still drains is overload, which a change of coordinator would only add to.
     boolean draining = nowNanos - lastOrderedNanos < timeoutNanos - ORDERING_DELAY_NANOS;
     if (unorderedNanos > (draining ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)) {

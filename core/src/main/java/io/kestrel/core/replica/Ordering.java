@@ -71,7 +71,7 @@ final class Ordering {
     epochKeys = new EpochKeys(directory.getIdentityKey(), storage.epochKeys());
     availability =
         new WriteAvailability(
-            ledger, chains, state.executor, directory, coverage, environment.scheduler());
+            ledger, chains, state.executor, directory, coverage, settings, environment.scheduler());
     evidence =
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
     pacer = new BatchPacer(settings, directory);

@@ -1,6 +1,7 @@
 package io.kestrel.server.config;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
@@ -18,10 +19,17 @@ public record Tuning(
     boolean everyVoterChecks,
     WideAreaPayloads wideAreaPayloads,
     int verificationThreadCount) {
-  /** A cluster that certifies no batch for 2 s refuses writes, as one without a quorum does. */
   private static final int MAX_INTERVAL_MILLIS = 1_000;
 
-  private static final int MAX_TIMEOUT_MILLIS = 60_000;
+  /** A change of leader and one of coordinator must together end within the 10 s of promise P6. */
+  public static final int MAX_TIMEOUT_MILLIS = 3_000;
+
+  /** A correct leader needs an interval and an agreement to certify its next batch. */
+  private static final int MIN_LEADER_MARGIN_MILLIS = 100;
+
+  /** A correct coordinator needs an interval and three wide-area delays to order a batch. */
+  private static final int MIN_ORDERING_MARGIN_MILLIS = 400;
+
   private static final long MIN_BACKFILL_BYTES_PER_SECOND = 100_000;
   private static final long MAX_BACKFILL_BYTES_PER_SECOND = 100_000_000_000L;
   private static final int MAX_THREAD_COUNT = 256;
@@ -74,7 +82,9 @@ public record Tuning(
                 .readOrDefault(
                     defaults.wideAreaPayloads(), value -> value.getEnum(WideAreaPayloads.class)),
             table.getChild("verification_threads").getInt(1, MAX_THREAD_COUNT, defaultThreadCount));
-    tuning.checkLeaderTimeout();
+    tuning.checkMargin("leader_timeout_ms", tuning.leaderTimeoutNanos, MIN_LEADER_MARGIN_MILLIS);
+    tuning.checkMargin(
+        "ordering_timeout_ms", tuning.orderingTimeoutNanos, MIN_ORDERING_MARGIN_MILLIS);
     return tuning;
   }
 
@@ -83,14 +93,15 @@ public record Tuning(
         defaultNanos, value -> MILLISECONDS.toNanos(value.getInt(1, maxMillis)));
   }
 
-  /** A follower would otherwise replace a correct leader that is waiting for its next batch. */
-  private void checkLeaderTimeout() {
-    long intervalNanos = Math.max(batchIntervalNanos, heartbeatIntervalNanos);
-    if (leaderTimeoutNanos <= intervalNanos) {
-      long nanosPerMilli = MILLISECONDS.toNanos(1);
+  private void checkMargin(String key, long timeoutNanos, int marginMillis) {
+    long intervalMillis =
+        NANOSECONDS.toMillis(Math.max(batchIntervalNanos, heartbeatIntervalNanos));
+    long timeoutMillis = NANOSECONDS.toMillis(timeoutNanos);
+    if (timeoutMillis < intervalMillis + marginMillis) {
       throw new InputException(
-          "tuning.leader_timeout_ms=%d, expected more than batch_interval_ms and heartbeat_interval_ms (%d)"
-              .formatted(leaderTimeoutNanos / nanosPerMilli, intervalNanos / nanosPerMilli));
+          ("tuning.%s=%d, expected more than batch_interval_ms and heartbeat_interval_ms (%d) by at"
+                  + " least %d")
+              .formatted(key, timeoutMillis, intervalMillis, marginMillis));
     }
   }
 

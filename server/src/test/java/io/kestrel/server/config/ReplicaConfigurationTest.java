@@ -48,6 +48,9 @@ class ReplicaConfigurationTest {
           seed_adresses = []                     | unknown key seed_adresses, expected one of
           tuning.batch_interval = 5              | unknown key tuning.batch_interval
           tuning.batch_interval_ms = "5"         | tuning.batch_interval_ms="5", expected an integer
+          tuning.ordering_timeout_ms = 12000     | expected an integer from 1 to 3000
+          tuning.leader_timeout_ms = 3001        | expected an integer from 1 to 3000
+          tuning.ordering_timeout_ms = 600       | tuning.ordering_timeout_ms=600, expected more than
           tuning.heartbeat_interval_ms = 1001    | expected an integer from 1 to 1000
           tuning.heartbeat_interval_ms = 1000    | expected more than batch_interval_ms and heartbeat
           seed_addresses = ["lagos-2"]           | seed_addresses[0]="lagos-2", expected host:port

@@ -48,6 +48,7 @@ public final class Simulation {
   private final SimulatedOperator operator;
   private final SimulatedBanks banks;
   private double[][] roundTripsMillis = {};
+  private @Nullable Duration failoverTimeout;
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
   public Simulation(SimulationSettings settings) {
@@ -72,6 +73,12 @@ public final class Simulation {
     orderChecker = new OrderChecker(entryChecker::checkEntry);
     operator = new SimulatedOperator(this);
     banks = new SimulatedBanks(this, entryChecker);
+  }
+
+  /** Replaces the leader timeout and the ordering timeout of the replicas that start later. */
+  public Simulation setFailoverTimeout(Duration timeout) {
+    failoverTimeout = timeout;
+    return this;
   }
 
   /** Starts every replica, and runs until every replica knows the banks. */
@@ -295,8 +302,8 @@ public final class Simulation {
         pin,
         settings.batchInterval().toNanos(),
         defaults.heartbeatIntervalNanos(),
-        defaults.leaderTimeoutNanos(),
-        defaults.orderingTimeoutNanos(),
+        failoverTimeout == null ? defaults.leaderTimeoutNanos() : failoverTimeout.toNanos(),
+        failoverTimeout == null ? defaults.orderingTimeoutNanos() : failoverTimeout.toNanos(),
         defaults.backfillBytesPerSecond(),
         settings.everyVoterChecks(),
         settings.getPayloads(clusterId));

@@ -413,7 +413,13 @@ class RequestPoolTest {
             harness.executor,
             new AdmissionPolicy(0, harness.ledger),
             new WriteAvailability(
-                harness.ledger, harness.chains, harness.executor, directory, coverage, scheduler),
+                harness.ledger,
+                harness.chains,
+                harness.executor,
+                directory,
+                coverage,
+                settings,
+                scheduler),
             harness.storage.idIndex(),
             coverage,
             new RequestRouter(
