@@ -12,6 +12,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One fsync per batch](one-fsync-per-batch.md)
 - [Suspicions do not bind](non-binding-suspicions.md)
 - [Who checks a bank's signature](bank-signature-checks.md)
+- [Padding in batches](batch-padding.md)
 
 ## Global order and exchange
 

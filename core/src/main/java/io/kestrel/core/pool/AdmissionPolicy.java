@@ -3,7 +3,10 @@ package io.kestrel.core.pool;
 import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.RequestHeader;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -12,18 +15,28 @@ public final class AdmissionPolicy {
   /** Bounds how long a client waits before a missing transfer is provably not recorded. */
   public static final long MAX_LIFETIME_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
+  /** Lets a correct leader, which may execute a suspension later, finish what it has proposed. */
+  private static final long SUSPENSION_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Scheduler scheduler;
+
+  /** When this replica learned of each current suspension. */
+  private final Map<Integer, Long> suspensionNanosByBank = new HashMap<>();
+
   private final int clusterId;
   private final Ledger ledger;
 
-  public AdmissionPolicy(int clusterId, Ledger ledger) {
+  public AdmissionPolicy(int clusterId, Ledger ledger, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.clusterId = clusterId;
     this.ledger = ledger;
   }
 
   /**
-   * Returns the key that must have signed, or null if the bank is unknown or its home is elsewhere,
-   * or the key is unknown or revoked. Voters execute a revocation at different times, so a request
-   * may still be certified shortly after it; execution then fails its transfers.
+   * Returns the key that must have signed, or null if the bank is unknown, has its home elsewhere
+   * or has been suspended for a while, or the key is unknown or revoked. Voters execute a
+   * revocation at different times, so a request may still be certified shortly after it; execution
+   * then fails its transfers.
    */
   @Nullable PublicKey findSigningKey(RequestHeader request) {
     Bank bank = ledger.findBank(request.bankId());
@@ -31,7 +44,27 @@ public final class AdmissionPolicy {
       return null;
     }
     PublicKey key = bank.findKey(request.keyId());
-    return key == null || bank.isKeyRevoked(request.keyId()) ? null : key;
+    return key == null || bank.isKeyRevoked(request.keyId()) || hasGraceEnded(bank) ? null : key;
+  }
+
+  /** Notes the suspensions that have begun or ended. Called after commands have executed. */
+  void updateSuspensions() {
+    for (Bank bank : ledger.listBanks()) {
+      if (bank.suspended()) {
+        suspensionNanosByBank.putIfAbsent(bank.bankId(), scheduler.getMonotonicNanos());
+      } else {
+        suspensionNanosByBank.remove(bank.bankId());
+      }
+    }
+  }
+
+  private boolean hasGraceEnded(Bank bank) {
+    if (!bank.suspended()) {
+      return false;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    return nowNanos - suspensionNanosByBank.computeIfAbsent(bank.bankId(), _ -> nowNanos)
+        > SUSPENSION_GRACE_NANOS;
   }
 
   /** Returns why a client's request is refused at {@code chainTimeMillis}, or null. */

@@ -19,7 +19,6 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
@@ -40,6 +39,7 @@ public final class ControlRecordPool implements ChainListener {
   private final SigningContext signing;
   private final ChainStore chains;
   private final Ledger ledger;
+  private final CommandSlots slots;
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final VerificationBudgets budgets;
@@ -58,6 +58,7 @@ public final class ControlRecordPool implements ChainListener {
       SigningContext signing,
       ChainStore chains,
       Ledger ledger,
+      CommandSlots slots,
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       VerificationBudgets budgets,
@@ -65,12 +66,17 @@ public final class ControlRecordPool implements ChainListener {
     this.signing = signing;
     this.chains = chains;
     this.ledger = ledger;
+    this.slots = slots;
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.budgets = budgets;
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
+  }
+
+  public CommandSlots getCommandSlots() {
+    return slots;
   }
 
   /** Sets the task that runs whenever a record has arrived. */
@@ -111,7 +117,7 @@ public final class ControlRecordPool implements ChainListener {
     return new ControlMessage(
         commands.listOldest(Payload.MAX_COMMAND_COUNT),
         complaints.selectEffective(chain.getTip(), networkEpoch),
-        nonces.listOldest(Configuration.MAX_VOTER_COUNT));
+        nonces.listOldest(chain.getConfiguration().voters().size()));
   }
 
   /** Returns when the oldest record that a batch should hold arrived, or {@link Long#MAX_VALUE}. */
@@ -145,6 +151,10 @@ public final class ControlRecordPool implements ChainListener {
     commands.removeAll(payload.commands());
     // A liar can have any cluster certify a nonce, but only the own chain's allows voting.
     if (chain.getClusterId() == chains.getOwnClusterId()) {
+      if (!payload.commands().isEmpty()) {
+        slots.addCertified(payload.commands(), chain.getHeight());
+        commands.removeIf(command -> slots.isCertified(CommandSlots.decodeSlot(command)));
+      }
       nonces.removeAll(payload.nonces());
       if (ownNonce != null && payload.nonces().contains(ownNonce)) {
         ownNonce = null;
@@ -183,7 +193,7 @@ public final class ControlRecordPool implements ChainListener {
       if (commands.hasCapacityFor(command, sender)) {
         chargeSignatures(
             sender, Math.min(command.bytes().length / Signature.SIZE, OperatorSet.MAX_KEY_COUNT));
-        if (ledger.findCommandError(command) == null) {
+        if (isFirstForFreeSlot(command)) {
           commands.add(command, sender, nowNanos);
         }
       }
@@ -201,6 +211,15 @@ public final class ControlRecordPool implements ChainListener {
       }
     }
     changeListener.run();
+  }
+
+  /** Otherwise a peer could have a correct leader order any number of variants of a command. */
+  private boolean isFirstForFreeSlot(EncodedCommand command) {
+    CommandSlots.Slot slot = slots.findFreeSlot(command);
+    return slot != null
+        && commands.listOldest(Integer.MAX_VALUE).stream()
+            .map(CommandSlots::decodeSlot)
+            .noneMatch(slot::equals);
   }
 
   /** A valid record is charged too, since a peer can repeat it or sign any number of them. */

@@ -230,7 +230,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         return selected;
       }
       if (isProposable(pending)
-          && !isKeyRevoked(pending)
+          && !isSignerBarred(pending)
           && pending.request.getHeader().expiryMillis() >= timestampMillis) {
         MarkedRequest marked =
             new MarkedRequest(pending.request, markDuplicates(pending, batchKeys));
@@ -295,6 +295,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   @Override
   public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
+    if (!payload.commands().isEmpty()) {
+      admission.updateSuspensions();
+    }
     if (header.clusterId() == chains.getOwnClusterId()) {
       recentIds.indexExecuted(header.height(), firstPosition);
       Iterator<PendingRequest> oldest = table.getAll().iterator();
@@ -402,7 +405,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return pending.state != PendingRequest.State.CHECKING
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)
-            || isKeyRevoked(pending)
+            || isSignerBarred(pending)
             || !hasNewTransfer(pending));
   }
 
@@ -428,7 +431,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         || recentIds.contains(pending.keys.get(index));
   }
 
-  private boolean isKeyRevoked(PendingRequest pending) {
+  private boolean isSignerBarred(PendingRequest pending) {
     return admission.findSigningKey(pending.request.getHeader()) == null;
   }
 

@@ -41,9 +41,11 @@ public final class ProposalValidator {
   private final RequestAttestations attestations;
   private final EpochChangeRules epochChanges;
   private final ClusterClock clock;
+  private final PaddingRules padding;
 
   public ProposalValidator(
       SigningContext signing,
+      PaddingRules padding,
       ImportRules importRules,
       CutExecutor executor,
       Ledger ledger,
@@ -53,6 +55,7 @@ public final class ProposalValidator {
       EpochChangeRules epochChanges,
       ClusterClock clock) {
     this.signing = signing;
+    this.padding = padding;
     this.importRules = importRules;
     this.executor = executor;
     this.ledger = ledger;
@@ -108,6 +111,7 @@ public final class ProposalValidator {
     return checkInOrder(
         attestations.createCheck(
             batch.getHeaderHash(), payload.requests(), configuration, leader, ownCheck),
+        padding.createCheck(payload, configuration, leader),
         () -> clock.verifyTimestamp(header.timestampMillis(), chain),
         () -> verifyMergeFields(header, parent, complainedTerm, payload.importHashes()),
         () -> next == null || verifyNextConfiguration(next, configuration));

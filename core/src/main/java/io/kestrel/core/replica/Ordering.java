@@ -10,6 +10,7 @@ import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.CheckerSelection;
+import io.kestrel.core.pool.CommandSlots;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
@@ -23,6 +24,7 @@ import io.kestrel.core.proposal.EpochKeys;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LeaderMonitor;
 import io.kestrel.core.proposal.LocalAgreement;
+import io.kestrel.core.proposal.PaddingRules;
 import io.kestrel.core.proposal.ProposalValidator;
 import io.kestrel.core.proposal.RequestAttestations;
 import io.kestrel.core.runtime.Environment;
@@ -80,7 +82,15 @@ final class Ordering {
     requests = createRequestPool(storage.idIndex(), coverage, checkers);
     controlRecords =
         new ControlRecordPool(
-            signing, chains, ledger, directory, this::findLeader, state.budgets, environment);
+            signing,
+            chains,
+            ledger,
+            new CommandSlots(
+                ledger, () -> state.executor.getExecutedHeight(chains.getOwnClusterId())),
+            directory,
+            this::findLeader,
+            state.budgets,
+            environment);
     agreement =
         createAgreement(
             fetcher, coverage, new EpochChangeRules(ledger, directory, endedKeysErased));
@@ -129,7 +139,7 @@ final class Ordering {
         signing,
         state.chains,
         state.executor,
-        new AdmissionPolicy(settings.clusterId(), state.ledger),
+        new AdmissionPolicy(settings.clusterId(), state.ledger, environment.scheduler()),
         availability,
         idIndex,
         coverage,
@@ -154,6 +164,8 @@ final class Ordering {
     ProposalValidator validator =
         new ProposalValidator(
             signing,
+            new PaddingRules(
+                state.ledger, controlRecords.getCommandSlots(), environment.scheduler()),
             new ImportRules(state.chains),
             state.executor,
             state.ledger,

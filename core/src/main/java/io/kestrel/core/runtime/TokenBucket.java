@@ -46,10 +46,16 @@ public final class TokenBucket {
 
   /** Takes one token if the bucket holds a whole one, and returns whether it did. */
   public boolean tryAcquire() {
+    return tryAcquire(1);
+  }
+
+  /** Takes {@code tokenCount} tokens if the bucket holds them all, and returns whether it did. */
+  public boolean tryAcquire(int tokenCount) {
     boolean available =
-        scheduler.getMonotonicNanos() - emptyAtNanos >= NANOS_PER_SECOND / tokensPerSecond;
+        scheduler.getMonotonicNanos() - emptyAtNanos
+            >= tokenCount * NANOS_PER_SECOND / tokensPerSecond;
     if (available) {
-      charge(1);
+      charge(tokenCount);
     }
     return available;
   }

@@ -27,13 +27,13 @@ final class BatchEditor {
   long timestampMillis;
   ChainHeights imports;
   MergeFields merge;
-  private final List<EncodedCommand> commands;
+  final List<EncodedCommand> commands;
   private final BatchHeader original;
 
   BatchEditor(Batch batch) {
     Payload payload = batch.decodePayload();
     requests = new ArrayList<>(payload.requests());
-    commands = payload.commands();
+    commands = new ArrayList<>(payload.commands());
     complaints = new ArrayList<>(payload.complaints());
     nonces = new ArrayList<>(payload.nonces());
     importHashes = new ArrayList<>(payload.importHashes());

@@ -7,6 +7,7 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.Complaint;
 import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.RestartNonce;
@@ -57,6 +58,9 @@ class InvalidProposalTest {
     FORGED_BANK_SIGNATURE_IN_LARGE_BATCH("has an invalid signature"),
     BANK_OF_ANOTHER_REGION(NO_REJECTION),
     REVOKED_KEY(NO_REJECTION),
+    REQUEST_WITH_ONLY_DUPLICATES("has only duplicates"),
+    TOO_MANY_NONCES("nonceCount="),
+    MALFORMED_COMMANDS(NO_REJECTION),
     REPLAYED_REQUEST("has duplicate marks"),
     REQUEST_TWICE_IN_BATCH("has duplicate marks"),
     NEW_TRANSFER_MARKED_DUPLICATE("has duplicate marks"),
@@ -112,6 +116,23 @@ class InvalidProposalTest {
   }
 
   @Test
+  void votersStopPreparingRequestsOfASuspendedBank() {
+    startNetwork();
+    var suspension = List.of(new RegistryOperation.SuspendBank(SECOND_HOME_BANK));
+    simulation.await(
+        "a suspension", simulation.getOperator().submit(Scope.NETWORK, suspension), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    // This defect is a valid request of the second bank.
+    liar.substituteProposal(batch -> addDefect(Defect.REVOKED_KEY, batch));
+    simulation.runUntil("the defective proposal", liar::hasSubstituted, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(liar.getSubstituteVoteCount()).isZero();
+    simulation.getBanks().awaitReceipts(List.of(1), TIMEOUT);
+  }
+
+  @Test
   void votersPrepareTheSameKindOfBatchWithoutADefect() {
     startNetwork();
 
@@ -149,6 +170,10 @@ class InvalidProposalTest {
         editor.complaints.addAll(Collections.nCopies(2, new Complaint(0, 1, signature)));
         editor.merge = new MergeFields(0, 0, 1, merge.acceptedCut(), merge.parentCut());
       }
+      case TOO_MANY_NONCES -> editor.nonces.addAll(Collections.nCopies(5, new RestartNonce(1, 1)));
+      case MALFORMED_COMMANDS ->
+          editor.commands.addAll(
+              Collections.nCopies(3, new EncodedCommand(new byte[EncodedCommand.MAX_SIZE_BYTES])));
       case WRONG_TERM ->
           editor.merge = new MergeFields(0, 3, 0, merge.acceptedCut(), merge.parentCut());
       case MISSING_IMPORTS -> editor.imports = ChainHeights.EMPTY;
@@ -207,6 +232,12 @@ class InvalidProposalTest {
                   key));
       case REPLAYED_REQUEST ->
           List.of(new MarkedRequest(liar.getObserver().findCertifiedRequest(), new BitSet()));
+      case REQUEST_WITH_ONLY_DUPLICATES -> {
+        Request certified = liar.getObserver().findCertifiedRequest();
+        BitSet duplicates = new BitSet();
+        duplicates.set(0, certified.getTransferCount());
+        yield List.of(new MarkedRequest(certified, duplicates));
+      }
       case REQUEST_TWICE_IN_BATCH -> Collections.nCopies(2, valid.get());
       case NEW_TRANSFER_MARKED_DUPLICATE ->
           List.of(new MarkedRequest(valid.get().request(), BitSet.valueOf(new long[] {1})));

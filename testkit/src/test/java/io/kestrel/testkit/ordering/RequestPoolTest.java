@@ -411,7 +411,7 @@ class RequestPoolTest {
             signing,
             harness.chains,
             harness.executor,
-            new AdmissionPolicy(0, harness.ledger),
+            new AdmissionPolicy(0, harness.ledger, scheduler),
             new WriteAvailability(
                 harness.ledger,
                 harness.chains,
