@@ -83,7 +83,7 @@ final class NetworkMonitor {
     }
     history.sort(Comparator.comparingLong(EpochView::position).reversed());
     return new NetworkView(
-        genesis.getName(),
+        genesis.getBaseName(),
         genesis.getNetworkId(),
         regions,
         history.stream().limit(HISTORY_ROW_COUNT).toList());

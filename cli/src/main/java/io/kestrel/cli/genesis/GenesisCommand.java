@@ -14,6 +14,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.config.GenesisFile;
@@ -167,7 +168,10 @@ public final class GenesisCommand implements Callable<Integer> {
                   voters));
         });
     return new Genesis(
-        name, new SnapshotInterval(snapshotEntryCount, snapshotMillis), networkOperators, clusters);
+        Genesis.formatName(name, RulesVersions.LATEST),
+        new SnapshotInterval(snapshotEntryCount, snapshotMillis),
+        networkOperators,
+        clusters);
   }
 
   private SequencedMap<String, List<GenesisVoter>> readVoters() {

@@ -3,7 +3,6 @@ package io.kestrel.core.ledger;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * What the ledger knows of one cluster. Only this package changes an instance, and only before it
  * publishes it, so callers may keep one and read it on any thread.
  */
-public final class ClusterState implements Encodable {
+public final class ClusterState {
   public static final int NO_SUCCESSOR = -1;
 
   static final int MAX_PENDING_CHANGE_COUNT = 64;
@@ -65,7 +64,7 @@ public final class ClusterState implements Encodable {
     return state;
   }
 
-  static ClusterState decode(ByteReader reader) {
+  static ClusterState decode(ByteReader reader, int formatVersion) {
     ClusterState state =
         new ClusterState(
             reader.readShort(),
@@ -79,7 +78,8 @@ public final class ClusterState implements Encodable {
     state.epochStartPosition = reader.readLong();
     state.successorId = reader.readInt();
     state.retirementPosition = reader.readLong();
-    state.members.addAll(reader.readList(MAX_MEMBER_COUNT, MemberState::decode));
+    state.members.addAll(
+        reader.readList(MAX_MEMBER_COUNT, source -> MemberState.decode(source, formatVersion)));
     state.pendingChanges.addAll(reader.readList(MAX_PENDING_CHANGE_COUNT, PendingChange::decode));
     return state;
   }
@@ -236,12 +236,13 @@ public final class ClusterState implements Encodable {
     return members.stream().filter(condition).findFirst().orElse(null);
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
+  void encode(ByteWriter writer, int formatVersion) {
     writer.writeShort(clusterId).writeString(name).writeString(engineName).write(operatorState);
     writer.writeEnum(status).writeOptional(firstConfiguration).writeOptional(configuration);
     writer.writeOptional(decidedConfiguration).writeLong(epochStartPosition);
     writer.writeInt(successorId).writeLong(retirementPosition);
-    writer.writeList(members).writeList(pendingChanges);
+    writer.writeInt(members.size());
+    members.forEach(member -> member.encode(writer, formatVersion));
+    writer.writeList(pendingChanges);
   }
 }

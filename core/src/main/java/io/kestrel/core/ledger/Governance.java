@@ -2,7 +2,6 @@ package io.kestrel.core.ledger;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.SignatureScheme;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import java.util.ArrayList;
@@ -21,13 +21,14 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operators, clusters and topologies. A published instance never changes: a change edits a
- * {@link #createDraft draft}, which then replaces it or is discarded. That makes commands atomic
- * and snapshots free.
+ * The rules version, operators, clusters and topologies. A published instance never changes: a
+ * change edits a {@link #createDraft draft}, which then replaces it or is discarded. That makes
+ * commands atomic and snapshots free.
  */
-final class Governance implements Encodable {
+final class Governance {
   private static final int MAX_CLUSTER_COUNT = RegionOperation.MAX_CLUSTER_ID + 1;
 
+  private int rulesVersion;
   private OperatorState networkOperators;
 
   /** Indexed by cluster ID, so an ID is never reused. */
@@ -39,9 +40,11 @@ final class Governance implements Encodable {
   private final BitSet editedClusterIds = new BitSet();
 
   private Governance(
+      int rulesVersion,
       OperatorState networkOperators,
       List<ClusterState> clusters,
       List<NetworkEpoch> networkEpochs) {
+    this.rulesVersion = rulesVersion;
     this.networkOperators = networkOperators;
     this.clusters = new ArrayList<>(clusters);
     this.networkEpochs = new ArrayList<>(networkEpochs);
@@ -54,20 +57,30 @@ final class Governance implements Encodable {
       clusters.add(ClusterState.createFromGenesis(cluster, configuration));
     }
     return new Governance(
+        genesis.getRulesVersion(),
         OperatorState.createInitial(genesis.getOperators()),
         clusters,
         List.of(new NetworkEpoch(genesis.getTopology(), Entry.NO_POSITION)));
   }
 
-  static Governance decode(ByteReader reader) {
+  static Governance decode(ByteReader reader, int formatVersion) {
     return new Governance(
+        formatVersion >= 2 ? reader.readShort() : RulesVersions.V1,
         OperatorState.decode(reader),
-        reader.readList(MAX_CLUSTER_COUNT, ClusterState::decode),
+        reader.readList(MAX_CLUSTER_COUNT, source -> ClusterState.decode(source, formatVersion)),
         reader.readList(2 * MAX_CLUSTER_COUNT, NetworkEpoch::decode));
   }
 
   Governance createDraft() {
-    return new Governance(networkOperators, clusters, networkEpochs);
+    return new Governance(rulesVersion, networkOperators, clusters, networkEpochs);
+  }
+
+  int getRulesVersion() {
+    return rulesVersion;
+  }
+
+  void setRulesVersion(int newVersion) {
+    rulesVersion = newVersion;
   }
 
   List<ClusterState> getClusters() {
@@ -186,8 +199,12 @@ final class Governance implements Encodable {
         Configuration.MAX_VOTER_COUNT);
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
-    writer.write(networkOperators).writeList(clusters).writeList(networkEpochs);
+  void encode(ByteWriter writer, int formatVersion) {
+    if (formatVersion >= 2) {
+      writer.writeShort(rulesVersion);
+    }
+    writer.write(networkOperators).writeInt(clusters.size());
+    clusters.forEach(cluster -> cluster.encode(writer, formatVersion));
+    writer.writeList(networkEpochs);
   }
 }

@@ -148,6 +148,11 @@ public final class Ledger {
     return size;
   }
 
+  /** Returns the version of the rules under which the next entry executes. */
+  public int getRulesVersion() {
+    return governance.getRulesVersion();
+  }
+
   public @Nullable Account findAccount(long number) {
     int row = registry.accounts.rows.findRow(number);
     return row == RowTable.NO_ROW ? null : registry.getAccount(row);

@@ -52,7 +52,7 @@ public final class MemberState implements Encodable {
     return new MemberState(member, MemberRole.LEARNER, position);
   }
 
-  static MemberState decode(ByteReader reader) {
+  static MemberState decode(ByteReader reader, int formatVersion) {
     MemberState state =
         new MemberState(
             Member.decode(reader),
@@ -121,6 +121,10 @@ public final class MemberState implements Encodable {
 
   @Override
   public void encode(ByteWriter writer) {
+    encode(writer, LedgerSnapshot.VERSION);
+  }
+
+  void encode(ByteWriter writer, int formatVersion) {
     writer.write(member).writeEnum(role).writeLong(nextSequence);
     writer.writeBoolean(ready).writeBoolean(complete).writeBoolean(signingKeyLost);
     writer.writeList(epochKeys).writeLong(rekeyBudgetFullMillis).writeLong(keysRefusedUntilMillis);

@@ -32,6 +32,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
@@ -67,6 +68,10 @@ final class LedgerDriver {
 
   /** Starts three regions. Frankfurt's voters are f0, f1, ...; the others have l0-l3 and s0-s3. */
   LedgerDriver(int frankfurtVoterCount) {
+    this(frankfurtVoterCount, RulesVersions.LATEST);
+  }
+
+  LedgerDriver(int frankfurtVoterCount, int rulesVersion) {
     List<GenesisCluster> clusters = new ArrayList<>();
     for (String region : REGIONS) {
       List<GenesisVoter> voters =
@@ -78,7 +83,11 @@ final class LedgerDriver {
       clusters.add(new GenesisCluster(region, "linear", operators, voters));
     }
     genesis =
-        new Genesis("test", SnapshotInterval.DEFAULT, createOperators(Scope.NETWORK), clusters);
+        new Genesis(
+            Genesis.formatName("test", rulesVersion),
+            SnapshotInterval.DEFAULT,
+            createOperators(Scope.NETWORK),
+            clusters);
     signing = new SigningContext(SCHEME, genesis.getNetworkId());
     ledger =
         new Ledger(

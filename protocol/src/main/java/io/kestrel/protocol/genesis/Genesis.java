@@ -11,14 +11,24 @@ import io.kestrel.protocol.membership.Configuration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * The trust anchor of a network. Its hash is the network ID, which every signature covers. The ID
  * of a first cluster is its index in the coordinator preference order. Immutable.
+ *
+ * <p>A name that ends in {@code .rules-N} starts the ledger under rules version N, and any other
+ * under version 1. The version has no field of its own, because clients execute no rules and must
+ * read the genesis of a network that is newer than they are.
  */
 public final class Genesis implements Encodable {
   public static final int VERSION = 1;
+
+  private static final String RULES_SEPARATOR = ".rules-";
+  private static final Pattern RULES_SUFFIX =
+      Pattern.compile(Pattern.quote(RULES_SEPARATOR) + "([1-9][0-9]{0,3})$");
 
   private final String name;
   private final SnapshotInterval snapshotInterval;
@@ -49,6 +59,11 @@ public final class Genesis implements Encodable {
             .mapToObj(clusterId -> clusters.get(clusterId).createConfiguration(clusterId))
             .toList();
     this.networkId = Hash.compute(Domain.GENESIS, toBytes());
+  }
+
+  /** Returns the name that starts the network {@code baseName} under {@code rulesVersion}. */
+  public static String formatName(String baseName, int rulesVersion) {
+    return baseName + RULES_SEPARATOR + rulesVersion;
   }
 
   public static Genesis decode(ByteReader reader) {
@@ -96,6 +111,17 @@ public final class Genesis implements Encodable {
 
   public String getName() {
     return name;
+  }
+
+  /** Returns the name without its rules version. */
+  public String getBaseName() {
+    return RULES_SUFFIX.matcher(name).replaceFirst("");
+  }
+
+  /** Returns the rules version at position 0. */
+  public int getRulesVersion() {
+    Matcher suffix = RULES_SUFFIX.matcher(name);
+    return suffix.find() ? Integer.parseInt(suffix.group(1)) : RulesVersions.V1;
   }
 
   public SnapshotInterval getSnapshotInterval() {

@@ -10,6 +10,7 @@ import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisVoter;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.testkit.fixture.SeededNetwork;
@@ -52,6 +53,11 @@ public final class Simulation {
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
   public Simulation(SimulationSettings settings) {
+    this(settings, RulesVersions.LATEST);
+  }
+
+  /** Creates a network whose genesis has {@code rulesVersion}. */
+  public Simulation(SimulationSettings settings, int rulesVersion) {
     this.settings = settings;
     random = new SplittableRandom(settings.seed());
     keys = new SeededNetwork(FastSignatureScheme.INSTANCE, settings.seed());
@@ -68,7 +74,8 @@ public final class Simulation {
                         .map(replica -> keys.createVoter(replica.getMember()))
                         .toList()));
     genesis =
-        keys.createGenesis(votersByRegion, settings::getEngineName, settings.snapshotInterval());
+        keys.createGenesis(
+            votersByRegion, settings::getEngineName, settings.snapshotInterval(), rulesVersion);
     entryChecker = new EntryChecker(genesis);
     orderChecker = new OrderChecker(entryChecker::checkEntry);
     operator = new SimulatedOperator(this);
