@@ -17,7 +17,8 @@ public abstract sealed class AccountReader extends PrincipalClient
 
   /** Reads an account's current balance, in minor units. */
   public final CompletableFuture<Verified<BalanceStatement>> getBalance(long accountId) {
-    return runRead(callContext -> core.getReads().readBalance(callContext, accountId));
+    return runRead(
+        (callContext, head) -> core.getReads().readBalance(callContext, head, accountId));
   }
 
   /** Reads one entry. This also proves an old receipt again, under the current voters. */
@@ -34,7 +35,8 @@ public abstract sealed class AccountReader extends PrincipalClient
       long firstPosition, int maxCount) {
     requirePosition("firstPosition", firstPosition);
     ClientSettings.requireInRange("maxCount", maxCount, 1, ProvenRange.MAX_ENTRY_COUNT);
-    return runRead(callContext -> core.getReads().readRange(callContext, firstPosition, maxCount));
+    return runRead(
+        (callContext, head) -> core.getReads().readRange(callContext, firstPosition, maxCount));
   }
 
   /**
@@ -49,9 +51,9 @@ public abstract sealed class AccountReader extends PrincipalClient
     requirePosition("endPosition", endPosition);
     requireStatementSize(maxCount);
     return runRead(
-        callContext ->
+        (callContext, head) ->
             core.getReads()
-                .readBalance(callContext, accountId)
+                .readBalance(callContext, head, accountId)
                 .thenCompose(
                     balance ->
                         new StatementWalk(
@@ -68,23 +70,15 @@ public abstract sealed class AccountReader extends PrincipalClient
       AccountStatement statement, int maxCount) {
     requireStatementSize(maxCount);
     return runRead(
-        callContext ->
-            core.getReads()
-                .readCheckpoint(callContext)
-                .thenCompose(
-                    head ->
-                        new StatementWalk(
-                                core.getReads(),
-                                callContext,
-                                statement,
-                                statement.getFirstPosition(),
-                                maxCount)
-                            .walk(core.getScheduler(), head.checkpoint())));
+        (callContext, head) ->
+            new StatementWalk(
+                    core.getReads(), callContext, statement, statement.getFirstPosition(), maxCount)
+                .walk(core.getScheduler(), head));
   }
 
   final CompletableFuture<Verified<Optional<TransferReceipt>>> findBankTransfer(
       int bankId, UUID id) {
-    return runRead(callContext -> core.getReads().findTransfer(callContext, bankId, id));
+    return runRead((callContext, head) -> core.getReads().findTransfer(callContext, bankId, id));
   }
 
   final Feed openBankFeed(int bankId, long firstPosition) {
@@ -94,6 +88,7 @@ public abstract sealed class AccountReader extends PrincipalClient
             core.getScheduler(),
             core.getRouter(),
             core.getReads(),
+            () -> core.saveStateBefore(true),
             this::getPrincipal,
             bankId,
             firstPosition);

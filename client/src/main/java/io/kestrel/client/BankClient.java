@@ -35,7 +35,20 @@ public final class BankClient extends AccountReader {
    * time may be recorded in any order.
    */
   public CompletableFuture<Outcome> submit(Transfer transfer) {
-    return core.getSubmitter().submit(bank, requireNonNull(transfer, "transfer"), timeoutNanos);
+    return submitTransfer(transfer, /* isResubmission= */ false);
+  }
+
+  /**
+   * Submits a transfer that a client with another state, or with none, may have sent before. The
+   * outcome is unknown wherever that of {@link #submit} would be refused.
+   */
+  public CompletableFuture<Outcome> resubmit(Transfer transfer) {
+    return submitTransfer(transfer, /* isResubmission= */ true);
+  }
+
+  private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
+    return core.getSubmitter()
+        .submit(bank, requireNonNull(transfer, "transfer"), timeoutNanos, isResubmission);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ final class BankQueue {
     minTimeoutNanos = Math.min(minTimeoutNanos, submission.getTimeoutNanos());
   }
 
+  /** Returns a submission to the queue, ahead of the newer ones. */
+  void requeueSubmission(Submission submission) {
+    submissions.addFirst(submission);
+  }
+
   int getSize() {
     return submissions.size();
   }
@@ -107,17 +113,22 @@ final class BankQueue {
   }
 
   void refuseAll(Failure failure) {
-    takeSubmissions(Integer.MAX_VALUE).forEach(submission -> submission.refuse(failure));
+    takeAllSubmissions().forEach(submission -> submission.refuse(failure));
+  }
+
+  List<Submission> takeAllSubmissions() {
+    List<Submission> taken = takeSubmissions(Integer.MAX_VALUE);
     cancelIdleCheck();
+    return taken;
   }
 
   /** Refuses the transfers that have waited too long for the {@link RequestWindow}. */
-  void shedBacklog(long nowNanos, Outcome refused) {
+  void shedBacklog(long nowNanos, Consumer<Submission> refuse) {
     while (!submissions.isEmpty()
         && submissions.element().getAgeNanos(nowNanos)
             > (isOverloaded ? MAX_OVERLOAD_WAIT_NANOS : MAX_WAIT_NANOS)) {
       isOverloaded = true;
-      submissions.remove().finish(refused);
+      refuse.accept(submissions.remove());
     }
   }
 
@@ -157,11 +168,15 @@ final class BankQueue {
 
   /**
    * Returns whether a voter of {@code session} has accepted the current key for writes. If not, a
-   * check is running: it calls {@code onAdmitted}, or refuses the queue once f + 1 voters agree.
+   * check is running: it calls {@code onAdmitted}, or {@code onRejected} once f + 1 voters agree.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   boolean checkAdmission(
-      Scheduler scheduler, Router router, ClusterSession session, Runnable onAdmitted) {
+      Scheduler scheduler,
+      Router router,
+      ClusterSession session,
+      Runnable onAdmitted,
+      Consumer<Failure> onRejected) {
     Principal current = principal;
     if (session.equals(checkedSession) && current.equals(checkedPrincipal)) {
       return runningCheck == null;
@@ -186,7 +201,7 @@ final class BankQueue {
                 runningCheck = null;
                 onAdmitted.run();
               } else {
-                refuseAll(Failures.fromThrowable(failure));
+                onRejected.accept(Failures.fromThrowable(failure));
               }
             });
     return false;

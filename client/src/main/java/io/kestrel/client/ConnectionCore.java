@@ -10,6 +10,7 @@ import io.kestrel.client.session.Router;
 import io.kestrel.client.session.SessionEnvironment;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
+import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ErrorCode;
@@ -90,11 +91,19 @@ final class ConnectionCore {
             seedAddresses,
             runtime.workerExecutor(),
             this::execute);
+    OutcomeReporter reporter =
+        new OutcomeReporter(
+            trustedState,
+            stateStore == null ? SentIds.createInMemory() : stateStore.getSentIds(),
+            statistics);
+    RefusalCheck refusals = new RefusalCheck(scheduler, router, trustedState, reporter);
+    RequestResolver resolver = new RequestResolver(scheduler, trustedState, reporter, refusals);
     RequestTracker tracker =
         new RequestTracker(
-            scheduler, signing, router, trustedState, statistics, settings.requestLifetime());
-    submitter = new Submitter(scheduler, this::execute, router, tracker, settings);
-    reads = new LedgerReads(scheduler, router, trustedState);
+            scheduler, signing, router, reporter, resolver, statistics, settings.requestLifetime());
+    submitter =
+        new Submitter(scheduler, this::execute, router, tracker, reporter, refusals, settings);
+    reads = new LedgerReads(environment, router, trustedState);
     exporter = new ProofExporter(scheduler, signing, genesis, router, trustedState);
   }
 
@@ -274,6 +283,7 @@ final class ConnectionCore {
           submitter.close();
           calls.forEach(call -> call.completeExceptionally(new KestrelException(Failures.CLOSED)));
           router.close();
+          trustedState.close();
           onClosed.run();
         });
   }

@@ -21,15 +21,24 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Waits for the next entries. At the client's timeout it completes with none if the feed is up to
-   * date, and otherwise fails; it may be called again either way. One call may be open at a time.
+   * Waits for the next entries. At the client's timeout it completes with none if a current ledger
+   * has no more, and otherwise fails; it may be called again either way. One call of the feed may
+   * be open at a time.
    */
   public CompletableFuture<List<TransferReceipt>> readNext() {
     return core.runCall(
         new CallContext(client::getPrincipal),
         client.getTimeout(),
-        reader::readNext,
+        callContext -> reader.readNext(callContext, client.getTimeout().toNanos()),
         () -> reader.isUpToDate() ? Optional.of(List.of()) : Optional.empty());
+  }
+
+  /**
+   * Returns the next entries without waiting for new ones. An empty answer is the end of the feed
+   * in the answer's ledger, which may be stale.
+   */
+  public CompletableFuture<Verified<List<TransferReceipt>>> readAvailable() {
+    return client.runCall(reader::readAvailable);
   }
 
   @Override

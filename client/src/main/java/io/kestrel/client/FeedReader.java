@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.session.Attempt;
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.CallFailedException;
@@ -14,7 +16,9 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.Subscribe;
 import io.kestrel.protocol.api.Unsubscribe;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Receipt;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +36,13 @@ final class FeedReader {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_BACKLOG_PROBE_COUNT = 8;
+  private static final long END_CHECK_NANOS =
+      FreshnessCheck.CONFIRMATION_TIMEOUT_NANOS + PROBE_INTERVAL_NANOS;
 
   private final Scheduler scheduler;
   private final Router router;
   private final LedgerReads reads;
+  private final Supplier<CompletableFuture<?>> saveState;
   private final Supplier<Principal> principal;
   private final int bankId;
   private final EntryList.Bank list;
@@ -47,23 +54,32 @@ final class FeedReader {
   private int probeCount;
   private CallContext probe;
   private long probedPosition = Entry.NO_POSITION;
-  private boolean isReachable;
   private boolean isClosed;
+
+  /** Entries that have left the buffer, and wait for a save of the state or for the next call. */
+  private List<TransferReceipt> page = List.of();
+
+  private boolean isSaving;
 
   // The application's open readNext call.
   private @Nullable CallContext readContext;
+  private boolean waitsForEntries;
+  private @Nullable Verified<?> end;
+  private Cancellable endTimer = () -> {};
   private CompletableFuture<List<TransferReceipt>> readResult = new CompletableFuture<>();
 
   FeedReader(
       Scheduler scheduler,
       Router router,
       LedgerReads reads,
+      Supplier<CompletableFuture<?>> saveState,
       Supplier<Principal> principal,
       int bankId,
       long firstPosition) {
     this.scheduler = scheduler;
     this.router = router;
     this.reads = reads;
+    this.saveState = saveState;
     this.principal = principal;
     this.bankId = bankId;
     this.list = new EntryList.Bank(bankId);
@@ -72,37 +88,135 @@ final class FeedReader {
     this.probe = new CallContext(principal);
   }
 
-  /** Returns whether the latest probe was answered and no entry is known to be missing. */
+  /** Returns whether the open call has found the end of the feed in a current ledger. */
   boolean isUpToDate() {
-    return isReachable && buffer.findMissingPosition() == Entry.NO_POSITION;
+    return end != null
+        && !end.freshness().isStale()
+        && page.isEmpty()
+        && buffer.findMissingPosition() == Entry.NO_POSITION;
   }
 
-  CompletableFuture<List<TransferReceipt>> readNext(CallContext callContext) {
+  CompletableFuture<List<TransferReceipt>> readNext(CallContext callContext, long timeoutNanos) {
+    CompletableFuture<List<TransferReceipt>> result = startRead(callContext, true);
+    deliverEntries();
+    if (!result.isDone()) {
+      // A push usually ends the call first, so the end is checked as late as the timeout allows.
+      long delayNanos = Math.max(timeoutNanos / 4, timeoutNanos - END_CHECK_NANOS);
+      endTimer = scheduler.schedule(delayNanos, () -> findEnd(callContext));
+    }
+    return result;
+  }
+
+  CompletableFuture<Verified<List<TransferReceipt>>> readAvailable(CallContext callContext) {
+    CompletableFuture<List<TransferReceipt>> result = startRead(callContext, false);
+    findEnd(callContext);
+    return result.thenApply(
+        entries -> {
+          Verified<?> answer = requireNonNull(end);
+          TransferReceipt last = entries.isEmpty() ? null : entries.get(entries.size() - 1);
+          Checkpoint checkpoint =
+              last == null || last.getPosition() < answer.checkpoint().size()
+                  ? answer.checkpoint()
+                  : last.getProof().checkpoint().statement();
+          return new Verified<>(entries, checkpoint, answer.freshness());
+        });
+  }
+
+  private CompletableFuture<List<TransferReceipt>> startRead(
+      CallContext callContext, boolean waits) {
     if (isClosed) {
       throw new CallFailedException(ErrorCode.CONNECTION_CLOSED, "the feed is closed");
     }
     if (readContext != null && !readContext.isFinished()) {
-      throw new IllegalStateException("readNext was called before the previous call completed");
+      throw new IllegalStateException("the feed was read before the previous call completed");
     }
-    CompletableFuture<List<TransferReceipt>> result = new CompletableFuture<>();
     readContext = callContext;
-    readResult = result;
-    deliverEntries();
-    return result;
+    readResult = new CompletableFuture<>();
+    waitsForEntries = waits;
+    end = null;
+    endTimer.cancel();
+    return readResult;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void findEnd(CallContext callContext) {
+    if (callContext.isFinished()) {
+      return;
+    }
+    reads
+        .readLatest(
+            callContext,
+            head -> reads.readNewestEntries(callContext, head, list, buffer.getNextPosition(), 1))
+        .whenComplete(
+            (newest, failure) -> {
+              if (callContext.isFinished()) {
+                return;
+              }
+              if (failure != null) {
+                readResult.completeExceptionally(failure);
+                return;
+              }
+              end = newest;
+              addProbedEntries(newest.value());
+              if (waitsForEntries && newest.freshness().isStale()) {
+                callContext.recordFailure(
+                    Failures.create(
+                        ErrorCode.BEHIND,
+                        "the feed has no more entries in a ledger that may be stale (ageMillis=%d)"
+                            .formatted(newest.freshness().age().toMillis())));
+                endTimer = scheduler.schedule(PROBE_INTERVAL_NANOS, () -> findEnd(callContext));
+              }
+              deliverEntries();
+            });
+  }
+
+  private void addProbedEntries(List<EntryReceipt> entries) {
+    for (EntryReceipt entry : entries) {
+      probedPosition = Math.max(probedPosition, entry.getPosition());
+      buffer.addEntry(entry);
+    }
+  }
+
+  private boolean isReadReady() {
+    return readContext != null
+        && !readContext.isFinished()
+        && !readResult.isDone()
+        && (waitsForEntries || end != null);
+  }
+
+  /** Returns the page once a restart cannot take reads behind it. A failed call leaves it. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void deliverPage() {
+    isSaving = true;
+    saveState
+        .get()
+        .whenComplete(
+            (ignored, failure) -> {
+              isSaving = false;
+              if (failure != null) {
+                readResult.completeExceptionally(failure);
+              } else if (isReadReady()) {
+                List<TransferReceipt> entries = page;
+                page = List.of();
+                readResult.complete(entries);
+              }
+            });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void deliverEntries() {
-    CallContext callContext = readContext;
-    if (callContext == null || callContext.isFinished() || readResult.isDone()) {
+    if (!isReadReady() || isSaving) {
       return;
     }
-    List<TransferReceipt> entries = buffer.takeEntries();
-    if (!entries.isEmpty()) {
-      readResult.complete(entries);
+    page = page.isEmpty() ? buffer.takeEntries() : page;
+    if (!page.isEmpty()) {
+      deliverPage();
       return;
     }
     long missingPosition = buffer.findMissingPosition();
+    if (missingPosition == Entry.NO_POSITION && !waitsForEntries) {
+      readResult.complete(List.of());
+    }
     if (missingPosition == Entry.NO_POSITION
         || gapReader.isStepActive()
         || (subscription != null && subscription.isAboutToPush(missingPosition))) {
@@ -132,24 +246,19 @@ final class FeedReader {
       unsubscribe();
     }
     ensureSubscription();
-    isReachable &= probe.isFinished();
     probe.finish();
     CallContext callContext = new CallContext(principal, ++probeCount);
     probe = callContext;
     reads
         .readLinkedPage(callContext, list, LinkedPage.NEWEST, buffer.getNextPosition(), 1)
         .whenComplete(
-            (page, failure) -> {
+            (newest, failure) -> {
               callContext.finish();
-              isReachable = failure == null;
               if (failure != null) {
                 readResult.completeExceptionally(failure);
                 return;
               }
-              for (EntryReceipt entry : page.value().entries()) {
-                probedPosition = Math.max(probedPosition, entry.getPosition());
-                buffer.addEntry(entry);
-              }
+              addProbedEntries(newest.value().entries());
               ensureSubscription();
               deliverEntries();
             });

@@ -1,13 +1,16 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.FailoverCall;
 import io.kestrel.client.session.Router;
+import io.kestrel.client.session.SessionEnvironment;
 import io.kestrel.client.session.VoterPoll;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetBalance;
 import io.kestrel.protocol.api.GetCheckpoint;
 import io.kestrel.protocol.api.GetEntries;
@@ -15,16 +18,21 @@ import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ScanFeed;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.TransferKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,18 +45,57 @@ final class LedgerReads {
   private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
+  private final FreshnessCheck freshnessCheck;
 
-  LedgerReads(Scheduler scheduler, Router router, TrustedState trustedState) {
-    this.scheduler = scheduler;
+  LedgerReads(SessionEnvironment environment, Router router, TrustedState trustedState) {
+    this.scheduler = environment.scheduler();
     this.router = router;
     this.trustedState = trustedState;
+    this.freshnessCheck = new FreshnessCheck(environment, router, trustedState);
   }
 
-  CompletableFuture<Verified<List<EntryReceipt>>> readCheckpoint(CallContext callContext) {
+  /**
+   * Runs {@code read} on a ledger that reaches the checkpoint of a freshness check, and labels the
+   * answer. The other methods here give a certified prefix of any age.
+   */
+  <T> CompletableFuture<Verified<T>> readLatest(
+      CallContext callContext, Function<Checkpoint, CompletableFuture<Verified<T>>> read) {
+    return freshnessCheck
+        .readHead(callContext)
+        .thenCompose(
+            head ->
+                read.apply(head.value())
+                    .handle(
+                        (answer, failure) -> {
+                          if (failure != null) {
+                            throw explainFailure(failure, head.freshness());
+                          }
+                          return new Verified<>(
+                              answer.value(), answer.checkpoint(), head.freshness());
+                        }));
+  }
+
+  /** A stale ledger does not show that an account or a position does not exist. */
+  private static CompletionException explainFailure(Throwable failure, Freshness freshness) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (freshness.isStale()
+        && cause instanceof CallFailedException failed
+        && failed.getFailure().getCode() == ErrorCode.NOT_FOUND) {
+      cause =
+          new CallFailedException(
+              ErrorCode.BEHIND,
+              "%s, in a ledger that may be stale (ageMillis=%d); read again when the home region has a quorum"
+                  .formatted(failed.getFailure().getMessage(), freshness.age().toMillis()));
+    }
+    return new CompletionException(cause);
+  }
+
+  private CompletableFuture<Checkpoint> readCheckpoint(CallContext callContext) {
     return readEntries(
-        callContext,
-        ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance()),
-        entries -> entries);
+            callContext,
+            ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance()),
+            entries -> entries)
+        .thenApply(Verified::checkpoint);
   }
 
   /** Reads at least one and at most {@code maxCount} entries from {@code firstPosition}. */
@@ -113,14 +160,61 @@ final class LedgerReads {
         });
   }
 
-  /** Reads a checkpoint, and then the balance at its size from f + 1 voters. */
+  /**
+   * Reads the newest entries of a list, down to {@code minPosition}. One replica can understate
+   * where the list ends, so this takes the latest page of f + 1 voters.
+   */
+  CompletableFuture<Verified<List<EntryReceipt>>> readNewestEntries(
+      CallContext callContext, Checkpoint head, EntryList list, long minPosition, int maxCount) {
+    ClientFrame.Builder call =
+        ClientFrame.newBuilder()
+            .setGetLinkedEntries(
+                list.createCall().setMinPosition(minPosition).setMaxCount(maxCount));
+    return repeatUntilPresent(callContext, () -> pollNewestEntries(callContext, head, list, call));
+  }
+
+  private CompletableFuture<Optional<Verified<List<EntryReceipt>>>> pollNewestEntries(
+      CallContext callContext, Checkpoint head, EntryList list, ClientFrame.Builder call) {
+    ClusterSession session = router.findReadSession();
+    if (session == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    ReadBasis basis = new ReadBasis(trustedState);
+    int voterCount = session.getConfiguration().getWeakQuorumSize();
+    List<Verified<List<EntryReceipt>>> pages = new ArrayList<>();
+    VoterPoll.Counter counter =
+        (link, reply) -> {
+          Verified<List<EntryReceipt>> page = basis.verifyEntries(session, reply.getEntries());
+          LinkedPage.verify(list, LinkedPage.NEWEST, page.value());
+          // Only the head is known to have no later entry of the list.
+          pages.add(
+              getNewestPosition(page) < head.size() ? new Verified<>(page.value(), head) : page);
+          return pages.size() == voterCount;
+        };
+    return VoterPoll.start(
+            scheduler, callContext, session, basis.addLimits(call, session), voterCount, counter)
+        .thenApply(
+            isDecided ->
+                isDecided
+                    ? pages.stream().max(Comparator.comparingLong(LedgerReads::getNewestPosition))
+                    : Optional.empty());
+  }
+
+  private static long getNewestPosition(Verified<List<EntryReceipt>> page) {
+    return page.value().isEmpty() ? Entry.NO_POSITION : page.value().get(0).getPosition();
+  }
+
+  /** Reads the balance at {@code head} from f + 1 voters; if that fails, at a newer checkpoint. */
   CompletableFuture<Verified<BalanceStatement>> readBalance(
-      CallContext callContext, long accountId) {
+      CallContext callContext, Checkpoint head, long accountId) {
+    Deque<Checkpoint> unusedHead = new ArrayDeque<>(List.of(head));
     return repeatUntilPresent(
         callContext,
         () ->
-            readCheckpoint(callContext)
-                .thenCompose(head -> pollBalance(callContext, accountId, head.checkpoint())));
+            unusedHead.isEmpty()
+                ? readCheckpoint(callContext)
+                    .thenCompose(newer -> pollBalance(callContext, accountId, newer))
+                : pollBalance(callContext, accountId, unusedHead.remove()));
   }
 
   private CompletableFuture<Optional<Verified<BalanceStatement>>> pollBalance(
@@ -207,9 +301,14 @@ final class LedgerReads {
             answers.add(new Verified<>(Optional.empty(), checkpoint));
           }
         };
-    long beforeMillis = Math.max(1, session.getChainTimeMillis());
+    // The basis makes each signer execute the checkpoint first, so chain time adds nothing.
     return new TransferLookup(
-            session, new ReadBasis(trustedState), bankId, List.of(id), beforeMillis, listener)
+            session,
+            new ReadBasis(trustedState),
+            bankId,
+            List.of(id),
+            /* beforeMillis= */ 1,
+            listener)
         .start(scheduler, callContext)
         .thenApply(isDecided -> answers.stream().findFirst());
   }

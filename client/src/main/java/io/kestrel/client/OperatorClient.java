@@ -110,10 +110,8 @@ public final class OperatorClient extends PrincipalClient {
     ClientSettings.requireInRange("maxCount", maxCount, 1, Integer.MAX_VALUE);
     EntryList list = new EntryList.EpochChanges(clusterId);
     return runRead(
-        callContext ->
-            core.getReads()
-                .readLinkedPage(callContext, list, LinkedPage.NEWEST, 0, maxCount)
-                .thenApply(page -> page.withValue(page.value().entries())));
+        (callContext, head) ->
+            core.getReads().readNewestEntries(callContext, head, list, 0, maxCount));
   }
 
   @Override
@@ -162,6 +160,8 @@ public final class OperatorClient extends PrincipalClient {
         };
     return runCall(
         callContext ->
-            FailoverCall.start(core.getScheduler(), callContext, route, failoverNanos, exchange));
+            FailoverCall.start(core.getScheduler(), callContext, route, failoverNanos, exchange)
+                .thenCompose(
+                    value -> core.getTrustedState().save().handle((ignored, failure) -> value)));
   }
 }

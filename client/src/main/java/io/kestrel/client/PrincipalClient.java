@@ -7,6 +7,7 @@ import io.kestrel.protocol.receipt.ReceiptFile;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -31,8 +32,8 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
 
   /** Reads the ledger's size and root, and whether they may be stale. */
   public final CompletableFuture<Verified<Checkpoint>> getLedgerHead() {
-    return runRead(core.getReads()::readCheckpoint)
-        .thenApply(head -> head.withValue(head.checkpoint()));
+    return runRead(
+        (callContext, head) -> CompletableFuture.completedFuture(new Verified<>(head, head)));
   }
 
   /** Returns the value of {@link #getLedgerHead}, for a caller that needs any certified prefix. */
@@ -53,8 +54,16 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
     return core.runCall(new CallContext(this::getPrincipal), timeout, body, Optional::empty);
   }
 
-  /** Returns the answer only once a restart can no longer take the client behind it. */
-  final <T> CompletableFuture<T> runRead(Function<CallContext, CompletableFuture<T>> body) {
-    return runCall(callContext -> body.apply(callContext).thenCompose(core::saveStateBefore));
+  /**
+   * Runs {@code body} with the checkpoint of a freshness check. Returns the answer only once a
+   * restart can no longer take the client behind it.
+   */
+  final <T> CompletableFuture<Verified<T>> runRead(
+      BiFunction<CallContext, Checkpoint, CompletableFuture<Verified<T>>> body) {
+    return runCall(
+        callContext ->
+            core.getReads()
+                .readLatest(callContext, head -> body.apply(callContext, head))
+                .thenCompose(core::saveStateBefore));
   }
 }

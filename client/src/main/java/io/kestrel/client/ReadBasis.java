@@ -6,6 +6,7 @@ import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.GetCheckpoint;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleProof;
@@ -30,6 +31,15 @@ final class ReadBasis {
     this.trustedState = trustedState;
     this.minSize = trustedState.getVerifiedSize();
     this.previousHead = trustedState.getState().readHead();
+  }
+
+  long getMinSize() {
+    return minSize;
+  }
+
+  ClientFrame.Builder createCheckpointCall(ClusterSession session) {
+    return addLimits(
+        ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance()), session);
   }
 
   ClientFrame.Builder addLimits(ClientFrame.Builder call, ClusterSession session) {

@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +34,19 @@ final class RequestResolver {
 
   private final Scheduler scheduler;
   private final TrustedState trustedState;
+  private final OutcomeReporter reporter;
+  private final RefusalCheck refusals;
   private final Set<BankQueue> busyBanks = new HashSet<>();
 
-  RequestResolver(Scheduler scheduler, TrustedState trustedState) {
+  RequestResolver(
+      Scheduler scheduler,
+      TrustedState trustedState,
+      OutcomeReporter reporter,
+      RefusalCheck refusals) {
     this.scheduler = scheduler;
     this.trustedState = trustedState;
+    this.reporter = reporter;
+    this.refusals = refusals;
   }
 
   /** Starts look-ups for {@code requests}, which are of one session and oldest first. */
@@ -57,7 +64,6 @@ final class RequestResolver {
   private void startLookup(BankQueue bank, List<SentRequest> candidates) {
     List<SentRequest> requests = new ArrayList<>();
     List<Submission> submissions = new ArrayList<>();
-    long expiryMillis = 0;
     for (SentRequest request : candidates) {
       List<Submission> open = request.listOpenSubmissions();
       if (submissions.size() + open.size() > AbsenceStatement.MAX_ID_COUNT) {
@@ -65,49 +71,41 @@ final class RequestResolver {
       }
       requests.add(request);
       submissions.addAll(open);
-      expiryMillis = Math.max(expiryMillis, request.getExpiryMillis());
     }
+    long beforeMillis =
+        submissions.stream().mapToLong(Submission::getExpiryMillis).max().orElse(0) + 1;
     SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions);
-    Set<UUID> absentIds = new HashSet<>();
-    TransferLookup.Listener listener =
-        new TransferLookup.Listener() {
-          @Override
-          public void onRecorded(Verified<TransferReceipt> receipt) {
-            index.acceptEntry(receipt.value());
-          }
-
-          @Override
-          public void onAbsent(UUID id) {
-            absentIds.add(id);
-          }
-        };
     busyBanks.add(bank);
     new TransferLookup(
             requests.get(0).getSession(),
             new ReadBasis(trustedState),
             bank.getBankId(),
             index.listIds(),
-            expiryMillis + 1,
-            listener)
+            beforeMillis,
+            index)
         .start(scheduler, new CallContext(bank::getPrincipal))
         .whenComplete(
             (isDecided, failure) -> {
-              requests.forEach(request -> finishRequest(request, absentIds, failure));
+              requests.forEach(request -> finishRequest(request, index, beforeMillis, failure));
               long delayNanos = Boolean.TRUE.equals(isDecided) ? 0 : RETRY_DELAY_NANOS;
               scheduler.schedule(delayNanos, () -> busyBanks.remove(bank));
             });
   }
 
-  private static void finishRequest(
-      SentRequest request, Set<UUID> absentIds, @Nullable Throwable failure) {
-    // After a replacement, its submissions belong to a request with a later expiry.
+  private void finishRequest(
+      SentRequest request, SubmissionIndex index, long beforeMillis, @Nullable Throwable failure) {
+    // After a replacement, its submissions belong to a request that this look-up does not cover.
     if (request.isFinished()) {
       return;
     }
-    for (Submission submission : request.listOpenSubmissions()) {
-      if (absentIds.contains(submission.getTransfer().id())) {
-        submission.finish(request.createRefusal());
-      }
+    List<Submission> absent =
+        request.listOpenSubmissions().stream()
+            .filter(submission -> index.isAbsent(submission.getId()))
+            .toList();
+    request.removeSubmissions(Set.copyOf(absent));
+    for (Submission submission : absent) {
+      reporter.recordAbsence(submission, beforeMillis);
+      refusals.refuseSubmission(submission, request.explainAbsence());
     }
     request.finishIfComplete();
 

@@ -6,7 +6,6 @@ import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Principal;
 import io.kestrel.client.session.ReplicaLink;
 import io.kestrel.client.session.Router;
-import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -39,6 +38,7 @@ final class RequestTracker {
   private final SigningContext signing;
   private final Router router;
   private final StatisticsCollector statistics;
+  private final OutcomeReporter reporter;
   private final RequestResolver resolver;
   private final long lifetimeMillis;
 
@@ -54,14 +54,16 @@ final class RequestTracker {
       Scheduler scheduler,
       SigningContext signing,
       Router router,
-      TrustedState trustedState,
+      OutcomeReporter reporter,
+      RequestResolver resolver,
       StatisticsCollector statistics,
       Duration requestLifetime) {
     this.scheduler = scheduler;
     this.signing = signing;
     this.router = router;
     this.statistics = statistics;
-    this.resolver = new RequestResolver(scheduler, trustedState);
+    this.reporter = reporter;
+    this.resolver = resolver;
     this.lifetimeMillis = requestLifetime.toMillis();
     this.window = new RequestWindow(scheduler.getMonotonicNanos());
   }
@@ -93,7 +95,8 @@ final class RequestTracker {
   /**
    * Sends submissions of one bank as one request.
    *
-   * @throws CallFailedException if the signer fails, in which case nothing is sent
+   * @throws CallFailedException if the signer or the state file fails, in which case nothing is
+   *     sent
    */
   void sendRequest(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
     List<Transfer> transfers = new ArrayList<>(submissions.size());
@@ -110,6 +113,7 @@ final class RequestTracker {
             session.estimateChainTimeMillis() + lifetimeMillis,
             transfers,
             message -> principal.sign(signing, Domain.REQUEST, message));
+    reporter.recordSending(submissions, request.getHeader().expiryMillis());
     statistics.countRequest(transfers.size());
     SentRequest pending =
         new SentRequest(scheduler, statistics, finishListener, session, request, submissions);

@@ -20,6 +20,7 @@ import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ final class SentRequest {
   private final BankQueue bank;
   private final ClusterSession session;
   private final Request request;
-  private final List<Submission> submissions;
+  private List<Submission> submissions;
   private final List<SubmitAttempt> attempts = new ArrayList<>(1);
 
   private final long signedNanos;
@@ -102,14 +103,14 @@ final class SentRequest {
     return submissions.stream().filter(submission -> !submission.isFinished()).toList();
   }
 
-  /** Returns the outcome for submissions that are proved absent after the expiry. */
-  Outcome createRefusal() {
+  /** Returns why submissions that are proved absent after the expiry were not recorded. */
+  Failure explainAbsence() {
     if (rejection != null) {
-      return new Outcome.Refused(rejection.getCode(), rejection.getMessage());
+      return rejection;
     }
-    return new Outcome.Refused(
+    return Failures.create(
         ErrorCode.EXPIRED,
-        "not recorded before expiryMillis=%d%s"
+        "the request expired at expiryMillis=%d%s"
             .formatted(getExpiryMillis(), describeLastFailure()));
   }
 
@@ -169,7 +170,9 @@ final class SentRequest {
       if (remainingNanos > 0) {
         minRemainingNanos = Math.min(minRemainingNanos, remainingNanos);
       } else if (!submission.isFinished()) {
-        submission.finish(createUnknown("no receipt before the deadline" + describeLastFailure()));
+        submission.finish(
+            OutcomeReporter.createUnknown(
+                "no receipt before the deadline" + describeLastFailure()));
       }
     }
     nextDeadlineNanos = nowNanos + minRemainingNanos;
@@ -178,9 +181,16 @@ final class SentRequest {
 
   /** Ends the open submissions as unknown. */
   void abandon(String cause) {
-    Outcome unknown = createUnknown(cause);
+    Outcome unknown = OutcomeReporter.createUnknown(cause);
     submissions.forEach(submission -> submission.finish(unknown));
     finish();
+  }
+
+  /** Gives up {@code absent}, which this request can no longer record. */
+  void removeSubmissions(Set<Submission> absent) {
+    submissions = submissions.stream().filter(submission -> !absent.contains(submission)).toList();
+    firstOpenIndex = 0;
+    index = null;
   }
 
   void finishIfComplete() {
@@ -209,10 +219,6 @@ final class SentRequest {
     return firstOpenIndex == submissions.size();
   }
 
-  private static Outcome createUnknown(String cause) {
-    return new Outcome.Unknown(cause + "; submit the transfer again with the same ID");
-  }
-
   private String describeLastFailure() {
     return lastFailure == null ? "" : " (last failure: " + Failures.describe(lastFailure) + ")";
   }
@@ -232,7 +238,7 @@ final class SentRequest {
 
   /** Recognizes the usual receipt, with this request's transfers in order, without decoding it. */
   private boolean isExactReceipt(List<byte[]> entries) {
-    if (entries.size() != submissions.size()) {
+    if (entries.size() != submissions.size() || entries.size() != request.getTransferCount()) {
       return false;
     }
     byte[] buffer = request.getBuffer();

@@ -2,24 +2,32 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** One call of {@link BankClient#submit}. After the inbox, only the connection's thread uses it. */
 final class Submission {
   private final BankQueue bank;
   private final Transfer transfer;
   private final long timeoutNanos;
-  private final AtomicInteger outstandingCount;
+  private final OutcomeReporter reporter;
   private final CompletableFuture<Outcome> future = new CompletableFuture<>();
   private long startNanos;
+  private long expiryMillis;
+  private boolean isResubmission;
   private boolean isFinished;
 
-  Submission(BankQueue bank, Transfer transfer, long timeoutNanos, AtomicInteger outstandingCount) {
+  Submission(
+      BankQueue bank,
+      Transfer transfer,
+      long timeoutNanos,
+      boolean isResubmission,
+      OutcomeReporter reporter) {
     this.bank = bank;
     this.transfer = transfer;
     this.timeoutNanos = timeoutNanos;
-    this.outstandingCount = outstandingCount;
+    this.isResubmission = isResubmission;
+    this.reporter = reporter;
   }
 
   BankQueue getBank() {
@@ -28,6 +36,32 @@ final class Submission {
 
   Transfer getTransfer() {
     return transfer;
+  }
+
+  int getBankId() {
+    return bank.getBankId();
+  }
+
+  UUID getId() {
+    return transfer.id();
+  }
+
+  /** Returns whether another client may have submitted the ID. */
+  boolean isResubmission() {
+    return isResubmission;
+  }
+
+  void markResubmission() {
+    isResubmission = true;
+  }
+
+  /** Returns the latest expiry of all requests that have carried this submission, or 0. */
+  long getExpiryMillis() {
+    return expiryMillis;
+  }
+
+  void extendExpiry(long requestExpiryMillis) {
+    expiryMillis = Math.max(expiryMillis, requestExpiryMillis);
   }
 
   CompletableFuture<Outcome> getFuture() {
@@ -62,8 +96,7 @@ final class Submission {
   void finish(Outcome outcome) {
     if (!isFinished) {
       isFinished = true;
-      outstandingCount.decrementAndGet();
-      future.complete(outcome);
+      reporter.reportOutcome(this, outcome);
     }
   }
 }

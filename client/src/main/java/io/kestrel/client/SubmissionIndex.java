@@ -2,15 +2,18 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** The unfinished submissions of one bank by transfer ID. Several may share an ID. */
-final class SubmissionIndex {
+final class SubmissionIndex implements TransferLookup.Listener {
   private final int bankId;
   private final Map<UUID, List<Submission>> submissionsById = new LinkedHashMap<>();
+  private final Set<UUID> absentIds = new HashSet<>();
 
   SubmissionIndex(int bankId, List<Submission> submissions) {
     this.bankId = bankId;
@@ -21,6 +24,21 @@ final class SubmissionIndex {
             .add(submission);
       }
     }
+  }
+
+  @Override
+  public void onRecorded(Verified<TransferReceipt> receipt) {
+    acceptEntry(receipt.value());
+  }
+
+  @Override
+  public void onAbsent(UUID id) {
+    absentIds.add(id);
+  }
+
+  /** Returns whether a look-up has proved the absence of {@code id}. */
+  boolean isAbsent(UUID id) {
+    return absentIds.contains(id);
   }
 
   List<UUID> listIds() {

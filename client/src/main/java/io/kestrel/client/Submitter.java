@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Collects transfers from any thread and batches them by bank.
@@ -38,19 +37,20 @@ final class Submitter {
 
   private static final String OVERLOAD_CAUSE =
       "the cluster records fewer requests than this connection submits";
-  private static final Outcome OVERLOAD_REFUSAL =
-      new Outcome.Refused(
+  private static final Failure OVERLOAD =
+      Failures.create(
           ErrorCode.OVERLOADED, "not sent: %s; submit again later".formatted(OVERLOAD_CAUSE));
 
   private final Scheduler scheduler;
   private final Executor connectionExecutor;
   private final Router router;
   private final RequestTracker tracker;
+  private final OutcomeReporter reporter;
+  private final RefusalCheck refusals;
   private final ClientSettings settings;
 
   // Shared with the application's threads.
   private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger outstandingCount = new AtomicInteger();
   private final AtomicBoolean isPolling = new AtomicBoolean();
   private volatile boolean isClosed;
 
@@ -70,19 +70,24 @@ final class Submitter {
       Executor connectionExecutor,
       Router router,
       RequestTracker tracker,
+      OutcomeReporter reporter,
+      RefusalCheck refusals,
       ClientSettings settings) {
     this.scheduler = scheduler;
     this.connectionExecutor = connectionExecutor;
     this.router = router;
     this.tracker = tracker;
+    this.reporter = reporter;
+    this.refusals = refusals;
     this.settings = settings;
     tracker.setCapacityListener(this::scheduleSend);
   }
 
   /** Runs on any thread. */
-  CompletableFuture<Outcome> submit(BankQueue bank, Transfer transfer, long timeoutNanos) {
-    Submission submission = new Submission(bank, transfer, timeoutNanos, outstandingCount);
-    if (outstandingCount.incrementAndGet() > settings.maxOutstandingTransfers()) {
+  CompletableFuture<Outcome> submit(
+      BankQueue bank, Transfer transfer, long timeoutNanos, boolean isResubmission) {
+    Submission submission = new Submission(bank, transfer, timeoutNanos, isResubmission, reporter);
+    if (reporter.addOutstanding() > settings.maxOutstandingTransfers()) {
       submission.finish(
           new Outcome.Refused(
               ErrorCode.OVERLOADED,
@@ -188,12 +193,18 @@ final class Submitter {
     }
     Failure refusal = router.findWriteRefusal();
     if (refusal != null) {
-      bank.refuseAll(refusal);
+      refuseQueue(bank, refusal);
       return;
     }
     ClusterSession session = router.findHomeSession();
     ReplicaLink link =
-        session != null && bank.checkAdmission(scheduler, router, session, () -> flushBank(bank))
+        session != null
+                && bank.checkAdmission(
+                    scheduler,
+                    router,
+                    session,
+                    () -> flushBank(bank),
+                    failure -> refuseQueue(bank, failure))
             ? RequestTracker.selectLink(session, bank)
             : null;
     if (session == null || link == null) {
@@ -211,6 +222,10 @@ final class Submitter {
     }
   }
 
+  private void refuseQueue(BankQueue bank, Failure cause) {
+    bank.takeAllSubmissions().forEach(submission -> refusals.refuseSubmission(submission, cause));
+  }
+
   void flushBlockedBanks() {
     if (!blockedBanks.isEmpty()) {
       List<BankQueue> banks = List.copyOf(blockedBanks);
@@ -223,8 +238,14 @@ final class Submitter {
     long nowNanos = scheduler.getMonotonicNanos();
     blockedBanks.forEach(bank -> bank.refuseOverdue(nowNanos, router::describeProblem));
     for (BankQueue bank : readyBanks) {
-      bank.shedBacklog(nowNanos, OVERLOAD_REFUSAL);
+      bank.shedBacklog(nowNanos, submission -> refusals.refuseSubmission(submission, OVERLOAD));
       bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
+    }
+    List<Submission> deferred = refusals.onTick();
+    for (int index = deferred.size() - 1; index >= 0; index--) {
+      BankQueue bank = deferred.get(index).getBank();
+      bank.requeueSubmission(deferred.get(index));
+      readyBanks.add(bank);
     }
     tracker.onTick();
     sendReadyBanks();
@@ -241,6 +262,7 @@ final class Submitter {
     lingeringBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     blockedBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     readyBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
+    refusals.close();
     tracker.close();
   }
 

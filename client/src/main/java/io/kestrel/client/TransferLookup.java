@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.ReplicaLink;
@@ -9,6 +11,7 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.FindTransfers;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.api.TransferStatuses;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -41,6 +44,7 @@ final class TransferLookup implements VoterPoll.Counter {
   private final Listener listener;
   private final Map<UUID, Set<ReplicaLink>> signersByOpenId = new LinkedHashMap<>();
   private long signersEpoch = -1;
+  private int replyCount;
 
   TransferLookup(
       ClusterSession session,
@@ -101,7 +105,20 @@ final class TransferLookup implements VoterPoll.Counter {
       addAbsence(
           link, session.verifyStatement(link, statuses.getAbsence(), AbsenceStatement::decode));
     }
+    Configuration configuration = session.getConfiguration();
+    int voterIndex = configuration.findVoterIndex(requireNonNull(link.getIdentityKey()));
+    replyCount += voterIndex >= 0 && configuration.voters().get(voterIndex).complete() ? 1 : 0;
     return signersByOpenId.isEmpty();
+  }
+
+  /**
+   * Returns whether f + 1 complete voters have neither proved {@code id} nor signed its absence, as
+   * they do for an ID in a certified batch that has not executed.
+   */
+  boolean isPending(UUID id) {
+    Set<ReplicaLink> signers = signersByOpenId.get(id);
+    return signers != null
+        && replyCount - signers.size() >= session.getConfiguration().getWeakQuorumSize();
   }
 
   private void addAbsence(ReplicaLink link, AbsenceStatement statement) {

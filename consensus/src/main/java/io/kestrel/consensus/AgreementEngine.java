@@ -1,9 +1,11 @@
 package io.kestrel.consensus;
 
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part in its cluster's agreement. A deterministic, single-threaded state machine:
@@ -40,6 +42,9 @@ public interface AgreementEngine {
 
   /** Returns whether the restart protocol has finished and is on disk, for a learner too. */
   boolean isRestartComplete();
+
+  /** Returns the highest batch above the tip that this replica has voted to commit, if any. */
+  @Nullable BatchHeader findLockedHeader();
 
   AgreementStatus getStatus();
 }

@@ -13,6 +13,8 @@ import io.kestrel.consensus.message.RoundMessage;
 import io.kestrel.consensus.message.ViewStatus;
 import io.kestrel.consensus.message.VoteMessage;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.Batch;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.codec.ByteReader;
@@ -146,6 +148,13 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
   @Override
   public boolean isRestartComplete() {
     return gate.isDurablyOpen();
+  }
+
+  @Override
+  public @Nullable BatchHeader findLockedHeader() {
+    Lock lock = gate.findLock(host.getTip().header().height() + 1);
+    Batch batch = lock == null ? null : host.findStoredBatch(lock.vote().headerHash());
+    return batch == null ? null : batch.getHeader();
   }
 
   @Override

@@ -77,6 +77,7 @@ import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ConfigurationStatement;
+import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
@@ -313,6 +314,10 @@ final class FormatExamples {
         "signed_configuration_statement",
         new ConfigurationStatement(0, 1, nonce),
         ConfigurationStatement::decode);
+    addStatement(
+        "signed_progress_statement",
+        new ProgressStatement(0, 1, nonce, 7, true, false),
+        ProgressStatement::decode);
     addExample(
         "session_signature",
         signing.sign(

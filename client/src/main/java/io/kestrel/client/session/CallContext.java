@@ -39,7 +39,7 @@ public final class CallContext {
     return lastFailure;
   }
 
-  void recordFailure(Failure failure) {
+  public void recordFailure(Failure failure) {
     lastFailure = failure;
   }
 

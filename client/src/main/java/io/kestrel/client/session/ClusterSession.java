@@ -56,6 +56,7 @@ public final class ClusterSession {
 
   private List<ReplicaLink> links = List.of();
   private @Nullable Failure setupFailure;
+  private long reachedChainTimeMillis;
   private int tickCount;
   private int outageTickCount;
   private boolean wasWritable;
@@ -111,8 +112,17 @@ public final class ClusterSession {
     return isConfirmed() && isTrueOfCorrectVoter(ReplicaLink::acceptsWrites);
   }
 
+  /** Returns whether over f voters are unreachable, or say that the cluster does not commit. */
+  public boolean lacksLiveQuorum() {
+    return isTrueOfCorrectVoter(
+        link -> {
+          Failure problem = link.findWriteProblem();
+          return problem != null && problem.getCode() != ErrorCode.CATCHING_UP;
+        });
+  }
+
   /** Returns whether enough voters are connected to certify a read. */
-  boolean isReadable() {
+  public boolean isReadable() {
     return isConfirmed() && isTrueOfCorrectVoter(ReplicaLink::isResponsive);
   }
 
@@ -139,13 +149,15 @@ public final class ClusterSession {
         });
   }
 
+  /** Returns a time that the chain of a correct voter has reached. No voter can set it back. */
   public long getChainTimeMillis() {
-    return computeLowerBound(ReplicaState::getChainTimeMillis);
+    return reachedChainTimeMillis;
   }
 
   /** Adds the age of the voters' reports, which would otherwise shorten a request's lifetime. */
   public long estimateChainTimeMillis() {
-    return selector.computeLowerBound(ReplicaLink::estimateChainTimeMillis);
+    return Math.max(
+        reachedChainTimeMillis, selector.computeLowerBound(ReplicaLink::estimateChainTimeMillis));
   }
 
   /** Explains why the cluster is not writable, with the most frequent problem of its voters. */
@@ -162,6 +174,10 @@ public final class ClusterSession {
     }
     Optional<Failure> example =
         problemsByCode.values().stream()
+            .filter(
+                problems ->
+                    !Failures.isPermanent(problems.get(0))
+                        || problems.size() >= linkedConfiguration.getWeakQuorumSize())
             .max(Comparator.comparingInt(List::size))
             .map(problems -> problems.get(0));
     return Failures.create(
@@ -217,6 +233,14 @@ public final class ClusterSession {
   void recordSetupFailure(ReplicaLink link, Failure failure) {
     if (setupFailures.addFailure(this, link, failure)) {
       setupFailure = failure;
+    }
+  }
+
+  private void updateChainTime() {
+    // More than f voters of a configuration that is not confirmed may have been removed, and lie.
+    if (isConfirmed()) {
+      reachedChainTimeMillis =
+          Math.max(reachedChainTimeMillis, computeLowerBound(ReplicaState::getChainTimeMillis));
     }
   }
 
@@ -300,6 +324,7 @@ public final class ClusterSession {
   private final class Pushes implements ReplicaLink.PushHandler {
     @Override
     public void onState(ReplicaLink link) {
+      updateChainTime();
       confirmer.requestConfirmation(link);
       reportChange();
     }

@@ -30,9 +30,7 @@ final class ConfigurationConfirmer {
   ConfigurationConfirmer(SessionEnvironment environment, ClusterSession session) {
     this.environment = environment;
     this.session = session;
-    byte[] nonceBytes = new byte[Hash.SIZE];
-    environment.random().nextBytes(nonceBytes);
-    this.nonce = Hash.fromBytes(nonceBytes);
+    this.nonce = environment.createNonce();
   }
 
   boolean isConfirmed() {

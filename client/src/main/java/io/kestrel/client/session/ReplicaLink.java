@@ -138,13 +138,20 @@ public final class ReplicaLink implements FrameListener {
   long estimateChainTimeMillis() {
     ReplicaState current = getState();
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(environment.getNowNanos() - stateArrivalNanos);
-    return current == null ? 0 : Math.max(0, current.getChainTimeMillis() + ageMillis);
+    return current == null
+        ? 0
+        : Math.max(0, Math.min(current.getChainTimeMillis(), Long.MAX_VALUE / 2) + ageMillis);
   }
 
   boolean mayHaveEpochAfter(Configuration known) {
     return state == null
         || known.clusterId() >= state.getClusterEpochsCount()
         || state.getClusterEpochs(known.clusterId()) > known.epoch();
+  }
+
+  /** Returns whether the replica has accepted a principal, so that a call need not name one. */
+  public boolean isAuthenticated() {
+    return authenticator != null && authenticator.hasAcceptedPrincipal();
   }
 
   boolean acceptsWrites() {

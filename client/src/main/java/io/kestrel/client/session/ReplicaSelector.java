@@ -70,21 +70,33 @@ public final class ReplicaSelector {
 
   /** Returns the voter for the given attempt of a write, or null if none accepts writes. */
   public @Nullable ReplicaLink selectForWrite(int spreadIndex, int attemptIndex) {
-    Predicate<ReplicaLink> isWritable = link -> link.isResponsive() && link.acceptsWrites();
-    replacePreferredVoters(link -> isWritable.test(link) && !link.isPenalized());
-    return select(isWritable, spreadIndex, attemptIndex);
+    replacePreferredVoters(link -> isWritable(link) && !link.isPenalized());
+    return select(ReplicaSelector::isWritable, spreadIndex, attemptIndex);
   }
 
-  /** Returns the voter for the given attempt of a read, or null if none is responsive. */
+  /**
+   * Returns the voter for the given attempt of a read, or null if none is responsive. A voter that
+   * refuses writes is probably behind, so it gets no first attempt while another accepts them.
+   */
   public @Nullable ReplicaLink selectForRead(int spreadIndex, int attemptIndex) {
-    return select(ReplicaLink::isResponsive, spreadIndex, attemptIndex);
+    ReplicaLink live =
+        attemptIndex == 0 ? select(ReplicaSelector::isWritable, spreadIndex, 0) : null;
+    return live != null && !live.isPenalized()
+        ? live
+        : select(ReplicaLink::isResponsive, spreadIndex, attemptIndex);
   }
 
-  /** Returns the responsive voters in the order of preference, the penalized ones last. */
-  List<ReplicaLink> listResponsiveVoters() {
+  private static boolean isWritable(ReplicaLink link) {
+    return link.isResponsive() && link.acceptsWrites();
+  }
+
+  /**
+   * Returns the responsive voters by preference; last those that refuse writes or are penalized.
+   */
+  public List<ReplicaLink> listResponsiveVoters() {
     return links.stream()
         .filter(ReplicaLink::isResponsive)
-        .sorted(Comparator.comparing(ReplicaLink::isPenalized))
+        .sorted(Comparator.comparing(link -> link.isPenalized() || !link.acceptsWrites()))
         .toList();
   }
 

@@ -166,6 +166,12 @@ public final class Router {
             : fallbackIndex == 1 && !fallback.isUnavailable());
   }
 
+  /** Returns whether a read should not wait for a quorum of the home to confirm its progress. */
+  public boolean isHomeQuorumLost() {
+    return findWriteRefusal() != null
+        || (home != null && home.isWritable() && home.lacksLiveQuorum());
+  }
+
   /** Describes the state of the home cluster, for a call that missed its deadline. */
   public String describeProblem() {
     return home != null

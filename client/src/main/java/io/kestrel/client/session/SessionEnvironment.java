@@ -1,6 +1,7 @@
 package io.kestrel.client.session;
 
 import io.kestrel.client.transport.FrameTransport;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -19,6 +20,12 @@ public record SessionEnvironment(
     FrameTransport transport,
     Diagnostics diagnostics,
     List<Principal> principals) {
+
+  public Hash createNonce() {
+    byte[] bytes = new byte[Hash.SIZE];
+    random.nextBytes(bytes);
+    return Hash.fromBytes(bytes);
+  }
 
   public long getNowNanos() {
     return scheduler.getMonotonicNanos();

@@ -40,6 +40,7 @@ public final class VoterPoll {
       Scheduler scheduler,
       CallContext callContext,
       ClusterSession session,
+      List<ReplicaLink> voters,
       ClientFrame.Builder frame,
       Counter counter) {
     this.scheduler = scheduler;
@@ -47,7 +48,7 @@ public final class VoterPoll {
     this.session = session;
     this.frame = frame;
     this.counter = counter;
-    this.voters = session.getSelector().listResponsiveVoters();
+    this.voters = voters;
   }
 
   /**
@@ -63,7 +64,20 @@ public final class VoterPoll {
       ClientFrame.Builder frame,
       int firstVoterCount,
       Counter counter) {
-    VoterPoll poll = new VoterPoll(scheduler, callContext, session, frame, counter);
+    List<ReplicaLink> voters = session.getSelector().listResponsiveVoters();
+    return start(scheduler, callContext, session, voters, frame, firstVoterCount, counter);
+  }
+
+  /** Starts a poll of {@code voters} alone, in their order. */
+  public static CompletableFuture<Boolean> start(
+      Scheduler scheduler,
+      CallContext callContext,
+      ClusterSession session,
+      List<ReplicaLink> voters,
+      ClientFrame.Builder frame,
+      int firstVoterCount,
+      Counter counter) {
+    VoterPoll poll = new VoterPoll(scheduler, callContext, session, voters, frame, counter);
     poll.askVoters(firstVoterCount);
     return poll.result;
   }

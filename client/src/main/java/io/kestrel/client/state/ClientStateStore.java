@@ -3,11 +3,16 @@ package io.kestrel.client.state;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a {@link ClientState} across restarts. Both methods may block. */
+/** Keeps a {@link ClientState} across restarts. Loading and saving may block. */
 public interface ClientStateStore {
   /** Returns the saved state, or null if there is none. */
   @Nullable ClientState load() throws IOException;
 
   /** Returns once {@code state}, or a later one, would survive a power loss. */
   void save(ClientState state) throws IOException;
+
+  /** Returns the sent IDs of this store's clients. By default a connection knows only its own. */
+  default SentIds getSentIds() {
+    return SentIds.createInMemory();
+  }
 }

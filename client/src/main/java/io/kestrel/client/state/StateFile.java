@@ -22,16 +22,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ClientState} in a file: its encoding, then a CRC-32C. A save merges with the file's
- * content under a lock and renames atomically, so several processes may share one file.
+ * content under a lock and renames atomically, so several processes may share one file. Its {@link
+ * SentIds} are in files beside it.
  */
 public final class StateFile implements ClientStateStore {
   /** A JVM may hold only one lock on a file, so its threads take this monitor first. */
   private static final Object PROCESS_LOCK = new Object();
 
   private final Path path;
+  private final SentIds sentIds;
 
   public StateFile(Path path) {
     this.path = path.toAbsolutePath();
+    this.sentIds = new SentIds(new IdLog(getSibling(".sent")), new IdLog(getSibling(".unknown")));
+  }
+
+  @Override
+  public SentIds getSentIds() {
+    return sentIds;
   }
 
   @Override
@@ -62,6 +70,7 @@ public final class StateFile implements ClientStateStore {
         lockFile.lock();
         ClientState stored = load();
         replaceContent(stored == null ? state : state.merge(stored));
+        sentIds.sync();
       }
     }
     DurableDirectories.syncDirectory(directory);

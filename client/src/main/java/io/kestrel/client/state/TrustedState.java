@@ -8,8 +8,10 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Receipt;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +24,16 @@ public final class TrustedState {
   private final Executor connectionExecutor;
 
   private ClientState state;
-  private ClientState savedState;
-  private boolean isSaving;
+
+  /** Null if the store has changes beside the state that are not durable. */
+  private @Nullable ClientState savedState;
+
+  // The running save, and the state that it covers.
+  private @Nullable CompletableFuture<Void> runningSave;
+  private @Nullable ClientState savingState;
 
   /** Completes with the save that has not started yet, if anybody has asked for one. */
   private @Nullable CompletableFuture<Void> nextSave;
-
-  /** The largest verified ledger size. Receipts raise it too, but only reads wait for a save. */
-  private long verifiedSize;
 
   public TrustedState(
       ClientState state,
@@ -41,7 +45,6 @@ public final class TrustedState {
     this.store = store;
     this.workerExecutor = workerExecutor;
     this.connectionExecutor = connectionExecutor;
-    this.verifiedSize = state.readHead().size();
   }
 
   public ClientState getState() {
@@ -54,11 +57,11 @@ public final class TrustedState {
   }
 
   public long getVerifiedSize() {
-    return verifiedSize;
+    return state.verifiedSize();
   }
 
   public void advanceVerifiedSize(long size) {
-    verifiedSize = Math.max(verifiedSize, size);
+    state = state.withVerifiedSize(size);
   }
 
   public void advanceReadHead(TreeHead head) {
@@ -107,10 +110,37 @@ public final class TrustedState {
     if (store == null || state.equals(savedState)) {
       return CompletableFuture.completedFuture(null);
     }
+    if (runningSave != null && state.equals(savingState)) {
+      return runningSave;
+    }
     CompletableFuture<Void> result = nextSave != null ? nextSave : new CompletableFuture<>();
     nextSave = result;
     startNextSave(store);
     return result;
+  }
+
+  /** Makes the next {@link #save} reach the store, which then also syncs its sent IDs. */
+  public void markUnsaved() {
+    savedState = null;
+    savingState = null;
+  }
+
+  /** Completes the open saves on this thread, since a closed connection runs no further task. */
+  public void close() {
+    List<CompletableFuture<Void>> saves =
+        Stream.of(runningSave, nextSave).filter(Objects::nonNull).toList();
+    if (store != null && !saves.isEmpty()) {
+      Exception failure = trySave(store, state);
+      saves.forEach(save -> completeSave(save, failure));
+    }
+  }
+
+  private static void completeSave(CompletableFuture<Void> save, @Nullable Exception failure) {
+    if (failure == null) {
+      save.complete(null);
+    } else {
+      save.completeExceptionally(failure);
+    }
   }
 
   /** If this save fails, the next read repeats it and reports the failure. */
@@ -121,10 +151,11 @@ public final class TrustedState {
 
   private void startNextSave(ClientStateStore target) {
     CompletableFuture<Void> result = nextSave;
-    if (isSaving || result == null) {
+    if (runningSave != null || result == null) {
       return;
     }
-    isSaving = true;
+    runningSave = result;
+    savingState = state;
     nextSave = null;
     ClientState snapshot = state;
     workerExecutor.execute(
@@ -132,13 +163,9 @@ public final class TrustedState {
           Exception failure = trySave(target, snapshot);
           connectionExecutor.execute(
               () -> {
-                isSaving = false;
-                if (failure == null) {
-                  savedState = snapshot;
-                  result.complete(null);
-                } else {
-                  result.completeExceptionally(failure);
-                }
+                runningSave = null;
+                savedState = failure == null ? savingState : null;
+                completeSave(result, failure);
                 startNextSave(target);
               });
         });

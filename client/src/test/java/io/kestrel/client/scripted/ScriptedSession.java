@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ConfirmConfiguration;
+import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindTransfers;
 import io.kestrel.protocol.api.GetBalance;
@@ -36,6 +37,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.ConfigurationStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.receipt.SessionChallenge;
 import io.kestrel.protocol.receipt.Statement;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -115,6 +117,7 @@ public final class ScriptedSession {
             .setChainTimeMillis(cluster.getChainTimeMillis())
             .setEpoch(cluster.getConfiguration().epoch())
             .setLedgerSize(getLedger().getSize())
+            .setExecutedTimeMillis(cluster.getChainTimeMillis())
             .setNetworkEpoch(getLedger().getTopologyPositions().size());
     network
         .getClusters()
@@ -162,6 +165,7 @@ public final class ScriptedSession {
           reply.setConfigurationProofs(readProofs(call.getGetConfigurationProofs()));
       case CONFIRM_CONFIGURATION ->
           reply.setStatement(confirmConfiguration(call.getConfirmConfiguration()));
+      case CONFIRM_PROGRESS -> reply.setStatement(confirmProgress(call.getConfirmProgress()));
       case FIND_TRANSFERS -> reply.setTransferStatuses(findTransfers(call));
       case GET_BALANCE -> reply.setStatement(signBalance(call.getGetBalance()));
       case SUBSCRIBE -> {
@@ -232,6 +236,19 @@ public final class ScriptedSession {
     Hash nonce = FrameBytes.decode(call.getNonce(), Hash::decode);
     return signAsVoter(
         new ConfigurationStatement(configuration.clusterId(), configuration.epoch(), nonce));
+  }
+
+  private ByteString confirmProgress(ConfirmProgress call) {
+    Configuration configuration = cluster.getConfiguration();
+    Hash nonce = FrameBytes.decode(call.getNonce(), Hash::decode);
+    return signAsVoter(
+        new ProgressStatement(
+            configuration.clusterId(),
+            configuration.epoch(),
+            nonce,
+            getLedger().getSize(),
+            true,
+            true));
   }
 
   private ByteString signBalance(GetBalance call) {

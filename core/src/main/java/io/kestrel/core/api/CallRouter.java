@@ -18,6 +18,7 @@ record CallRouter(
     EntryReads entries,
     StatementReads statements,
     TransferLookups transfers,
+    ProgressReads progress,
     ConfigurationReads configurations,
     OperatorCommands commands,
     OperatorReads operatorReads) {
@@ -60,6 +61,7 @@ record CallRouter(
       case GET_CONFIGURATION_PROOFS ->
           queueRead(session, call, configurations::getConfigurationProofs);
       case CONFIRM_CONFIGURATION -> queueRead(session, call, statements::confirmConfiguration);
+      case CONFIRM_PROGRESS -> progress.confirmProgress(call, session.getPermissions());
       case GET_TOPOLOGY_PROOF -> queueRead(session, call, entries::getTopologyProof);
       case GET_CHECKPOINT -> queueRead(session, call, entries::getCheckpoint);
       case FIND_TRANSFERS -> queueRead(session, call, transfers::findTransfers);

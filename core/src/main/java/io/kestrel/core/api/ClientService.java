@@ -3,12 +3,14 @@ package io.kestrel.core.api;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.proposal.EvidenceRecorder;
+import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EntryStore;
@@ -32,10 +34,12 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   public record Backend(
       Ledger ledger,
       ChainStore chains,
+      CutExecutor executor,
       PeerDirectory directory,
       RequestPool requests,
       ControlRecordPool controlRecords,
       WriteAvailability availability,
+      LocalAgreement agreement,
       EvidenceRecorder evidence,
       IndexCoverage coverage) {}
 
@@ -56,7 +60,9 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
         new StatementSigner(
             signing, directory.getIdentityKey(), storage.epochKeys()::findPrivateKey);
     this.scheduler = environment.scheduler();
-    this.state = new ExecutedState(ledger, store, backend.chains(), backend.availability());
+    this.state =
+        new ExecutedState(
+            ledger, store, backend.chains(), backend.executor(), backend.availability());
     this.certifier =
         new CheckpointCertifier(
             signing,
@@ -66,6 +72,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             environment.diagnostics());
     ReadSteps steps = new ReadSteps(state, certifier, store, environment);
     LivenessCheck liveness = new LivenessCheck(ledger, backend.chains(), directory, scheduler);
+    StatementReads statements = new StatementReads(state, ledger, store, signer, steps);
     this.router =
         new CallRouter(
             state,
@@ -74,7 +81,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new Submissions(state, ledger, backend.requests(), certifier, environment),
             new Feeds(ledger, store),
             new EntryReads(ledger, store, steps),
-            new StatementReads(state, ledger, store, signer, steps),
+            statements,
             new TransferLookups(
                 state,
                 ledger,
@@ -83,6 +90,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 backend.coverage(),
                 signer,
                 steps),
+            new ProgressReads(state, backend.chains(), backend.agreement(), statements, steps),
             new ConfigurationReads(storage.proofs(), ledger, steps),
             new OperatorCommands(state, ledger, store, backend.controlRecords(), liveness, steps),
             new OperatorReads(state, ledger, directory, backend.evidence(), steps));
@@ -156,6 +164,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   private void onTick() {
     certifier.onTick();
+    router.progress().onTick();
     router.submissions().failExpired(executedTimeMillis);
     router.feeds().maintain();
     sessions.onTick(updateWriteRefusal());

@@ -1,8 +1,10 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.store.EntryStore;
@@ -20,13 +22,19 @@ final class ExecutedState {
   private final Ledger ledger;
   private final EntryStore store;
   private final ChainStore chains;
+  private final CutExecutor executor;
   private final WriteAvailability availability;
 
   ExecutedState(
-      Ledger ledger, EntryStore store, ChainStore chains, WriteAvailability availability) {
+      Ledger ledger,
+      EntryStore store,
+      ChainStore chains,
+      CutExecutor executor,
+      WriteAvailability availability) {
     this.ledger = ledger;
     this.store = store;
     this.chains = chains;
+    this.executor = executor;
     this.availability = availability;
   }
 
@@ -71,6 +79,19 @@ final class ExecutedState {
     return chains.getChainTimeMillis();
   }
 
+  /** Returns the height up to which the own chain has executed. */
+  long getExecutedHeight() {
+    return executor.getExecutedHeight(getClusterId());
+  }
+
+  private long getExecutedTimeMillis() {
+    Chain chain = chains.findOwnChain();
+    long height = getExecutedHeight();
+    return chain != null && chain.holdsHeight(height)
+        ? chain.getHeader(height).timestampMillis()
+        : 0;
+  }
+
   @Nullable Failure findWriteRefusal() {
     Refusal refusal = availability.findRefusal();
     return refusal == null ? null : Failures.convertRefusal(refusal);
@@ -82,6 +103,7 @@ final class ExecutedState {
             .setChainTimeMillis(getChainTimeMillis())
             .setEpoch(getEpoch())
             .setLedgerSize(getSize())
+            .setExecutedTimeMillis(getExecutedTimeMillis())
             .setNetworkEpoch(ledger.getTopology().networkEpoch());
     for (ClusterState cluster : ledger.getClusters()) {
       Configuration configuration = cluster.findConfiguration();

@@ -9,6 +9,7 @@ final class Principal {
   static final int MAX_SESSION_COUNT = 32;
   static final int MAX_READS_PER_SECOND = 2_000;
   static final int MAX_WAITING_TRANSFER_COUNT = 131_072;
+  static final int MAX_PROGRESS_CALLS_PER_SECOND = 1_000;
 
   /** Checking a command takes the replica thread up to 2.5 µs per byte, to validate its keys. */
   private static final int DRY_RUN_BYTES_PER_SECOND = 16 << 10;
@@ -19,6 +20,7 @@ final class Principal {
   private final String name;
   private final TokenBucket reads;
   private final TokenBucket dryRunBytes;
+  private final TokenBucket progressCalls;
   private int sessionCount;
   private int waitingTransferCount;
 
@@ -26,6 +28,7 @@ final class Principal {
     this.name = name;
     this.reads = new TokenBucket(scheduler, MAX_READS_PER_SECOND);
     this.dryRunBytes = new TokenBucket(scheduler, DRY_RUN_BYTES_PER_SECOND);
+    this.progressCalls = new TokenBucket(scheduler, MAX_PROGRESS_CALLS_PER_SECOND);
   }
 
   void addSession() {
@@ -50,6 +53,12 @@ final class Principal {
       throw createQuotaException("bytes of dry runs per second", DRY_RUN_BYTES_PER_SECOND);
     }
     dryRunBytes.charge(commandBytes + DRY_RUN_OVERHEAD_BYTES);
+  }
+
+  void countProgressCall() {
+    if (!progressCalls.tryAcquire()) {
+      throw createQuotaException("ConfirmProgress calls per second", MAX_PROGRESS_CALLS_PER_SECOND);
+    }
   }
 
   void addWaitingTransfers(int count) {

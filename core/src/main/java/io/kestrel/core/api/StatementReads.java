@@ -112,7 +112,7 @@ final class StatementReads {
     return new PastBalance(balance, position);
   }
 
-  private void replySigned(Call call, Statement statement) {
+  void replySigned(Call call, Statement statement) {
     SignedStatement<Statement> signed = signer.trySign(state.requireConfiguration(), statement);
     if (signed == null) {
       throw new CallException(

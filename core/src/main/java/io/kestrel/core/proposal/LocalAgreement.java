@@ -135,6 +135,11 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     return engine == null ? log.getVoteState() != null : engine.isRestartComplete();
   }
 
+  /** Returns the highest batch above the tip that this replica has voted to commit, if any. */
+  public @Nullable BatchHeader findLockedHeader() {
+    return engine == null ? null : engine.findLockedHeader();
+  }
+
   public @Nullable PublicKey findLeader() {
     return engine == null ? null : engine.getStatus().leader();
   }

@@ -185,10 +185,12 @@ public final class Replica {
     return new ClientService.Backend(
         state.ledger,
         state.chains,
+        state.executor,
         state.directory,
         ordering.requests,
         ordering.controlRecords,
         ordering.availability,
+        ordering.agreement,
         ordering.evidence,
         sync.getIndexCoverage());
   }

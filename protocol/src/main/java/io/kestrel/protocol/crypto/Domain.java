@@ -24,6 +24,7 @@ public enum Domain {
   SESSION(0x20),
   ABSENCE_STATEMENT(0x40),
   CONFIGURATION_STATEMENT(0x41),
+  PROGRESS_STATEMENT(0x42),
   TLS_BINDING(0x21);
 
   private final byte tag;

@@ -1,0 +1,204 @@
+package io.kestrel.client;
+
+import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.session.Router;
+import io.kestrel.client.session.SessionEnvironment;
+import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each read the checkpoint that its answer must reach, and says whether that is current.
+ * Reads wait for the next round and share it, so its cost does not grow with their rate. A read
+ * never joins a round that has begun. Runs on the connection's thread.
+ */
+final class FreshnessCheck {
+  /** Limits the rounds of a connection to 1,000 signature checks a second. */
+  private static final long INTERVAL_PER_VOTER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Longer than a change of leader or coordinator, so that neither makes a read stale. */
+  static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final long MIN_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private record Reader(CallContext callContext, CompletableFuture<Verified<Checkpoint>> result) {}
+
+  private final SessionEnvironment environment;
+  private final Scheduler scheduler;
+  private final Router router;
+  private final TrustedState trustedState;
+  private List<Reader> waitingReaders = new ArrayList<>();
+  private @Nullable Checkpoint lastHead;
+  private long nextRoundNanos;
+  private int openRoundCount;
+
+  FreshnessCheck(SessionEnvironment environment, Router router, TrustedState trustedState) {
+    this.environment = environment;
+    this.scheduler = environment.scheduler();
+    this.router = router;
+    this.trustedState = trustedState;
+    this.nextRoundNanos = scheduler.getMonotonicNanos();
+  }
+
+  /** Completes once {@link TrustedState#getVerifiedSize} has reached the returned checkpoint. */
+  CompletableFuture<Verified<Checkpoint>> readHead(CallContext callContext) {
+    Reader reader = new Reader(callContext, new CompletableFuture<>());
+    addReader(reader);
+    return reader.result();
+  }
+
+  private void addReader(Reader reader) {
+    if (waitingReaders.isEmpty()) {
+      scheduler.schedule(
+          Math.max(0, nextRoundNanos - scheduler.getMonotonicNanos()), this::startRound);
+    }
+    waitingReaders.add(reader);
+  }
+
+  private void startRound() {
+    Round round = new Round(waitingReaders);
+    waitingReaders = new ArrayList<>();
+    ClusterSession home = router.findHomeSession();
+    int voterCount = home == null ? 1 : home.getLinks().size();
+    // Slow rounds overlap. Their number grows with the square root of their duration.
+    nextRoundNanos = round.startNanos + INTERVAL_PER_VOTER_NANOS * voterCount * ++openRoundCount;
+    round.runStep();
+  }
+
+  private final class Round {
+    final long startNanos = scheduler.getMonotonicNanos();
+    private final List<Reader> readers;
+    private final ReadBasis basis = new ReadBasis(trustedState);
+    private final CallContext callContext;
+    private @Nullable ProgressPoll poll;
+    private Cancellable timer = () -> {};
+    private boolean isPollingPrefix;
+
+    Round(List<Reader> readers) {
+      this.readers = readers;
+      this.callContext = new CallContext(readers.get(0).callContext()::getPrincipal);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void runStep() {
+      Failure failure = callContext.getLastFailure();
+      if (failure != null) {
+        readers.forEach(reader -> reader.callContext().recordFailure(failure));
+      }
+      if (readers.stream().allMatch(reader -> reader.callContext().isFinished())) {
+        close();
+        return;
+      }
+      long ageNanos = scheduler.getMonotonicNanos() - startNanos;
+      timer =
+          scheduler.schedule(
+              Math.min(MIN_STEP_NANOS + ageNanos / 2, MAX_STEP_NANOS), this::runStep);
+      ClusterSession session = router.findReadSession();
+      if (ageNanos < CONFIRMATION_TIMEOUT_NANOS && !router.isHomeQuorumLost()) {
+        pollProgress();
+      } else if (session == null || !session.isReadable()) {
+        // The home may return first, or explain that it does not know the principal.
+        pollProgress();
+      } else if (!isPollingPrefix) {
+        closePoll();
+        isPollingPrefix = true;
+        new LongestPrefixPoll(session, basis)
+            .start(scheduler, callContext)
+            .whenComplete(
+                (head, cause) -> {
+                  isPollingPrefix = false;
+                  if (cause != null) {
+                    fail(cause);
+                  } else {
+                    head.ifPresent(this::complete);
+                  }
+                });
+      }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void pollProgress() {
+      // A retired cluster would confirm a ledger that its successor has extended.
+      ClusterSession home = router.findSettledHomeSession();
+      if (home == null || (poll != null && !poll.isPolling(home))) {
+        closePoll();
+      }
+      if (home != null && poll == null) {
+        poll = new ProgressPoll(environment, home, basis, callContext, lastHead);
+        poll.getResult()
+            .whenComplete(
+                (head, cause) -> {
+                  if (cause != null) {
+                    fail(cause);
+                  } else {
+                    acceptConfirmation(home, head);
+                  }
+                });
+      }
+      if (poll != null) {
+        poll.sendCalls();
+      }
+    }
+
+    /**
+     * A cluster that is cut off confirms its own receipts, but lacks those of all other regions.
+     */
+    private void acceptConfirmation(ClusterSession home, Checkpoint head) {
+      lastHead = head;
+      closePoll();
+      if (!home.lacksLiveQuorum()) {
+        complete(new Verified<>(head, head, Freshness.CURRENT));
+      }
+    }
+
+    private void complete(Verified<Checkpoint> head) {
+      if (!callContext.isFinished()) {
+        close();
+        readers.stream()
+            .filter(reader -> !reader.callContext().isFinished())
+            .forEach(reader -> reader.result().complete(head));
+      }
+    }
+
+    /**
+     * The cause may be the key of the round's principal, so the other readers get another round.
+     */
+    private void fail(Throwable cause) {
+      if (callContext.isFinished()) {
+        return;
+      }
+      close();
+      for (Reader reader : readers) {
+        if (Objects.equals(reader.callContext().getPrincipal(), callContext.getPrincipal())) {
+          reader.result().completeExceptionally(cause);
+        } else {
+          addReader(reader);
+        }
+      }
+    }
+
+    private void closePoll() {
+      if (poll != null) {
+        poll.close();
+        poll = null;
+      }
+    }
+
+    private void close() {
+      callContext.finish();
+      timer.cancel();
+      closePoll();
+      openRoundCount--;
+    }
+  }
+}

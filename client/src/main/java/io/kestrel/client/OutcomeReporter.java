@@ -1,0 +1,128 @@
+package io.kestrel.client;
+
+import io.kestrel.client.session.CallFailedException;
+import io.kestrel.client.state.SentIds;
+import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.runtime.Diagnostics;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The one path by which an outcome reaches the application. It refuses no ID that an earlier
+ * submission may record, and returns no receipt that a restart of the client would forget. Refusals
+ * may be reported on any thread, and all else on the connection's.
+ */
+final class OutcomeReporter {
+  private final TrustedState trustedState;
+  private final SentIds sentIds;
+  private final Diagnostics diagnostics;
+  private final AtomicInteger outstandingCount = new AtomicInteger();
+
+  OutcomeReporter(TrustedState trustedState, SentIds sentIds, Diagnostics diagnostics) {
+    this.trustedState = trustedState;
+    this.sentIds = sentIds;
+    this.diagnostics = diagnostics;
+  }
+
+  static Outcome createUnknown(String cause) {
+    return new Outcome.Unknown(cause + "; submit the transfer again with the same ID");
+  }
+
+  /** Counts a new submission, and returns how many await an outcome. */
+  int addOutstanding() {
+    return outstandingCount.incrementAndGet();
+  }
+
+  /**
+   * Notes that submissions of one bank are about to be sent.
+   *
+   * @throws CallFailedException if that cannot be stored, in which case they must not be sent
+   */
+  void recordSending(List<Submission> submissions, long expiryMillis) {
+    List<UUID> ids = submissions.stream().map(Submission::getId).toList();
+    try {
+      sentIds.recordSent(submissions.get(0).getBankId(), ids, expiryMillis);
+    } catch (IOException exception) {
+      throw new CallFailedException(
+          ErrorCode.STATE_NOT_SAVED, "the client state could not be saved: " + exception);
+    }
+    submissions.forEach(submission -> submission.extendExpiry(expiryMillis));
+  }
+
+  /**
+   * Returns the latest expiry of a request that may have recorded the ID, or 0 if there is none.
+   */
+  long findOpenExpiryMillis(Submission submission) {
+    try {
+      return sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
+    } catch (IOException unreadable) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  /** Returns whether any submission of the ID that this client knows of may be recorded. */
+  boolean mayBeRecorded(Submission submission) {
+    return submission.isResubmission() || findOpenExpiryMillis(submission) > 0;
+  }
+
+  /** Notes a proof that no request that expires before {@code beforeMillis} records the ID. */
+  void recordAbsence(Submission submission, long beforeMillis) {
+    try {
+      sentIds.recordAbsent(submission.getBankId(), List.of(submission.getId()), beforeMillis);
+    } catch (IOException exception) {
+      logSaveFailure(exception);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void reportOutcome(Submission submission, Outcome outcome) {
+    if (outcome instanceof Outcome.Refused refused) {
+      completeFuture(submission, checkRefusal(submission, refused));
+      return;
+    }
+    if (outcome instanceof Outcome.Unknown && submission.getExpiryMillis() > 0) {
+      recordUnknown(submission);
+    }
+    trustedState
+        .save()
+        .whenComplete(
+            (ignored, failure) -> {
+              // The outcome is true all the same. Reads fail until a save succeeds.
+              if (failure != null) {
+                logSaveFailure(failure);
+              }
+              completeFuture(submission, outcome);
+            });
+  }
+
+  private Outcome checkRefusal(Submission submission, Outcome.Refused refused) {
+    if (!mayBeRecorded(submission)) {
+      return refused;
+    }
+    return createUnknown(
+        "another submission of this ID may be recorded, and this one failed with %s: %s"
+            .formatted(refused.code(), refused.detail()));
+  }
+
+  private void recordUnknown(Submission submission) {
+    try {
+      sentIds.recordUnknown(
+          submission.getBankId(), List.of(submission.getId()), submission.getExpiryMillis());
+      trustedState.markUnsaved();
+    } catch (IOException exception) {
+      logSaveFailure(exception);
+    }
+  }
+
+  private void completeFuture(Submission submission, Outcome outcome) {
+    outstandingCount.decrementAndGet();
+    submission.getFuture().complete(outcome);
+  }
+
+  private void logSaveFailure(Throwable failure) {
+    diagnostics.recordEvent("state_not_saved", "%s", failure);
+  }
+}

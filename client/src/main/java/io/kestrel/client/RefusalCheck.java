@@ -1,0 +1,179 @@
+package io.kestrel.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.session.Failures;
+import io.kestrel.client.session.Router;
+import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides what becomes of a submission that cannot be recorded now, given that another submission
+ * of its ID may be (docs/outcomes.md).
+ *
+ * <ol>
+ *   <li>The ID is looked up if the client has sent it before, or if the home has a quorum.
+ *   <li>A recorded ID gives a receipt. One that no known submission can record is refused.
+ *   <li>Any other returns to its bank's queue after a delay, until its deadline.
+ * </ol>
+ */
+final class RefusalCheck {
+  /** With these causes the home has a quorum, and is not overloaded. */
+  private static final Set<ErrorCode> LOOKUP_CODES =
+      EnumSet.of(ErrorCode.BANK_SUSPENDED, ErrorCode.NOT_ORDERED);
+
+  /** A refusal waits no longer for its look-up. */
+  private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  /** Limits a connection with many banks to 500 look-ups a second. */
+  private static final long INTERVAL_PER_BANK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int REQUEUE_TICK_COUNT = 5;
+
+  private record Refusal(Submission submission, Failure cause, long lookupDeadlineNanos) {}
+
+  private final Scheduler scheduler;
+  private final Router router;
+  private final TrustedState trustedState;
+  private final OutcomeReporter reporter;
+
+  /**
+   * Oldest first. A bank is present while its one look-up runs, and for the interval after that.
+   */
+  private final Map<BankQueue, Set<Refusal>> lookupsByBank = new LinkedHashMap<>();
+
+  /** Bounded by the limit on outstanding transfers. */
+  private final List<Refusal> deferredRefusals = new ArrayList<>();
+
+  private int tickCount;
+
+  RefusalCheck(
+      Scheduler scheduler, Router router, TrustedState trustedState, OutcomeReporter reporter) {
+    this.scheduler = scheduler;
+    this.router = router;
+    this.trustedState = trustedState;
+    this.reporter = reporter;
+  }
+
+  /** Takes a submission that is in no queue, and in no request that can still be recorded. */
+  void refuseSubmission(Submission submission, Failure cause) {
+    if (!LOOKUP_CODES.contains(cause.getCode()) && !reporter.mayBeRecorded(submission)) {
+      submission.refuse(cause);
+      return;
+    }
+    BankQueue bank = submission.getBank();
+    if (lookupsByBank.putIfAbsent(bank, new LinkedHashSet<>()) == null) {
+      scheduler.schedule(0, () -> startLookup(bank));
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    long timeoutNanos = Math.min(LOOKUP_TIMEOUT_NANOS, submission.getRemainingNanos(nowNanos));
+    getLookups(bank).add(new Refusal(submission, cause, nowNanos + timeoutNanos));
+  }
+
+  /** Returns the submissions that should be queued again, oldest first. */
+  List<Submission> onTick() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    for (Set<Refusal> refusals : lookupsByBank.values()) {
+      refusals.stream()
+          .filter(refusal -> nowNanos - refusal.lookupDeadlineNanos() >= 0)
+          .toList()
+          .forEach(this::refuseOrDefer);
+    }
+    if (++tickCount % REQUEUE_TICK_COUNT != 0) {
+      return List.of();
+    }
+    List<Submission> submissions =
+        deferredRefusals.stream()
+            .map(Refusal::submission)
+            .filter(submission -> !submission.isFinished())
+            .toList();
+    deferredRefusals.clear();
+    return submissions;
+  }
+
+  void close() {
+    lookupsByBank.values().forEach(deferredRefusals::addAll);
+    deferredRefusals.forEach(refusal -> refusal.submission().refuse(refusal.cause()));
+  }
+
+  private Set<Refusal> getLookups(BankQueue bank) {
+    return requireNonNull(lookupsByBank.get(bank));
+  }
+
+  private void refuseOrDefer(Refusal refusal) {
+    Submission submission = refusal.submission();
+    if (!getLookups(submission.getBank()).remove(refusal) || submission.isFinished()) {
+      return;
+    }
+    // Waiting is pointless with a key that can neither write nor read.
+    boolean isRecoverable =
+        !Failures.isPermanent(refusal.cause())
+            || refusal.cause().getCode() == ErrorCode.BANK_SUSPENDED
+            || refusal.cause().getCode() == ErrorCode.EXPIRED;
+    long remainingNanos = submission.getRemainingNanos(scheduler.getMonotonicNanos());
+    if (isRecoverable
+        && remainingNanos > REQUEUE_TICK_COUNT * Router.TICK_NANOS
+        && reporter.mayBeRecorded(submission)) {
+      deferredRefusals.add(refusal);
+    } else {
+      submission.refuse(refusal.cause());
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startLookup(BankQueue bank) {
+    ClusterSession session = router.findHomeSession();
+    if (session == null || !session.isReadable() || getLookups(bank).isEmpty()) {
+      List.copyOf(getLookups(bank)).forEach(this::refuseOrDefer);
+      lookupsByBank.remove(bank);
+      return;
+    }
+    List<Refusal> batch = getLookups(bank).stream().limit(AbsenceStatement.MAX_ID_COUNT).toList();
+    List<Submission> submissions = batch.stream().map(Refusal::submission).toList();
+    // An ID whose earlier requests have all expired can be proved absent for good.
+    long beforeMillis =
+        1
+            + submissions.stream()
+                .mapToLong(reporter::findOpenExpiryMillis)
+                .filter(expiryMillis -> expiryMillis < session.getChainTimeMillis())
+                .max()
+                .orElse(0);
+    SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions);
+    TransferLookup lookup =
+        new TransferLookup(
+            session,
+            new ReadBasis(trustedState),
+            bank.getBankId(),
+            index.listIds(),
+            beforeMillis,
+            index);
+    lookup
+        .start(scheduler, new CallContext(bank::getPrincipal))
+        .whenComplete(
+            (isDecided, failure) -> {
+              for (Submission submission : submissions) {
+                if (lookup.isPending(submission.getId()) && !reporter.mayBeRecorded(submission)) {
+                  submission.markResubmission();
+                } else if (beforeMillis > 1 && index.isAbsent(submission.getId())) {
+                  reporter.recordAbsence(submission, beforeMillis);
+                }
+              }
+              batch.forEach(this::refuseOrDefer);
+              scheduler.schedule(
+                  INTERVAL_PER_BANK_NANOS * (lookupsByBank.size() - 1), () -> startLookup(bank));
+            });
+  }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.client.state;
+
+import io.kestrel.protocol.transfer.TransferKey;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The transfer IDs that a client has sent, so that it refuses none that may be recorded. Those
+ * whose outcome was unknown are kept apart, where ordinary traffic does not displace them.
+ * Thread-safe.
+ *
+ * <p>An ID's value is twice the latest expiry of its requests, plus 1 once it is proved absent
+ * after that time. So the larger of two values is the later knowledge, whichever process wrote it.
+ */
+public final class SentIds {
+  private static final long HASH_SEED = 0x4b65737472656cL;
+
+  private final IdMap sentIds;
+  private final IdMap unknownIds;
+
+  SentIds(IdMap sentIds, IdMap unknownIds) {
+    this.sentIds = sentIds;
+    this.unknownIds = unknownIds;
+  }
+
+  public static SentIds createInMemory() {
+    return new SentIds(new IdTable(), new IdTable());
+  }
+
+  /** Must return before the request leaves the process. */
+  public void recordSent(int bankId, List<UUID> ids, long expiryMillis) throws IOException {
+    sentIds.putAll(computeKeys(bankId, ids), 2 * expiryMillis);
+  }
+
+  public void recordUnknown(int bankId, List<UUID> ids, long expiryMillis) throws IOException {
+    unknownIds.putAll(computeKeys(bankId, ids), 2 * expiryMillis);
+  }
+
+  /** Records that no request with an expiry before {@code beforeMillis} can record the IDs. */
+  public void recordAbsent(int bankId, List<UUID> ids, long beforeMillis) throws IOException {
+    unknownIds.putAll(computeKeys(bankId, ids), 2 * beforeMillis - 1);
+  }
+
+  /** Returns the ID's latest expiry, or 0 if it was not sent or has been proved absent since. */
+  public long findOpenExpiryMillis(int bankId, UUID id) throws IOException {
+    long key = computeKey(bankId, id);
+    long value = Math.max(sentIds.getValue(key), unknownIds.getValue(key));
+    return value % 2 == 0 ? value / 2 : 0;
+  }
+
+  void sync() throws IOException {
+    sentIds.sync();
+    unknownIds.sync();
+  }
+
+  private static long[] computeKeys(int bankId, List<UUID> ids) {
+    long[] keys = new long[ids.size()];
+    Arrays.setAll(keys, index -> computeKey(bankId, ids.get(index)));
+    return keys;
+  }
+
+  private static long computeKey(int bankId, UUID id) {
+    return TransferKey.computeHash(
+        HASH_SEED, bankId, id.getMostSignificantBits(), id.getLeastSignificantBits());
+  }
+}

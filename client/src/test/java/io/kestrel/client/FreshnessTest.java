@@ -1,0 +1,216 @@
+package io.kestrel.client;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.client.state.StateFile;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.ProgressStatement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FreshnessTest extends ScriptedTestBase {
+  /**
+   * One correct voter and the liar have signed a receipt, and the other two have not executed it.
+   */
+  @Test
+  void doesNotTakeAQuorumOfUndrainedVotersForCurrent() {
+    BankClient bank = openActiveBank();
+    await(bank.getLedgerHead());
+    network.recordTransfer(BANK_ID, createTransfer(2));
+    List<ScriptedReplica> voters = getHome().getVoters();
+    stateProgress(voters.get(0), 1, /* isDrained= */ true);
+    stateProgress(voters.get(1), 1, /* isDrained= */ false);
+    stateProgress(voters.get(2), 1, /* isDrained= */ false);
+    voters.get(3).hang();
+
+    CompletableFuture<Verified<Checkpoint>> head = bank.getLedgerHead();
+    scheduler.advance(Duration.ofSeconds(1));
+    assertThat(head).isNotDone();
+    voters.subList(1, 3).forEach(voter -> voter.overrideCalls(call -> null));
+
+    assertThat(await(head).value().size()).isEqualTo(2);
+    assertThat(head.join().freshness()).isEqualTo(Freshness.CURRENT);
+  }
+
+  @Test
+  void waitsForNoBatchWhenEveryVoterAnswers() {
+    BankClient bank = openActiveBank();
+    getHome().getVoters().forEach(voter -> stateProgress(voter, 1, /* isDrained= */ false));
+
+    assertThat(await(bank.getLedgerHead(), Duration.ofMillis(10)).freshness())
+        .isEqualTo(Freshness.CURRENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000, Long.MAX_VALUE})
+  void readsCurrentLedgerDespiteOneFalseSize(long falseSize) {
+    BankClient bank = openActiveBank();
+    await(bank.getLedgerHead());
+    network.recordTransfer(BANK_ID, createTransfer(2));
+    stateProgress(getPreferredVoter(), falseSize, /* isDrained= */ true);
+
+    Verified<Checkpoint> head = await(bank.getLedgerHead(), Duration.ofMillis(50));
+
+    assertThat(head.value().size()).isEqualTo(2);
+    assertThat(head.freshness()).isEqualTo(Freshness.CURRENT);
+  }
+
+  @Test
+  void rejectsAStatementOnAnotherNonce() {
+    BankClient bank = openActiveBank();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      ServerFrame replay = signProgress(voter, Hash.ZERO, 1, /* isDrained= */ true);
+      voter.overrideCalls(call -> call.hasConfirmProgress() ? replay : null);
+    }
+
+    assertThat(await(bank.getLedgerHead()).freshness().isStale()).isTrue();
+    assertThat(events).contains("invalid_reply");
+  }
+
+  @Test
+  void sharesTheCheckAmongTwentyThousandReadsASecond() {
+    network = createNetwork(13);
+    BankClient bank = openActiveBank();
+    List<ClientFrame> calls = new ArrayList<>();
+    getPreferredVoter()
+        .overrideCalls(
+            call -> {
+              calls.add(call);
+              return null;
+            });
+
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int index = 0; index < 20_000; index++) {
+      reads.add(bank.getLedgerHead());
+      scheduler.advance(Duration.ofNanos(50_000));
+    }
+    scheduler.advance(Duration.ofMillis(30));
+
+    assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+    assertThat(calls).hasSizeLessThan(100);
+  }
+
+  @Test
+  void givesTheAgeOfAnAnswerWithoutAQuorum() {
+    network = createNetwork(4);
+    BankClient bank = openActiveBank();
+    getHome().loseQuorum();
+    getPreferredVoter()
+        .filterOutput(
+            frame ->
+                frame.hasState()
+                    ? frame.toBuilder()
+                        .setState(
+                            frame.getState().toBuilder().setExecutedTimeMillis(Long.MAX_VALUE))
+                        .build()
+                    : frame);
+    scheduler.advance(Duration.ofMinutes(10));
+
+    Freshness freshness = await(bank.getBalance(PAYER)).freshness();
+
+    assertThat(freshness.isStale()).isTrue();
+    assertThat(freshness.age()).isBetween(Duration.ofMinutes(10), Duration.ofSeconds(601));
+    assertFails(bank.getBalance(-1), ErrorCode.BEHIND);
+  }
+
+  @Test
+  void endsNoFeedSilentlyWithoutAQuorum() {
+    BankClient bank = openActiveBank();
+    getHome().loseQuorum();
+    scheduler.advance(Duration.ofSeconds(5));
+    Feed feed = bank.openFeed(1);
+
+    assertFails(feed.readNext(), ErrorCode.DEADLINE_EXCEEDED);
+    assertThat(await(feed.readAvailable()).freshness().isStale()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void readsAFeedToItsEndAlthoughOneVoterOmitsIt(int liarIndex) {
+    BankClient bank = openActiveBank();
+    getHome()
+        .getVoters()
+        .forEach(voter -> voter.filterOutput(frame -> frame.hasFeed() ? null : frame));
+    getHome()
+        .getVoters()
+        .get(liarIndex)
+        .overrideCalls(
+            call ->
+                call.hasGetLinkedEntries()
+                    ? ServerFrame.newBuilder()
+                        .setEntries(
+                            network.proveEntries(
+                                getHome(), 1, 0, call.getConsistencySize(), List.of()))
+                        .build()
+                    : null);
+    Feed feed = bank.openFeed(0);
+
+    assertThat(await(feed.readAvailable()).value()).hasSize(1);
+    assertThat(await(feed.readAvailable()).value()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesTheSizeOfAReceiptOrFeedPageBeforeReturningIt(boolean isFeed, @TempDir Path directory)
+      throws IOException {
+    network.recordTransfer(BANK_ID, createTransfer(1));
+    Path path = directory.resolve("client.state");
+    BankClient bank = openBank(createBuilder().stateFile(path));
+
+    CompletableFuture<?> answer =
+        isFeed ? bank.openFeed(0).readNext() : bank.submit(createTransfer(2));
+
+    boolean wasSaved = await(answer.thenApply(value -> Files.exists(path)));
+    assertThat(wasSaved).isTrue();
+    assertThat(requireNonNull(new StateFile(path).load()).verifiedSize())
+        .isEqualTo(network.getLedger().getSize());
+  }
+
+  @Test
+  void keepsAFeedPageThatCouldNotBeSaved(@TempDir Path directory) throws IOException {
+    network.recordTransfer(BANK_ID, createTransfer(1));
+    Feed feed = openBank(createBuilder().stateFile(directory.resolve("client.state"))).openFeed(0);
+    Path conflictingDirectory = Files.createDirectory(directory.resolve("client.state.tmp"));
+
+    assertFails(feed.readNext(), ErrorCode.STATE_NOT_SAVED);
+    Files.delete(conflictingDirectory);
+
+    assertThat(await(feed.readNext())).hasSize(1);
+  }
+
+  private static void stateProgress(ScriptedReplica voter, long size, boolean isDrained) {
+    voter.overrideCalls(
+        call -> {
+          if (!call.hasConfirmProgress()) {
+            return null;
+          }
+          Hash nonce = FrameBytes.decode(call.getConfirmProgress().getNonce(), Hash::decode);
+          return call.getConfirmProgress().getAwaitDrained() && !isDrained
+              ? createFailure(ErrorCode.BEHIND)
+              : signProgress(voter, nonce, size, isDrained);
+        });
+  }
+
+  private static ServerFrame signProgress(
+      ScriptedReplica voter, Hash nonce, long size, boolean isDrained) {
+    ProgressStatement statement =
+        new ProgressStatement(0, 0, nonce, size, isDrained, /* isMonotonic= */ true);
+    return ServerFrame.newBuilder().setStatement(voter.signStatement(statement)).build();
+  }
+}

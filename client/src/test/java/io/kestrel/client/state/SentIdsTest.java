@@ -1,0 +1,60 @@
+package io.kestrel.client.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SentIdsTest {
+  private static final int BANK_ID = 1;
+  private static final UUID ID = new UUID(1, 1);
+
+  @TempDir private Path directory;
+
+  @Test
+  void anAbsenceCoversOnlyTheRequestsThatExpiredBeforeIt() throws IOException {
+    SentIds ids = SentIds.createInMemory();
+    ids.recordSent(BANK_ID, List.of(ID), 2_000);
+    ids.recordSent(BANK_ID, List.of(ID), 1_000);
+
+    ids.recordAbsent(BANK_ID, List.of(ID), 2_000);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(2_000);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID + 1, ID)).isZero();
+
+    ids.recordAbsent(BANK_ID, List.of(ID), 2_001);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
+  }
+
+  @Test
+  void followsAnotherProcessThroughRotationsInBoundedFiles() throws IOException {
+    SentIds writer = new StateFile(directory.resolve("state")).getSentIds();
+    SentIds reader = new StateFile(directory.resolve("state")).getSentIds();
+    writer.recordUnknown(BANK_ID, List.of(ID), 7);
+    int idCount = IdMap.GENERATION_ENTRY_COUNT / 2;
+
+    for (long step = 1; step <= 7; step++) {
+      long high = 1 + step;
+      writer.recordSent(
+          BANK_ID,
+          LongStream.range(0, idCount).mapToObj(low -> new UUID(high, low)).toList(),
+          step);
+      writer.sync();
+      for (long earlier = Math.max(1, step - 1); earlier <= step; earlier++) {
+        assertThat(reader.findOpenExpiryMillis(BANK_ID, new UUID(1 + earlier, 0)))
+            .isEqualTo(earlier);
+      }
+    }
+
+    assertThat(reader.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
+    assertThat(
+            Files.size(directory.resolve("state.sent"))
+                + Files.size(directory.resolve("state.sent.old")))
+        .isLessThan(8 << 20);
+  }
+}

@@ -1,0 +1,98 @@
+package io.kestrel.core.api;
+
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.proposal.LocalAgreement;
+import io.kestrel.protocol.api.ConfirmProgress;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.receipt.ProgressStatement;
+
+/** Signs the {@link ProgressStatement}s from which a client learns that a read is current. */
+final class ProgressReads {
+  private final ExecutedState state;
+  private final ChainStore chains;
+  private final LocalAgreement agreement;
+  private final StatementReads statements;
+  private final ReadSteps steps;
+
+  /**
+   * No earlier process of this replica executed the own chain above this height. Execution does not
+   * wait for the disk, so a restart can take the replica behind a checkpoint that it has signed.
+   */
+  private long restartHeight = Long.MAX_VALUE;
+
+  ProgressReads(
+      ExecutedState state,
+      ChainStore chains,
+      LocalAgreement agreement,
+      StatementReads statements,
+      ReadSteps steps) {
+    this.state = state;
+    this.chains = chains;
+    this.agreement = agreement;
+    this.statements = statements;
+    this.steps = steps;
+  }
+
+  void onTick() {
+    Chain chain = chains.findOwnChain();
+    // The restart protocol ends at most one height below every batch that was certified before it.
+    if (restartHeight == Long.MAX_VALUE && chain != null && agreement.isReadyToVote()) {
+      restartHeight = chain.getHeight() + 1;
+    }
+  }
+
+  void confirmProgress(Call call, Permissions permissions) {
+    permissions.requireAny(call).countProgressCall();
+    ConfirmProgress request = call.getFrame().getConfirmProgress();
+    Hash nonce = Call.decodeField("nonce", request.getNonce(), Hash::decode);
+    var _ = state.requireConfiguration();
+    long height = getNewestHeader().height();
+    Runnable reply =
+        () ->
+            statements.replySigned(
+                call,
+                new ProgressStatement(
+                    state.getClusterId(),
+                    state.getEpoch(),
+                    nonce,
+                    state.getSize(),
+                    isDrained(height),
+                    isMonotonic()));
+    steps.awaitCondition(
+        call,
+        () -> !request.getAwaitDrained() || isDrained(height),
+        ReadSteps.WAIT_TIMEOUT_NANOS,
+        () ->
+            Failures.create(
+                ErrorCode.BEHIND,
+                "this replica has executed its cluster's height=%d, expected height=%d; ask again"
+                    .formatted(state.getExecutedHeight(), height)),
+        reply);
+  }
+
+  /** Returns the highest batch of the own chain that this replica holds or has voted to commit. */
+  private BatchHeader getNewestHeader() {
+    BatchHeader locked = agreement.findLockedHeader();
+    return locked != null ? locked : getOwnChain().getTip().header();
+  }
+
+  /** Returns whether all ledger records of the own chain up to {@code height} have executed. */
+  private boolean isDrained(long height) {
+    Chain chain = getOwnChain();
+    return state.getExecutedHeight()
+        >= (chain.holdsHeight(height) ? chain.getLink(height).getLastLedgerHeight() : height);
+  }
+
+  private boolean isMonotonic() {
+    BatchHeader newest = getNewestHeader();
+    long nextEpoch = newest.epoch() + (newest.nextConfigurationHash() == null ? 0 : 1);
+    return state.getExecutedHeight() >= restartHeight && nextEpoch == state.getEpoch();
+  }
+
+  private Chain getOwnChain() {
+    return chains.getChain(state.getClusterId());
+  }
+}
