@@ -33,6 +33,7 @@ class DeferredVerificationTest {
   private static final int SYDNEY = 4;
 
   private Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 7, 4));
+  private Duration lieDelay = Duration.ofSeconds(1);
   private boolean lying;
   private int rewrittenCount;
 
@@ -88,8 +89,13 @@ class DeferredVerificationTest {
    */
   @Test
   void appendsNoForgedBatchWhoseCertificateAWorkerVerifies() {
-    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 7, 25));
-    checkForgedBatches(1, List.of(1, 2));
+    // A relay is distrusted after its first forgery, which a cut may expose before a worker does.
+    for (int delayMillis = 0; delayMillis < 40; delayMillis += 13) {
+      lieDelay = Duration.ofMillis(1_000 + delayMillis);
+      lying = false;
+      simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 7, 25));
+      checkForgedBatches(1, List.of(1, 2));
+    }
   }
 
   private void checkForgedBatches(int heightInterval, List<Integer> pausedClusterIds) {
@@ -184,7 +190,7 @@ class DeferredVerificationTest {
   private void startTraffic(List<Integer> pausedClusterIds) {
     simulation.start().getBanks().startTraffic(150);
     pausedClusterIds.forEach(clusterId -> setPaused(clusterId, true));
-    simulation.runFor(Duration.ofSeconds(1));
+    simulation.runFor(lieDelay);
     lying = true;
   }
 
