@@ -4,11 +4,14 @@ import io.kestrel.consensus.ChainTip;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +34,9 @@ public final class ChainStore {
   private static final long MAX_CACHED_BYTES = 48 << 20;
 
   private static final long LONG_AGO_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  /** In the log, stands for the certificate of a proposal that a snapshot has proved. */
+  private static final Certificate NO_CERTIFICATE = new Certificate(0, new SignatureSet(List.of()));
 
   private final NavigableMap<Integer, Chain> chains = new TreeMap<>();
 
@@ -108,13 +114,13 @@ public final class ChainStore {
     return ChainHeights.create(heights);
   }
 
-  /** Returns the batch at {@code height} if the log holds it, or null. */
+  /** Returns the batch at {@code height} if the log holds it with a certificate, or null. */
   public @Nullable LoggedBatch findLoggedBatch(int clusterId, long height) {
     Chain chain = chains.get(clusterId);
     if (chain != null && height > chain.getBaseHeight() && height <= chain.getHeight()) {
       ChainLink link = chain.getLink(height);
-      return new LoggedBatch(
-          Objects.requireNonNull(link.getTip().certificate()), link.getLocation());
+      Certificate certificate = link.getTip().certificate();
+      return certificate == null ? null : new LoggedBatch(certificate, link.getLocation());
     }
     return coveredBatches.getOrDefault(clusterId, Collections.emptyNavigableMap()).get(height);
   }
@@ -139,6 +145,28 @@ public final class ChainStore {
   }
 
   /**
+   * Appends the stored proposal with {@code header}, if any extends the own chain. The caller has
+   * the header from a certified snapshot. Its certificate may exist nowhere any more, so the batch
+   * is executed and not served.
+   */
+  public void appendProposal(BatchHeader header) {
+    Chain chain = findOwnChain();
+    if (chain != null && chain.isExtendedBy(header) && header.nextConfigurationHash() == null) {
+      Batch proposal = log.findProposal(header.computeHash());
+      if (proposal != null) {
+        append(new CertifiedBatch(NO_CERTIFICATE, proposal));
+      }
+    }
+  }
+
+  /**
+   * Logs that a certified snapshot proves the commit of {@code cut}, so that a replay executes it.
+   */
+  public void storeCommittedCut(CutId cut) {
+    log.storeCommittedCut(cut);
+  }
+
+  /**
    * Appends a batch from the log unless damage precedes it; one that a snapshot covers is only
    * indexed.
    */
@@ -146,7 +174,8 @@ public final class ChainStore {
     Chain chain = chains.get(certified.getHeader().clusterId());
     if (chain != null && chain.isExtendedBy(certified.getHeader())) {
       appendLink(chain, certified, location, scheduler.getMonotonicNanos() - LONG_AGO_NANOS);
-    } else if (chain == null || certified.getHeader().height() <= chain.getBaseHeight()) {
+    } else if ((chain == null || certified.getHeader().height() <= chain.getBaseHeight())
+        && findCertificate(certified) != null) {
       coveredBatches
           .computeIfAbsent(certified.getHeader().clusterId(), _ -> new TreeMap<>())
           .put(certified.getHeader().height(), new LoggedBatch(certified.certificate(), location));
@@ -225,7 +254,8 @@ public final class ChainStore {
         Objects.requireNonNullElse(payload.nextConfiguration(), chain.getConfiguration());
     ChainLink link =
         new ChainLink(
-            new ChainTip(header, batch.getHeaderHash(), certified.certificate(), nextConfiguration),
+            new ChainTip(
+                header, batch.getHeaderHash(), findCertificate(certified), nextConfiguration),
             location,
             arrivalNanos,
             payload.hasLedgerRecords()
@@ -240,6 +270,13 @@ public final class ChainStore {
     for (ChainListener listener : listeners) {
       listener.onBatchAppended(chain, certified, payload);
     }
+  }
+
+  private @Nullable Certificate findCertificate(CertifiedBatch certified) {
+    return certified.getHeader().clusterId() == ownClusterId
+            && certified.certificate().equals(NO_CERTIFICATE)
+        ? null
+        : certified.certificate();
   }
 
   private void recordImportedHashes(BatchHeader header, List<Hash> hashes) {

@@ -3,6 +3,7 @@ package io.kestrel.core.chain;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -18,7 +19,8 @@ public sealed interface LogRecord extends Encodable {
     RECEIVED_BATCH,
     PROPOSED_BATCH,
     PROPOSAL_CERTIFICATE,
-    VOTE_STATE
+    VOTE_STATE,
+    COMMITTED_CUT
   }
 
   /** A certified batch of any chain. */
@@ -54,6 +56,14 @@ public sealed interface LogRecord extends Encodable {
     }
   }
 
+  /** A cut whose commit a certified snapshot has proved, in the absence of its acceptances. */
+  record CommittedCut(CutId cut) implements LogRecord {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(VERSION).writeEnum(Type.COMMITTED_CUT).write(cut);
+    }
+  }
+
   static LogRecord decode(ByteReader reader) {
     reader.expectVersion("log record", VERSION);
     return switch (reader.readEnum(Type.values())) {
@@ -62,6 +72,7 @@ public sealed interface LogRecord extends Encodable {
       case PROPOSAL_CERTIFICATE ->
           new ProposalCertificate(Hash.decode(reader), Certificate.decode(reader));
       case VOTE_STATE -> new VoteState(reader.readBytes(MAX_VOTE_STATE_BYTES));
+      case COMMITTED_CUT -> new CommittedCut(CutId.decode(reader));
     };
   }
 }

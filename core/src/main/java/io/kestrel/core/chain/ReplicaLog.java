@@ -5,6 +5,7 @@ import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.runtime.Diagnostics;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +43,13 @@ public final class ReplicaLog {
     new ReplicaLog(log).writeVoteState(voteState, onDurable);
   }
 
-  /** Passes the certified batches to {@code visitor} in log order, and recovers the vote state. */
-  public void replay(BiConsumer<CertifiedBatch, LogLocation> visitor, Diagnostics diagnostics) {
+  /**
+   * Visits the certified batches and the committed cuts in log order, and recovers the vote state.
+   */
+  public void replay(
+      BiConsumer<CertifiedBatch, LogLocation> visitor,
+      Consumer<CutId> cutVisitor,
+      Diagnostics diagnostics) {
     Map<Hash, Batch> proposals = new HashMap<>();
     boolean intact =
         log.replay(
@@ -62,6 +69,7 @@ public final class ReplicaLog {
                     visitor.accept(new CertifiedBatch(certificate, batch), location);
                   }
                 }
+                case LogRecord.CommittedCut(CutId cut) -> cutVisitor.accept(cut);
                 case LogRecord.VoteState(byte[] state) -> {
                   voteState = state;
                   voteStateAddress = address;
@@ -105,6 +113,10 @@ public final class ReplicaLog {
     }
     log.append(new LogRecord.ProposalCertificate(headerHash, certified.certificate()));
     return location;
+  }
+
+  void storeCommittedCut(CutId cut) {
+    log.append(new LogRecord.CommittedCut(cut));
   }
 
   /** Returns the batch at {@code location}, or null if it is pruned or damaged. Thread-safe. */

@@ -143,6 +143,9 @@ final class BatchPublisher implements ChainListener {
     if (payload.hasLedgerRecords()) {
       timing.recordActivity();
     }
+    if (chain.getTip().certificate() == null) {
+      return;
+    }
     Map<PublicKey, Lease> leases =
         batchLeasesByClusterId.getOrDefault(chain.getClusterId(), Map.of());
     List<PublicKey> chunkSubscribers = new ArrayList<>();

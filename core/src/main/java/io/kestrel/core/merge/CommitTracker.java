@@ -26,17 +26,35 @@ final class CommitTracker {
    */
   private final NavigableMap<CutId, Map<Integer, Long>> acceptedHeights = new TreeMap<>();
 
+  /** For each term: the coordinator's newest cut that this replica holds. */
+  private final NavigableMap<CutId, Long> heldHeights = new TreeMap<>();
+
+  /** For each term: the newest cut whose commit a certified snapshot proves. */
+  private final NavigableMap<CutId, Long> provedHeights = new TreeMap<>();
+
   CommitTracker(ChainStore chains) {
     this.chains = chains;
   }
 
   void recordHeader(BatchHeader header) {
     CutId cut = header.merge().acceptedCut();
-    if (cut.height() > 0 && cut.networkEpoch() == header.merge().networkEpoch()) {
+    if (cut.height() == 0 || cut.networkEpoch() != header.merge().networkEpoch()) {
+      return;
+    }
+    if (header.clusterId() == cut.clusterId()) {
+      heldHeights.merge(withHeight(cut, 0), cut.height(), Math::max);
+    }
+    // The certificate of a cut that ends an epoch is a configuration proof, which must survive.
+    // The coordinator's voters hold it durably only from their next batch on.
+    if (!header.isCut() || header.nextConfigurationHash() == null) {
       acceptedHeights
           .computeIfAbsent(withHeight(cut, 0), _ -> new HashMap<>())
           .merge(header.clusterId(), cut.height(), Math::max);
     }
+  }
+
+  void recordCommitted(CutId cut) {
+    provedHeights.merge(withHeight(cut, 0), cut.height(), Math::max);
   }
 
   /**
@@ -44,21 +62,24 @@ final class CommitTracker {
    * {@code topology}, oldest first, as far as this replica holds them.
    */
   List<BatchHeader> findCommittedCuts(Topology topology, CutId lastCut) {
-    acceptedHeights.headMap(withHeight(lastCut, 0), false).clear();
-    for (Map.Entry<CutId, Map<Integer, Long>> entry : acceptedHeights.descendingMap().entrySet()) {
-      CutId term = entry.getKey();
+    CutId lastTerm = withHeight(lastCut, 0);
+    acceptedHeights.headMap(lastTerm).clear();
+    heldHeights.headMap(lastTerm).clear();
+    provedHeights.headMap(lastTerm).clear();
+    for (Map.Entry<CutId, Long> held : heldHeights.descendingMap().entrySet()) {
+      CutId term = held.getKey();
       if (term.networkEpoch() != topology.networkEpoch()) {
         continue;
       }
+      Map<Integer, Long> accepted = acceptedHeights.getOrDefault(term, Map.of());
       long[] heights = new long[topology.clusterIds().size()];
       for (int index = 0; index < heights.length; index++) {
-        heights[index] = entry.getValue().getOrDefault(topology.clusterIds().get(index), 0L);
+        heights[index] = accepted.getOrDefault(topology.clusterIds().get(index), 0L);
       }
       long committedHeight =
           MergeRules.findHighestReachedBy(MergeRules.getMajoritySize(topology), heights);
-      // The coordinator's own entry is its newest cut of the term that this replica holds.
-      long heldHeight = entry.getValue().getOrDefault(term.clusterId(), 0L);
-      CutId cut = withHeight(term, Math.min(committedHeight, heldHeight));
+      committedHeight = Math.max(committedHeight, provedHeights.getOrDefault(term, 0L));
+      CutId cut = withHeight(term, Math.min(committedHeight, held.getValue()));
       List<BatchHeader> path = cut.height() > 0 ? findPath(lastCut, cut) : List.of();
       if (!path.isEmpty()) {
         return path;

@@ -22,6 +22,7 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class CutExecutor implements ChainListener {
   private NavigableMap<Integer, Long> executedHeights = new TreeMap<>();
   private CutId executedCut = CutId.GENESIS;
   private CutId networkEpochStart = CutId.GENESIS;
+  private TermHistory termHistory = TermHistory.EMPTY;
   private long lastProgressNanos;
   private boolean stepScheduled;
 
@@ -105,12 +107,26 @@ public final class CutExecutor implements ChainListener {
           ChainTip tip = chains.getChain(clusterId).getLink(height).getTip();
           points.add(new ExecutionPoint.ChainPoint(tip.header(), tip.nextConfiguration()));
         });
-    return new ExecutionPoint(executedCut, networkEpochStart, points);
+    return new ExecutionPoint(executedCut, networkEpochStart, points, termHistory);
+  }
+
+  /**
+   * Executes every cut up to the certified {@code point} whose batches this replica holds. It may
+   * have accepted them without seeing them commit, and have their only surviving copies.
+   */
+  public void executeHeldCuts(ExecutionPoint point) {
+    point.chains().forEach(chain -> chains.appendProposal(chain.header()));
+    for (CutId cut : point.listCommittedCutsAfter(executedCut)) {
+      chains.storeCommittedCut(cut);
+      protocol.recordCommitted(cut);
+    }
+    executeAll();
   }
 
   /**
    * Continues from {@code point}, to which the caller has just restored the ledger. Its snapshot
-   * must be durable, because votes now count the batches below it as held.
+   * must be durable, because votes now count the batches below it as held. So must the entries of
+   * {@link #executeHeldCuts}, because those batches are dropped.
    */
   public void restore(ExecutionPoint point) {
     InvariantViolation.check(
@@ -122,6 +138,7 @@ public final class CutExecutor implements ChainListener {
     executedHeights = point.getHeights();
     executedCut = point.cut();
     networkEpochStart = point.networkEpochStart();
+    termHistory = point.termHistory();
     committedCuts.clear();
     lastProgressNanos = scheduler.getMonotonicNanos();
     listeners.forEach(ExecutionListener::onRestored);
@@ -197,6 +214,9 @@ public final class CutExecutor implements ChainListener {
         executedBytes += executeBatch(chain.getLink(height));
       }
     }
+    if (!cut.id().hasSameTerm(executedCut)) {
+      recordTermEnd();
+    }
     executedCut = cut.id();
     lastProgressNanos = scheduler.getMonotonicNanos();
     boolean endsNetworkEpoch = ledger.finishCut();
@@ -207,6 +227,15 @@ public final class CutExecutor implements ChainListener {
       listener.onCutExecuted(cut.header(), endsNetworkEpoch);
     }
     return executedBytes;
+  }
+
+  private void recordTermEnd() {
+    CutId oldestAcceptedCut =
+        getExecutionPoint().chains().stream()
+            .map(chain -> chain.header().merge().acceptedCut())
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+    termHistory = termHistory.appendTerm(executedCut, oldestAcceptedCut);
   }
 
   private int executeBatch(ChainLink link) {

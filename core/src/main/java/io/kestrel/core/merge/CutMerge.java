@@ -62,6 +62,11 @@ public final class CutMerge implements MergeProtocol {
   }
 
   @Override
+  public void recordCommitted(CutId cut) {
+    commitTracker.recordCommitted(cut);
+  }
+
+  @Override
   public List<Cut> findCommittedCuts(Topology topology, CutId lastCut) {
     return commitTracker.findCommittedCuts(topology, lastCut).stream()
         .map(header -> new Cut(header.merge().acceptedCut(), header, header::getCoveredHeight))

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * How far the chains have executed after a cut. It is the same on every replica, and is all that
@@ -20,7 +21,8 @@ import java.util.TreeMap;
  * @param networkEpochStart the last cut of the previous network epoch
  * @param chains the current clusters' chains, in ascending order of cluster ID
  */
-public record ExecutionPoint(CutId cut, CutId networkEpochStart, List<ChainPoint> chains)
+public record ExecutionPoint(
+    CutId cut, CutId networkEpochStart, List<ChainPoint> chains, TermHistory termHistory)
     implements Encodable {
   /** A chain's last executed header, and the configuration that certifies the next one. */
   public record ChainPoint(BatchHeader header, Configuration nextConfiguration)
@@ -42,14 +44,23 @@ public record ExecutionPoint(CutId cut, CutId networkEpochStart, List<ChainPoint
             .sorted(Comparator.comparingInt(Configuration::clusterId))
             .map(first -> new ChainPoint(BatchHeader.createOrigin(networkId, first), first))
             .toList();
-    return new ExecutionPoint(CutId.GENESIS, CutId.GENESIS, chains);
+    return new ExecutionPoint(CutId.GENESIS, CutId.GENESIS, chains, TermHistory.EMPTY);
   }
 
-  public static ExecutionPoint decode(ByteReader reader) {
+  /** {@code hasTermHistory} is false in a snapshot of version 1. */
+  public static ExecutionPoint decode(ByteReader reader, boolean hasTermHistory) {
     return new ExecutionPoint(
         CutId.decode(reader),
         CutId.decode(reader),
-        reader.readList(ChainHeights.MAX_CLUSTER_COUNT, ChainPoint::decode));
+        reader.readList(ChainHeights.MAX_CLUSTER_COUNT, ChainPoint::decode),
+        hasTermHistory ? TermHistory.decode(reader) : TermHistory.EMPTY);
+  }
+
+  /** Returns the newest cut of each term up to this point, if it is after {@code executedCut}. */
+  List<CutId> listCommittedCutsAfter(CutId executedCut) {
+    return Stream.concat(termHistory.lastCuts().stream(), Stream.of(cut))
+        .filter(committed -> committed.isAfter(executedCut))
+        .toList();
   }
 
   public NavigableMap<Integer, Long> getHeights() {
@@ -62,6 +73,6 @@ public record ExecutionPoint(CutId cut, CutId networkEpochStart, List<ChainPoint
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.write(cut).write(networkEpochStart).writeList(chains);
+    writer.write(cut).write(networkEpochStart).writeList(chains).write(termHistory);
   }
 }

@@ -44,6 +44,9 @@ public interface MergeProtocol {
   /** Reports a certified header that this replica now holds. */
   void recordHeader(BatchHeader header);
 
+  /** Reports that a certified snapshot proves the commit of {@code cut}, which need not be held. */
+  void recordCommitted(CutId cut);
+
   /** Returns committed cuts that follow {@code lastCut}, oldest first and without a gap. */
   List<Cut> findCommittedCuts(Topology topology, CutId lastCut);
 }

@@ -59,6 +59,10 @@ final class ReplicatedState {
           chains.appendReplayed(batch, location);
           executor.executeAll();
         },
+        cut -> {
+          executor.getProtocol().recordCommitted(cut);
+          executor.executeAll();
+        },
         diagnostics);
   }
 }

@@ -21,19 +21,20 @@ public record Snapshot(
     MerkleFrontier frontier,
     LedgerSnapshot ledgerState)
     implements Encodable {
-  private static final int VERSION = 1;
+  /** Version 1 has no term history. */
+  private static final int VERSION = 2;
 
   public static Snapshot fromBytes(byte[] bytes) {
     return ByteReader.decode(bytes, Snapshot::decode);
   }
 
   private static Snapshot decode(ByteReader reader) {
-    reader.expectVersion("snapshot", VERSION);
+    int version = reader.readVersion("snapshot", VERSION);
     LedgerSnapshot ledgerState = LedgerSnapshot.decode(reader);
     return new Snapshot(
         reader.readNonNegativeLong("sequence"),
         reader.readNonNegativeLong("timestampMillis"),
-        ExecutionPoint.decode(reader),
+        ExecutionPoint.decode(reader, /* hasTermHistory= */ version >= 2),
         MerkleFrontier.decode(reader),
         ledgerState);
   }

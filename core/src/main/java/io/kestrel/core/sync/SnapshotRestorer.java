@@ -15,6 +15,7 @@ final class SnapshotRestorer {
   private final CutExecutor executor;
   private final SnapshotSchedule schedule;
   private final SnapshotArchive archive;
+  private final SnapshotWriter writer;
   private final HistoryIndexer indexer;
   private final Environment environment;
 
@@ -24,6 +25,7 @@ final class SnapshotRestorer {
       CutExecutor executor,
       SnapshotSchedule schedule,
       SnapshotArchive archive,
+      SnapshotWriter writer,
       HistoryIndexer indexer,
       Environment environment) {
     this.storage = storage;
@@ -31,6 +33,7 @@ final class SnapshotRestorer {
     this.executor = executor;
     this.schedule = schedule;
     this.archive = archive;
+    this.writer = writer;
     this.indexer = indexer;
     this.environment = environment;
   }
@@ -54,20 +57,38 @@ final class SnapshotRestorer {
     executor.restore(initialPoint);
   }
 
-  /** Stores a finished download and jumps to it, unless execution reaches it first. */
+  /**
+   * Jumps to a finished download, unless execution reaches it first. A restart never executes what
+   * precedes its newest snapshot, so the cuts that the log holds become durable entries before the
+   * snapshot is stored.
+   */
   void install(SnapshotDownload download, Runnable onFinished) {
-    SnapshotManifest manifest = download.getManifest();
+    environment
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> Snapshot.fromBytes(download.assembleSnapshot()),
+            snapshot -> {
+              executor.executeHeldCuts(snapshot.point());
+              writer.flushStores(() -> storeAndRestore(snapshot, download, onFinished));
+            });
+  }
+
+  private void storeAndRestore(Snapshot snapshot, SnapshotDownload download, Runnable onFinished) {
+    if (snapshot.sequence() <= schedule.getSequence()) {
+      onFinished.run();
+      return;
+    }
     environment
         .workers()
         .submit(
             Workers.Pool.MAINTENANCE,
             () -> {
-              byte[] bytes = download.assembleSnapshot();
-              Snapshot snapshot = Snapshot.fromBytes(bytes);
-              storage.snapshots().write(manifest.sequence(), bytes);
-              return snapshot;
+              storage.proofs().flush();
+              storage.snapshots().write(snapshot.sequence(), download.assembleSnapshot());
+              return download.getManifest();
             },
-            snapshot -> {
+            manifest -> {
               if (snapshot.sequence() > schedule.getSequence()) {
                 restore(snapshot, manifest, storage.entries().getSize());
                 environment

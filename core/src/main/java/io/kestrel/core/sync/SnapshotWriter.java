@@ -152,7 +152,8 @@ final class SnapshotWriter {
         };
   }
 
-  private void flushStores(Runnable onDurable) {
+  /** Makes the log, the entries and the ID index durable. */
+  void flushStores(Runnable onDurable) {
     storage.log().sync(() -> storage.entries().flush(() -> indexer.flush(onDurable)));
   }
 

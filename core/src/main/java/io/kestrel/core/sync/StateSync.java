@@ -80,7 +80,8 @@ public final class StateSync implements ExecutionListener {
     archive = new SnapshotArchive(storage.snapshots(), executor, scheduler, workers);
     writer = new SnapshotWriter(storage, ledger, executor, schedule, archive, indexer, environment);
     restorer =
-        new SnapshotRestorer(storage, ledger, executor, schedule, archive, indexer, environment);
+        new SnapshotRestorer(
+            storage, ledger, executor, schedule, archive, writer, indexer, environment);
     EpochKeys epochKeys = new EpochKeys(identityKey, storage.epochKeys());
     OfferSigner offerSigner = new OfferSigner(signing, settings.clusterId(), ledger, epochKeys);
     server = new SyncServer(storage, archive, offerSigner, directory, bytesPerSecond, environment);

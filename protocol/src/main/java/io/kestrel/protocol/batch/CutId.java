@@ -30,6 +30,10 @@ public record CutId(int networkEpoch, long term, int clusterId, long height)
     return clusterId == batchClusterId && height == batchHeight;
   }
 
+  public boolean hasSameTerm(CutId other) {
+    return networkEpoch == other.networkEpoch && term == other.term;
+  }
+
   public boolean isAfter(CutId other) {
     return compareTo(other) > 0;
   }

@@ -151,6 +151,15 @@ public final class ByteReader {
     }
   }
 
+  /** Reads the version byte of a format whose versions from 1 to {@code maxVersion} are decoded. */
+  public int readVersion(String formatName, int maxVersion) {
+    int version = readByte();
+    if (version < 1 || version > maxVersion) {
+      throw createException(formatName + " version=" + version + ", expected 1 to " + maxVersion);
+    }
+    return version;
+  }
+
   public void expectEnd() {
     if (offset != limit) {
       throw createException(getRemaining() + " trailing bytes, expected the end of the input");

@@ -49,4 +49,9 @@ abstract class LeaderlessMerge implements MergeProtocol {
   public final void recordHeader(BatchHeader header) {
     // The chains hold all that the commit rules read.
   }
+
+  @Override
+  public final void recordCommitted(CutId cut) {
+    // A cut is committed as soon as its batches are held.
+  }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedDisk {
   private final NavigableMap<String, SimulatedDirectory> directoriesByPath = new TreeMap<>();
   private boolean isFull;
+  private boolean isCorrupted;
   private long remainingChangeCount = Long.MAX_VALUE;
 
   public Directory getRoot() {
@@ -58,7 +59,13 @@ public final class SimulatedDisk {
   }
 
   public void flipBit(String path, int offset, int bitIndex) {
+    isCorrupted = true;
     getContent(path).flipBit(offset, bitIndex);
+  }
+
+  /** Returns whether a bit has ever been flipped on this disk. */
+  public boolean isCorrupted() {
+    return isCorrupted;
   }
 
   /** Flips one bit of a random file, and returns its path; null if no file has content. */
@@ -75,6 +82,7 @@ public final class SimulatedDisk {
   /** Returns an independent disk with the current content, such as a backup to restore later. */
   public SimulatedDisk copy() {
     SimulatedDisk copy = new SimulatedDisk();
+    copy.isCorrupted = isCorrupted;
     directoriesByPath.forEach(
         (path, directory) -> copy.getDirectory(path).copyFilesFrom(directory));
     return copy;

@@ -4,6 +4,7 @@ import io.kestrel.core.ledger.CommandError;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.core.merge.TermHistory;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.sync.Snapshot;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -92,7 +93,7 @@ final class HistoryExecutor {
     return new Snapshot(
         1,
         timestampMillis,
-        new ExecutionPoint(cut, CutId.GENESIS, chains),
+        new ExecutionPoint(cut, CutId.GENESIS, chains, TermHistory.EMPTY),
         entries.copyFrontier(),
         ledger.captureSnapshot());
   }

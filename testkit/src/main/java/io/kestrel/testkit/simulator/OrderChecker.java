@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P2: every replica holds the same batch at each height of each chain, and has the same Merkle root
@@ -35,6 +36,10 @@ public final class OrderChecker {
   /** Returns the canonical ledger. */
   public List<Entry> getEntries() {
     return Collections.unmodifiableList(entries);
+  }
+
+  @Nullable Hash findHeaderHash(int clusterId, long height) {
+    return headerHashes.get(new ChainPosition(clusterId, height));
   }
 
   void checkBatch(String replicaName, Batch batch) {

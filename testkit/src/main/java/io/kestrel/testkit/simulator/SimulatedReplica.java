@@ -34,6 +34,7 @@ public final class SimulatedReplica {
   private final Host host;
   private final int clusterId;
   private final Member member;
+  private final DurableState durableState;
   private SimulatedDisk disk = new SimulatedDisk();
   private @Nullable PinnedConfiguration pinnedConfiguration;
   private ServerHooks hooks = ServerHooks.NONE;
@@ -55,6 +56,8 @@ public final class SimulatedReplica {
     this.host = host;
     this.clusterId = clusterId;
     this.member = member;
+    this.durableState =
+        simulation.getDurabilityChecker().addReplica(clusterId, member.identityKey());
   }
 
   public String getName() {
@@ -102,6 +105,7 @@ public final class SimulatedReplica {
   /** Replaces the disk of a stopped replica, with an earlier copy or an empty one. */
   public void replaceDisk(SimulatedDisk replacement) {
     InvariantViolation.check(running == null, "%s is running", getName());
+    durableState.recordDiskFault();
     disk = replacement;
   }
 
@@ -209,15 +213,20 @@ public final class SimulatedReplica {
 
   private void startReplica(SimulatedProcess process) {
     RandomGenerator random = simulation.splitRandom();
+    if (disk.isCorrupted()) {
+      durableState.recordDiskFault();
+    }
     ReplicaStorage storage =
         hooks.decorateStorage(
-            SimulatedStorage.open(
-                disk,
-                task ->
-                    process.schedule(random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor), task),
-                task -> process.schedule(0, task),
-                FastSignatureScheme.INSTANCE,
-                random));
+            durableState.observeStorage(
+                SimulatedStorage.open(
+                    disk,
+                    task ->
+                        process.schedule(
+                            random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor), task),
+                    task -> process.schedule(0, task),
+                    FastSignatureScheme.INSTANCE,
+                    random)));
     SimulatedNetwork.Endpoint endpoint =
         simulation.getNetwork().createEndpoint(host, member, process);
     Environment environment =
@@ -243,6 +252,7 @@ public final class SimulatedReplica {
           @Override
           public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
             checker.checkLedger(getName(), storage.entries());
+            simulation.getDurabilityChecker().checkCut(cut, replica.getLedger());
           }
 
           @Override

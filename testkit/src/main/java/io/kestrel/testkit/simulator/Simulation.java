@@ -8,6 +8,7 @@ import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.RulesVersions;
@@ -45,7 +46,8 @@ public final class Simulation {
   private final SeededNetwork keys;
   private final Genesis genesis;
   private final EntryChecker entryChecker;
-  private final OrderChecker orderChecker;
+  private final OrderChecker orderChecker = new OrderChecker(this::checkEntry);
+  private final DurabilityChecker durabilityChecker = new DurabilityChecker(orderChecker);
   private final SimulatedOperator operator;
   private final SimulatedBanks banks;
   private double[][] roundTripsMillis = {};
@@ -77,7 +79,6 @@ public final class Simulation {
         keys.createGenesis(
             votersByRegion, settings::getEngineName, settings.snapshotInterval(), rulesVersion);
     entryChecker = new EntryChecker(genesis);
-    orderChecker = new OrderChecker(entryChecker::checkEntry);
     operator = new SimulatedOperator(this);
     banks = new SimulatedBanks(this, entryChecker);
   }
@@ -290,6 +291,10 @@ public final class Simulation {
     return banks;
   }
 
+  DurabilityChecker getDurabilityChecker() {
+    return durabilityChecker;
+  }
+
   SimulatedNetwork getNetwork() {
     return network;
   }
@@ -325,6 +330,10 @@ public final class Simulation {
     replica.format(keys.getEpochKeys(name), firstVoter);
     replicas.add(replica);
     return replica;
+  }
+
+  private void checkEntry(long position, Entry entry) {
+    entryChecker.checkEntry(position, entry);
   }
 
   private List<SimulatedReplica> listRunningVoters() {

@@ -1,0 +1,69 @@
+package io.kestrel.testkit.forwarding;
+
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.MerkleNodeSource;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Passes every call to another entry store. A subclass overrides those that it observes. */
+public abstract class ForwardingEntryStore implements EntryStore {
+  private final EntryStore delegate;
+
+  protected ForwardingEntryStore(EntryStore delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public void append(byte[] buffer, int offset, int length) {
+    delegate.append(buffer, offset, length);
+  }
+
+  @Override
+  public void appendAll(byte[] buffer, int[] offsets, int count) {
+    delegate.appendAll(buffer, offsets, count);
+  }
+
+  @Override
+  public Hash getNode(int level, long index) {
+    return delegate.getNode(level, index);
+  }
+
+  @Override
+  public void reset(MerkleFrontier frontier) {
+    delegate.reset(frontier);
+  }
+
+  @Override
+  public long getSize() {
+    return delegate.getSize();
+  }
+
+  @Override
+  public MerkleFrontier copyFrontier() {
+    return delegate.copyFrontier();
+  }
+
+  @Override
+  public void flush(Runnable onDurable) {
+    delegate.flush(onDurable);
+  }
+
+  @Override
+  public List<byte[]> readEntries(PositionRange range, int maxBytes) {
+    return delegate.readEntries(range, maxBytes);
+  }
+
+  @Override
+  public List<PositionRange> getMissingRanges() {
+    return delegate.getMissingRanges();
+  }
+
+  @Override
+  public void fillMissingRange(
+      long start, List<byte[]> entries, Consumer<MerkleNodeSource> verifier) {
+    delegate.fillMissingRange(start, entries, verifier);
+  }
+}

@@ -1,0 +1,133 @@
+package io.kestrel.testkit.simulator;
+
+import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.sync.Snapshot;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.command.ReplicaOperation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.CommandEntry;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.genesis.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P1: from its first execution on, each entry is durable on f + 1 replicas in each of a majority of
+ * the regions that ordered it. So it survives f faulty replicas per region and the destruction of
+ * any minority of regions. Those count cumulatively: a destroyed or retired region keeps the count
+ * that it had. A replica stops counting when it reports that it can be switched off.
+ *
+ * <p>An entry is checked when it is first executed, and whenever a replica drops it.
+ */
+final class DurabilityChecker {
+  /** A cut with entries, after which the ledger has {@code ledgerSize}. */
+  record ExecutedCut(BatchHeader header, Topology topology, int ledgerSize) {}
+
+  /** How far a snapshot has executed the ledger and each chain. */
+  record SnapshotPoint(long sequence, int ledgerSize, Map<Integer, Long> heights) {
+    static final SnapshotPoint GENESIS = new SnapshotPoint(0, 0, Map.of());
+  }
+
+  private final OrderChecker orderChecker;
+  private final NavigableMap<Integer, ExecutedCut> cutByLedgerSize = new TreeMap<>();
+  private final Map<Long, SnapshotPoint> snapshotBySequence = new HashMap<>();
+
+  /** By cluster ID and identity key. Twins share an identity, and count once. */
+  private final Map<Integer, Map<PublicKey, List<DurableState>>> states = new HashMap<>();
+
+  /** By cluster ID, the lowest f of any of its configurations. */
+  private final Map<Integer, Integer> faultTolerances = new HashMap<>();
+
+  private int checkedSize;
+
+  DurabilityChecker(OrderChecker orderChecker) {
+    this.orderChecker = orderChecker;
+  }
+
+  DurableState addReplica(int clusterId, PublicKey identityKey) {
+    DurableState state = new DurableState(this);
+    getStates(clusterId).computeIfAbsent(identityKey, _ -> new ArrayList<>()).add(state);
+    return state;
+  }
+
+  /** Checks the cut that {@code ledger} has just executed. A baseline's merge has no cuts. */
+  void checkCut(BatchHeader cut, Ledger ledger) {
+    if (!cut.isCut() || ledger.getSize() <= checkedSize) {
+      return;
+    }
+    Topology topology = ledger.getTopology(cut.merge().networkEpoch());
+    for (int clusterId : topology.clusterIds()) {
+      faultTolerances.merge(
+          clusterId, ledger.getConfiguration(clusterId).getFaultTolerance(), Math::min);
+    }
+    int firstPosition = checkedSize;
+    checkedSize = (int) ledger.getSize();
+    cutByLedgerSize.put(checkedSize, new ExecutedCut(cut, topology, checkedSize));
+    checkPosition(firstPosition);
+    orderChecker.getEntries().subList(firstPosition, checkedSize).forEach(this::checkRelease);
+  }
+
+  void checkPosition(int position) {
+    Topology topology = Objects.requireNonNull(findCut(position)).topology();
+    List<Integer> holderIds =
+        topology.clusterIds().stream().filter(clusterId -> isHeldBy(clusterId, position)).toList();
+    SimulationFailure.check(
+        holderIds.size() > topology.clusterIds().size() / 2,
+        "P1",
+        "position=%d is durable only in clusterIds=%s, expected a majority of %s",
+        position,
+        holderIds,
+        topology.clusterIds());
+  }
+
+  /** Returns the cut that adds the entry at {@code position}, or null if none has executed. */
+  @Nullable ExecutedCut findCut(int position) {
+    Map.Entry<Integer, ExecutedCut> entry = cutByLedgerSize.higherEntry(position);
+    return entry == null ? null : entry.getValue();
+  }
+
+  @Nullable Hash findHeaderHash(int clusterId, long height) {
+    return orderChecker.findHeaderHash(clusterId, height);
+  }
+
+  SnapshotPoint decodeSnapshot(long sequence, byte[] buffer, int length) {
+    return snapshotBySequence.computeIfAbsent(
+        sequence,
+        _ -> {
+          Snapshot snapshot = Snapshot.fromBytes(Arrays.copyOf(buffer, length));
+          return new SnapshotPoint(
+              sequence, (int) snapshot.frontier().getSize(), snapshot.point().getHeights());
+        });
+  }
+
+  private void checkRelease(Entry entry) {
+    if (entry instanceof CommandEntry command
+        && command.getCommand().scope() instanceof Scope.ReplicaScope scope
+        && command.getCommand().operations().stream()
+            .anyMatch(ReplicaOperation.ReportKeysErased.class::isInstance)) {
+      getStates(scope.clusterId()).remove(scope.identityKey());
+      cutByLedgerSize.keySet().forEach(ledgerSize -> checkPosition(ledgerSize - 1));
+    }
+  }
+
+  private boolean isHeldBy(int clusterId, int position) {
+    long holderCount =
+        getStates(clusterId).values().stream()
+            .filter(twins -> twins.stream().anyMatch(state -> state.holdsPosition(position)))
+            .count();
+    return holderCount > Objects.requireNonNull(faultTolerances.get(clusterId));
+  }
+
+  private Map<PublicKey, List<DurableState>> getStates(int clusterId) {
+    return states.computeIfAbsent(clusterId, _ -> new HashMap<>());
+  }
+}
