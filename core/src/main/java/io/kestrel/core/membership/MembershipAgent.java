@@ -37,6 +37,7 @@ public final class MembershipAgent implements ExecutionListener {
   private final Scope.ReplicaScope scope;
   private final Ledger ledger;
   private final ChainStore chains;
+  private final BooleanSupplier isHandoverPending;
   private final BooleanSupplier isHistoryComplete;
   private final BooleanSupplier isReadyToVote;
   private final Scheduler scheduler;
@@ -51,6 +52,7 @@ public final class MembershipAgent implements ExecutionListener {
    * Creates the agent, which the caller adds to the executor's listeners.
    *
    * @param submitter offers a command for ordering, once
+   * @param isHandoverPending whether it has left, and its successors do not store its history yet
    * @param isHistoryComplete whether this replica holds and has indexed the whole history
    * @param isReadyToVote whether its restart protocol allows it to vote once it is promoted
    */
@@ -60,6 +62,7 @@ public final class MembershipAgent implements ExecutionListener {
       Ledger ledger,
       ChainStore chains,
       Consumer<EncodedCommand> submitter,
+      BooleanSupplier isHandoverPending,
       BooleanSupplier isHistoryComplete,
       BooleanSupplier isReadyToVote,
       ReplicaStorage storage,
@@ -68,6 +71,7 @@ public final class MembershipAgent implements ExecutionListener {
         new Scope.ReplicaScope(
             chains.getOwnClusterId(), signing.scheme().derivePublicKey(identityKey));
     this.ledger = ledger;
+    this.isHandoverPending = isHandoverPending;
     this.chains = chains;
     this.isHistoryComplete = isHistoryComplete;
     this.isReadyToVote = isReadyToVote;
@@ -100,7 +104,7 @@ public final class MembershipAgent implements ExecutionListener {
     return new MembershipStatus(
         member == null ? null : member.getRole(),
         member == null ? 0 : member.getEpochKeys().size(),
-        hasLeft && eraser.areEndedKeysErased());
+        hasLeft && eraser.areEndedKeysErased() && !isHandoverPending.getAsBoolean());
   }
 
   @Override
@@ -140,7 +144,9 @@ public final class MembershipAgent implements ExecutionListener {
           isHistoryComplete.getAsBoolean(),
           isReadyToVote.getAsBoolean(),
           this::reconcileState);
-    } else if (eraser.areEndedKeysErased() && hasExecutedEpochBegun()) {
+    } else if (eraser.areEndedKeysErased()
+        && hasExecutedEpochBegun()
+        && !isHandoverPending.getAsBoolean()) {
       reporter.reportKeysErased(member);
     }
   }

@@ -16,6 +16,7 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
@@ -214,7 +215,8 @@ public final class CutExecutor implements ChainListener {
         executedBytes += executeBatch(chain.getLink(height));
       }
     }
-    if (!cut.id().hasSameTerm(executedCut)) {
+    // Replicas upgrade from different snapshots, so the history starts with the rules.
+    if (!cut.id().hasSameTerm(executedCut) && ledger.getRulesVersion() >= RulesVersions.V2) {
       recordTermEnd();
     }
     executedCut = cut.id();

@@ -22,8 +22,7 @@ import java.util.stream.Stream;
  * @param chains the current clusters' chains, in ascending order of cluster ID
  */
 public record ExecutionPoint(
-    CutId cut, CutId networkEpochStart, List<ChainPoint> chains, TermHistory termHistory)
-    implements Encodable {
+    CutId cut, CutId networkEpochStart, List<ChainPoint> chains, TermHistory termHistory) {
   /** A chain's last executed header, and the configuration that certifies the next one. */
   public record ChainPoint(BatchHeader header, Configuration nextConfiguration)
       implements Encodable {
@@ -71,8 +70,10 @@ public record ExecutionPoint(
     return heights;
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
-    writer.write(cut).write(networkEpochStart).writeList(chains).write(termHistory);
+  public void encode(ByteWriter writer, boolean hasTermHistory) {
+    writer.write(cut).write(networkEpochStart).writeList(chains);
+    if (hasTermHistory) {
+      writer.write(termHistory);
+    }
   }
 }

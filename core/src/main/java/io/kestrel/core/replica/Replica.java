@@ -91,6 +91,7 @@ public final class Replica {
             state.ledger,
             state.chains,
             this::submitCommand,
+            sync::isHandoverPending,
             () -> sync.getStatus().historyComplete(),
             this::isReadyToVote,
             storage,

@@ -24,7 +24,6 @@ final class BackfillSources {
 
   private static final int MICROS_PER_SECOND = 1_000_000;
 
-  private final PeerSelector peers;
   private final BackfillThrottle throttle;
 
   /** Counts the microseconds that the responses take at the throttle's rate. */
@@ -40,7 +39,6 @@ final class BackfillSources {
 
   /** {@code onCapacityAvailable} is called when a request has ended and its bytes are paid for. */
   BackfillSources(
-      PeerSelector peers,
       BackfillThrottle throttle,
       PeerDirectory directory,
       LeaderLocator leaderLocator,
@@ -48,7 +46,7 @@ final class BackfillSources {
       CutExecutor executor,
       Scheduler scheduler,
       Runnable onCapacityAvailable) {
-    this.peers = peers;
+
     this.throttle = throttle;
     this.budget = new TokenBucket(scheduler, MICROS_PER_SECOND, ResponseQueue.BURST_NANOS);
     this.directory = directory;
@@ -60,7 +58,7 @@ final class BackfillSources {
   }
 
   /** Returns the peer for the next request, or null if none may be sent now. */
-  @Nullable PublicKey selectPeer() {
+  @Nullable PublicKey selectPeer(PeerSelector peers) {
     boolean orderingLags =
         scheduler.getMonotonicNanos() - executor.getLastProgressNanos() > YIELD_AFTER_NANOS;
     if (budget.getDelayNanos() > 0 || (orderingLags && inFlightCount > 0)) {
@@ -88,6 +86,7 @@ final class BackfillSources {
 
   /** Sends a request as {@link PeerSelector#sendRequest} does, and charges its response. */
   <T> void sendRequest(
+      PeerSelector peers,
       PublicKey peer,
       SyncRequest request,
       Function<SyncResponse, T> verifier,

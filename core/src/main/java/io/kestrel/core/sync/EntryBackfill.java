@@ -28,6 +28,7 @@ final class EntryBackfill {
 
   private final EntryStore entries;
   private final BackfillSources sources;
+  private final PeerSelector peers;
   private final Diagnostics diagnostics;
 
   /** The missing ranges without a request in flight. Each lies within one segment. */
@@ -43,9 +44,11 @@ final class EntryBackfill {
   /** Changes only when a range lies beyond it, so that peers that lag slightly can prove to it. */
   private TreeHead trustedTree = new MerkleFrontier().getTreeHead();
 
-  EntryBackfill(EntryStore entries, BackfillSources sources, Diagnostics diagnostics) {
+  EntryBackfill(
+      EntryStore entries, BackfillSources sources, PeerSelector peers, Diagnostics diagnostics) {
     this.entries = entries;
     this.sources = sources;
+    this.peers = peers;
     this.diagnostics = diagnostics;
   }
 
@@ -83,7 +86,7 @@ final class EntryBackfill {
       reloadMissingRanges();
     }
     while (!reloadPending && !unrequestedRanges.isEmpty() && inFlightCount < MAX_IN_FLIGHT_COUNT) {
-      PublicKey peer = sources.selectPeer();
+      PublicKey peer = sources.selectPeer(peers);
       if (peer == null) {
         return;
       }
@@ -100,6 +103,7 @@ final class EntryBackfill {
             ? new PositionRange(range.start(), Math.min(range.end(), alignedEnd))
             : range;
     sources.sendRequest(
+        peers,
         peer,
         new SyncRequest.GetEntries(prefix, tree.size()),
         response -> storeEntries(prefix, tree, response),

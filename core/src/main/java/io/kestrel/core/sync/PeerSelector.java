@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Chooses the source of each request of a transfer, and replaces a peer that is slow, silent or
  * lying. Used on the replica thread.
  *
+ * <p>A peer is judged by its {@link DeliveryRate}, so responses that are valid but short or late
+ * keep no priority. One that is insufficient and clearly slower than another is excluded for a
+ * time.
+ *
  * <p>A peer's window of concurrent requests grows while it answers quickly and falls to one when it
  * does not, so a transfer does not fill the queues of a slow link. Its timeout doubles whenever it
  * expires, so such a link still completes a request.
@@ -27,6 +31,18 @@ final class PeerSelector {
   /** Bounds the connections that one transfer opens. */
   private static final int MAX_ACTIVE_PEER_COUNT = 4;
 
+  /** Per request. With a full window, one such peer gives the backfill's minimum rate. */
+  private static final double SUFFICIENT_BYTES_PER_SECOND =
+      BackfillThrottle.MIN_BYTES_PER_SECOND / MAX_WINDOW_SIZE;
+
+  /** Rates within this factor count as equal, so that a slow receiver keeps its nearest sources. */
+  private static final int RATE_FACTOR = 3;
+
+  /** A slow peer is excluded for this multiple of the time for which it held a request. */
+  private static final int SLOW_EXCLUSION_FACTOR = 16;
+
+  private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int MAX_TRACKED_PEER_COUNT = 2048;
   private static final long FAST_RESPONSE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -36,11 +52,13 @@ final class PeerSelector {
   private static final long INVALID_RESPONSE_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private static final class PeerState {
+    final DeliveryRate rate = new DeliveryRate();
     int inFlightCount;
     int windowSize = 1;
     long timeoutNanos = MIN_TIMEOUT_NANOS;
     long backoffNanos = MIN_BACKOFF_NANOS;
     long excludedUntilNanos = Long.MIN_VALUE;
+    long nextMeasurementNanos = Long.MIN_VALUE;
     long lastRequestIndex;
   }
 
@@ -62,15 +80,29 @@ final class PeerSelector {
   }
 
   /**
-   * Returns a peer that can take a request now, or null. It uses a later list of {@code
-   * peersByPriority} only while all earlier peers are excluded, not while they are merely busy.
+   * Returns a peer that can take a request now, or null. A later list of {@code peersByPriority} is
+   * used only while no earlier peer has a sufficient rate, not while those are merely busy. Its
+   * peers are then measured periodically, and used if they are clearly faster.
    */
   @Nullable PublicKey selectPeer(List<List<PublicKey>> peersByPriority) {
-    return peersByPriority.stream()
-        .map(this::listActivePeers)
-        .filter(activePeers -> !activePeers.isEmpty())
-        .limit(1)
-        .flatMap(List::stream)
+    List<PublicKey> candidates = new ArrayList<>();
+    double bestRate = 0;
+    for (int index = 0;
+        index < peersByPriority.size() && bestRate < SUFFICIENT_BYTES_PER_SECOND;
+        index++) {
+      double requiredRate = RATE_FACTOR * bestRate;
+      for (PublicKey peer : listActivePeers(peersByPriority.get(index))) {
+        PeerState state = getState(peer);
+        double rate = state.rate.getBytesPerSecond();
+        if (rate >= requiredRate || state.nextMeasurementNanos <= scheduler.getMonotonicNanos()) {
+          candidates.add(peer);
+        }
+        if (rate >= requiredRate) {
+          bestRate = Math.max(bestRate, rate);
+        }
+      }
+    }
+    return candidates.stream()
         .filter(peer -> getState(peer).inFlightCount < getState(peer).windowSize)
         .min(Comparator.comparingLong(peer -> getState(peer).lastRequestIndex))
         .orElse(null);
@@ -87,6 +119,8 @@ final class PeerSelector {
     PeerState state = getState(peer);
     state.inFlightCount++;
     state.lastRequestIndex = ++requestCount;
+    long startNanos = scheduler.getMonotonicNanos();
+    state.nextMeasurementNanos = startNanos + MEASUREMENT_INTERVAL_NANOS;
     client.sendRequest(
         peer,
         Topic.BULK_SYNC,
@@ -96,9 +130,14 @@ final class PeerSelector {
         outcome -> {
           state.inFlightCount--;
           switch (outcome) {
-            case RequestOutcome.Verified<T> verified ->
-                recordSuccess(state, verified.responseTimeNanos());
-            case RequestOutcome.Failed<T> failed -> recordFailure(state, failed.cause());
+            case RequestOutcome.Verified<T> verified -> {
+              state.rate.recordRequest(verified.usefulBytes(), verified.responseTimeNanos());
+              recordSuccess(state, verified.responseTimeNanos());
+            }
+            case RequestOutcome.Failed<T> failed -> {
+              state.rate.recordRequest(0, scheduler.getMonotonicNanos() - startNanos);
+              recordFailure(state, failed.cause());
+            }
           }
           onOutcome.accept(outcome);
         });
@@ -124,6 +163,22 @@ final class PeerSelector {
       state.windowSize = 1;
       excludePeer(state, responseTimeNanos);
     }
+    if (hasFasterAlternative(state)) {
+      state.windowSize = 1;
+      excludePeer(state, Math.min(SLOW_EXCLUSION_FACTOR * responseTimeNanos, MAX_TIMEOUT_NANOS));
+    }
+  }
+
+  private boolean hasFasterAlternative(PeerState state) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    double rate = state.rate.getBytesPerSecond();
+    return rate < SUFFICIENT_BYTES_PER_SECOND
+        && states.values().stream()
+            .filter(
+                other ->
+                    other.excludedUntilNanos <= nowNanos && nowNanos < other.nextMeasurementNanos)
+            .mapToDouble(other -> other.rate.getBytesPerSecond())
+            .anyMatch(otherRate -> Double.isFinite(otherRate) && otherRate >= RATE_FACTOR * rate);
   }
 
   private void recordFailure(PeerState state, RequestOutcome.Cause cause) {

@@ -17,6 +17,7 @@ final class ProofBackfill {
   private final Ledger ledger;
   private final ProofImporter importer;
   private final BackfillSources sources;
+  private final PeerSelector peers;
   private final Workers workers;
 
   /** For each cluster with a gap, the configuration whose proof is the first that is missing. */
@@ -25,10 +26,16 @@ final class ProofBackfill {
   private boolean scanPending = true;
   private boolean busy;
 
-  ProofBackfill(Ledger ledger, ProofImporter importer, BackfillSources sources, Workers workers) {
+  ProofBackfill(
+      Ledger ledger,
+      ProofImporter importer,
+      BackfillSources sources,
+      PeerSelector peers,
+      Workers workers) {
     this.ledger = ledger;
     this.importer = importer;
     this.sources = sources;
+    this.peers = peers;
     this.workers = workers;
   }
 
@@ -48,7 +55,7 @@ final class ProofBackfill {
     if (scanPending) {
       scanStore();
     } else if (!gaps.isEmpty()) {
-      PublicKey peer = sources.selectPeer();
+      PublicKey peer = sources.selectPeer(peers);
       if (peer != null) {
         requestPage(peer, gaps.remove());
       }
@@ -88,6 +95,7 @@ final class ProofBackfill {
   private void requestPage(PublicKey peer, Configuration configuration) {
     busy = true;
     sources.sendRequest(
+        peers,
         peer,
         new SyncRequest.GetProofs(configuration.clusterId(), configuration.epoch()),
         response -> importer.importSequentially(configuration, response),

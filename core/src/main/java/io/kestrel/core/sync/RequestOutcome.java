@@ -9,7 +9,13 @@ sealed interface RequestOutcome<T> {
     INVALID
   }
 
-  record Verified<T>(T value, int sizeBytes, long responseTimeNanos) implements RequestOutcome<T> {}
+  /**
+   * A valid response.
+   *
+   * @param usefulBytes what the response is worth; see {@link SyncResponse#countUsefulBytes}
+   */
+  record Verified<T>(T value, int sizeBytes, int usefulBytes, long responseTimeNanos)
+      implements RequestOutcome<T> {}
 
   record Failed<T>(Cause cause, String detail) implements RequestOutcome<T> {}
 }

@@ -5,6 +5,7 @@ import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 
 /**
@@ -21,7 +22,7 @@ public record Snapshot(
     MerkleFrontier frontier,
     LedgerSnapshot ledgerState)
     implements Encodable {
-  /** Version 1 has no term history. */
+  /** Version 1 has no term history, and is written while the ledger has rules version 1. */
   private static final int VERSION = 2;
 
   public static Snapshot fromBytes(byte[] bytes) {
@@ -42,7 +43,10 @@ public record Snapshot(
   /** The ledger state comes first, so that its offsets, and its unchanged chunks, stay the same. */
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).write(ledgerState);
-    writer.writeLong(sequence).writeLong(timestampMillis).write(point).write(frontier);
+    boolean hasTermHistory = ledgerState.getRulesVersion() >= RulesVersions.V2;
+    writer.writeByte(hasTermHistory ? VERSION : 1).write(ledgerState);
+    writer.writeLong(sequence).writeLong(timestampMillis);
+    point.encode(writer, hasTermHistory);
+    writer.write(frontier);
   }
 }

@@ -4,6 +4,8 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.MemberRole;
+import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.ExecutionPoint;
@@ -21,6 +23,8 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica's state transferable and its history whole: the owner of {@link Topic#SYNC} and
@@ -31,6 +35,7 @@ import io.kestrel.protocol.runtime.Scheduler;
  *   <li>When the log cannot bring this replica up to date, it installs a certified snapshot.
  *   <li>It backfills and indexes what the snapshot skipped, while the replica follows the chains.
  *   <li>It scrubs the stored entries, and backfills those that are damaged.
+ *   <li>After this replica has left, it waits until its successors store the history.
  * </ol>
  */
 public final class StateSync implements ExecutionListener {
@@ -52,6 +57,8 @@ public final class StateSync implements ExecutionListener {
   private final ProofBackfill proofBackfill;
   private final HistoryIndexer indexer;
   private final EntryScrubber scrubber;
+  private final StoredHistory storedHistory;
+  private final HistoryHandover handover;
   private long previousCutLedgerSize;
 
   /** The caller adds the new instance to the listeners of {@code executor}. */
@@ -84,16 +91,27 @@ public final class StateSync implements ExecutionListener {
             storage, ledger, executor, schedule, archive, writer, indexer, environment);
     EpochKeys epochKeys = new EpochKeys(identityKey, storage.epochKeys());
     OfferSigner offerSigner = new OfferSigner(signing, settings.clusterId(), ledger, epochKeys);
-    server = new SyncServer(storage, archive, offerSigner, directory, bytesPerSecond, environment);
+    storedHistory =
+        new StoredHistory(
+            storage,
+            ledger,
+            () -> isCompleteVoter(ledger.findMember(settings.clusterId(), identityKey)),
+            workers);
+    server =
+        new SyncServer(
+            storage, archive, offerSigner, storedHistory, directory, bytesPerSecond, environment);
 
     client = new SyncClient(environment);
-    PeerSelector peers = new PeerSelector(scheduler, environment.random(), client);
+    handover = new HistoryHandover(settings.clusterId(), identityKey, ledger, client);
+    // One for each kind of data: a peer may lack one kind, and their rates are not comparable.
+    Supplier<PeerSelector> selectorFactory =
+        () -> new PeerSelector(scheduler, environment.random(), client);
     ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
     catchUp =
         new CatchUp(
             restorer,
             schedule,
-            peers,
+            selectorFactory.get(),
             directory,
             () -> ledger.findMember(settings.clusterId(), identityKey) != null,
             exchange::isBehindPrunedLog);
@@ -110,7 +128,6 @@ public final class StateSync implements ExecutionListener {
     throttle = new BackfillThrottle(bytesPerSecond);
     BackfillSources sources =
         new BackfillSources(
-            peers,
             throttle,
             directory,
             leaderLocator,
@@ -118,10 +135,12 @@ public final class StateSync implements ExecutionListener {
             executor,
             scheduler,
             this::continueBackfill);
-    entryBackfill = new EntryBackfill(storage.entries(), sources, environment.diagnostics());
+    entryBackfill =
+        new EntryBackfill(
+            storage.entries(), sources, selectorFactory.get(), environment.diagnostics());
     scrubber =
         new EntryScrubber(storage.entries(), entryBackfill.getMissingPositions(), environment);
-    proofBackfill = new ProofBackfill(ledger, importer, sources, workers);
+    proofBackfill = new ProofBackfill(ledger, importer, sources, selectorFactory.get(), workers);
   }
 
   /** Restores the ledger and the executor from the data directory, before the log is replayed. */
@@ -140,6 +159,11 @@ public final class StateSync implements ExecutionListener {
 
   public IndexCoverage getIndexCoverage() {
     return indexer;
+  }
+
+  /** Returns whether this replica has left, and may still hold the last copies of some entries. */
+  public boolean isHandoverPending() {
+    return handover.isPending();
   }
 
   public SyncStatus getStatus() {
@@ -199,7 +223,16 @@ public final class StateSync implements ExecutionListener {
     archive.pruneExpired();
     throttle.onTick(scheduler.getMonotonicNanos());
     catchUp.onTick(locator);
+    storedHistory.onTick();
+    handover.requestConfirmations();
     continueBackfill();
+  }
+
+  private boolean isCompleteVoter(@Nullable MemberState member) {
+    return member != null
+        && member.getRole() == MemberRole.VOTER
+        && entryBackfill.getMissingPositions().isEmpty()
+        && proofBackfill.isComplete();
   }
 
   private void continueBackfill() {

@@ -62,7 +62,7 @@ final class SyncClient {
               .workers()
               .submit(
                   Workers.Pool.MAINTENANCE,
-                  () -> verifyResponse(message, responseTimeNanos, verifier),
+                  () -> verifyResponse(request, message, responseTimeNanos, verifier),
                   outcome -> reportOutcome(peer, outcome, onOutcome));
         };
     pendingRequests.put(requestId, new PendingRequest(peer, timer, onResponse));
@@ -81,14 +81,20 @@ final class SyncClient {
   }
 
   private static <T> RequestOutcome<T> verifyResponse(
-      byte[] message, long responseTimeNanos, Function<SyncResponse, T> verifier) {
+      SyncRequest request,
+      byte[] message,
+      long responseTimeNanos,
+      Function<SyncResponse, T> verifier) {
     try {
       SyncResponse response = (SyncResponse) SyncFrame.fromBytes(message).message();
       return response instanceof SyncResponse.Unavailable
           ? new RequestOutcome.Failed<>(
               RequestOutcome.Cause.UNAVAILABLE, "the peer cannot serve the request")
           : new RequestOutcome.Verified<>(
-              verifier.apply(response), message.length, responseTimeNanos);
+              verifier.apply(response),
+              message.length,
+              response.countUsefulBytes(request),
+              responseTimeNanos);
     } catch (DecodeException | VerificationException exception) {
       return new RequestOutcome.Failed<>(
           RequestOutcome.Cause.INVALID, String.valueOf(exception.getMessage()));

@@ -34,10 +34,12 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case GET_OFFER -> SyncRequest.GetOffer.decode(reader);
           case GET_CHUNK -> SyncRequest.GetChunk.decode(reader);
           case GET_ENTRIES -> SyncRequest.GetEntries.decode(reader);
+          case CONFIRM_STORED -> SyncRequest.ConfirmStored.decode(reader);
           case PROOFS -> SyncResponse.Proofs.decode(reader);
           case OFFER -> SyncResponse.Offer.decode(reader);
           case CHUNK -> SyncResponse.Chunk.decode(reader);
           case ENTRIES -> SyncResponse.Entries.decode(reader);
+          case STORED -> new SyncResponse.Stored();
           case UNAVAILABLE -> new SyncResponse.Unavailable();
         };
     return new SyncFrame(header.requestId(), message);

@@ -11,10 +11,12 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     GET_OFFER,
     GET_CHUNK,
     GET_ENTRIES,
+    CONFIRM_STORED,
     PROOFS,
     OFFER,
     CHUNK,
     ENTRIES,
+    STORED,
     UNAVAILABLE;
 
     boolean isRequest() {

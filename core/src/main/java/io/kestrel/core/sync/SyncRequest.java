@@ -83,4 +83,21 @@ public sealed interface SyncRequest extends SyncMessage {
       writer.writeLong(range.start()).writeLong(range.end()).writeLong(treeSize);
     }
   }
+
+  /** Asks a voter to confirm that it durably stores the first {@code ledgerSize} entries. */
+  record ConfirmStored(long ledgerSize) implements SyncRequest {
+    static ConfirmStored decode(ByteReader reader) {
+      return new ConfirmStored(reader.readNonNegativeLong("ledgerSize"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.CONFIRM_STORED;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(ledgerSize);
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
@@ -21,6 +22,14 @@ public sealed interface SyncResponse extends SyncMessage {
     return expectedType.cast(this);
   }
 
+  /**
+   * Returns how far this response advances a transfer. Range proofs do not count, and all that
+   * {@code request} asked for counts as at least one chunk, since its sender could do no more.
+   */
+  default int countUsefulBytes(SyncRequest request) {
+    return SnapshotManifest.CHUNK_SIZE_BYTES;
+  }
+
   /** One or more consecutive configuration proofs. */
   record Proofs(List<ConfigurationProof> proofs) implements SyncResponse {
     static final int MAX_PROOF_COUNT = 256;
@@ -32,6 +41,11 @@ public sealed interface SyncResponse extends SyncMessage {
     @Override
     public Type getType() {
       return Type.PROOFS;
+    }
+
+    @Override
+    public int countUsefulBytes(SyncRequest request) {
+      return proofs.stream().mapToInt(proof -> proof.toBytes().length).sum();
     }
 
     @Override
@@ -98,11 +112,31 @@ public sealed interface SyncResponse extends SyncMessage {
     }
 
     @Override
+    public int countUsefulBytes(SyncRequest request) {
+      int sizeBytes = entries.stream().mapToInt(entry -> entry.length).sum();
+      boolean whole =
+          request instanceof SyncRequest.GetEntries(PositionRange range, _)
+              && range.start() + entries.size() == range.end();
+      return whole ? Math.max(sizeBytes, SnapshotManifest.CHUNK_SIZE_BYTES) : sizeBytes;
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       writer.writeInt(entries.size());
       entries.forEach(writer::writeBytes);
       writer.write(proof);
     }
+  }
+
+  /** The voter durably stores the requested entries, and the configuration proofs among them. */
+  record Stored() implements SyncResponse {
+    @Override
+    public Type getType() {
+      return Type.STORED;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {}
   }
 
   /** The peer lacks the data, does not know the requester, or is over its budget. */

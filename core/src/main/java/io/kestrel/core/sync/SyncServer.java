@@ -31,6 +31,7 @@ final class SyncServer {
   private final ReplicaStorage storage;
   private final SnapshotArchive archive;
   private final OfferSigner offerSigner;
+  private final StoredHistory storedHistory;
   private final PeerDirectory directory;
   private final ResponseQueue memberResponses;
   private final ResponseQueue unknownPeerResponses;
@@ -39,12 +40,14 @@ final class SyncServer {
       ReplicaStorage storage,
       SnapshotArchive archive,
       OfferSigner offerSigner,
+      StoredHistory storedHistory,
       PeerDirectory directory,
       long bytesPerSecond,
       Environment environment) {
     this.storage = storage;
     this.archive = archive;
     this.offerSigner = offerSigner;
+    this.storedHistory = storedHistory;
     this.directory = directory;
     this.memberResponses = new ResponseQueue(environment, bytesPerSecond, MAX_PENDING_COUNT);
     this.unknownPeerResponses =
@@ -57,7 +60,9 @@ final class SyncServer {
   void onRequest(ResponseQueue.Recipient recipient, SyncRequest request) {
     if (directory.findPeer(recipient.peer()) != null) {
       memberResponses.submit(recipient, prepareResponse(request));
-    } else if (request instanceof SyncRequest.GetProofs) {
+    } else if (request instanceof SyncRequest.GetProofs
+        || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
+            && storedHistory.isRetirementSize(ledgerSize))) {
       unknownPeerResponses.submit(recipient, prepareResponse(request));
     } else {
       unknownPeerResponses.sendUnavailable(recipient);
@@ -80,6 +85,10 @@ final class SyncServer {
           treeSize > storage.entries().getSize()
               ? SyncResponse.Unavailable::new
               : () -> readEntries(range, treeSize);
+      case SyncRequest.ConfirmStored(long ledgerSize) -> {
+        SyncResponse response = storedHistory.confirmSize(ledgerSize);
+        yield () -> response;
+      }
     };
   }
 

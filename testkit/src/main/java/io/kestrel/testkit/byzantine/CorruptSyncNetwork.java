@@ -72,7 +72,7 @@ public final class CorruptSyncNetwork extends LyingNetwork {
       case SyncResponse.Proofs(List<ConfigurationProof> proofs) ->
           new SyncResponse.Proofs(List.of(corruptProof(proofs.getFirst())));
       case SyncResponse.Offer offer -> forgeOffer(offer.offer());
-      case SyncResponse.Unavailable _ -> response;
+      case SyncResponse.Stored _, SyncResponse.Unavailable _ -> new SyncResponse.Unavailable();
     };
   }
 

@@ -1,0 +1,79 @@
+package io.kestrel.core.sync;
+
+import io.kestrel.core.ledger.ClusterStatus;
+import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.ReplicaStorage;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Answers a peer's {@link HistoryHandover}. A request beyond the durable size is refused and starts
+ * a flush, so that its repetition succeeds. Used on the replica thread.
+ */
+final class StoredHistory {
+  private final ReplicaStorage storage;
+  private final Ledger ledger;
+  private final BooleanSupplier isCompleteVoter;
+  private final Workers workers;
+  private long durableSize;
+  private boolean flushRequested;
+  private boolean flushing;
+
+  /**
+   * Creates the responder.
+   *
+   * @param isCompleteVoter whether this replica lacks no entry and no proof, and is a voter. Its
+   *     own handover then covers all that it confirms.
+   */
+  StoredHistory(
+      ReplicaStorage storage, Ledger ledger, BooleanSupplier isCompleteVoter, Workers workers) {
+    this.storage = storage;
+    this.ledger = ledger;
+    this.isCompleteVoter = isCompleteVoter;
+    this.workers = workers;
+  }
+
+  /**
+   * Returns whether a retired cluster, whose replicas are unknown peers, ended at {@code
+   * ledgerSize}.
+   */
+  boolean isRetirementSize(long ledgerSize) {
+    return ledger.getClusters().stream()
+        .anyMatch(
+            cluster ->
+                cluster.getStatus() == ClusterStatus.RETIRED
+                    && cluster.getRetirementPosition() + 1 == ledgerSize);
+  }
+
+  SyncResponse confirmSize(long ledgerSize) {
+    if (ledgerSize > ledger.getSize() || !isCompleteVoter.getAsBoolean()) {
+      return new SyncResponse.Unavailable();
+    }
+    flushRequested |= ledgerSize > durableSize;
+    return ledgerSize > durableSize ? new SyncResponse.Unavailable() : new SyncResponse.Stored();
+  }
+
+  /** Starts at most one flush, however many requests have arrived. */
+  void onTick() {
+    if (!flushRequested || flushing || !isCompleteVoter.getAsBoolean()) {
+      return;
+    }
+    flushing = true;
+    long size = ledger.getSize();
+    storage
+        .entries()
+        .flush(
+            () ->
+                workers.submit(
+                    Workers.Pool.MAINTENANCE,
+                    () -> {
+                      storage.proofs().flush();
+                      return size;
+                    },
+                    flushedSize -> {
+                      durableSize = flushedSize;
+                      flushRequested = false;
+                      flushing = false;
+                    }));
+  }
+}
