@@ -44,3 +44,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: a lacks history and fetches none.}
+
+  - name: a repair alerts although no scrape saw the dispute
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_state_disputed{instance="a"}', values: 0x9}
+      - {series: 'kestrel_state_repairs_total{instance="a"}', values: 0 0 0 1x6}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: KestrelStateDiverged, exp_alerts: []}
+      - eval_time: 8m
+        alertname: KestrelStateDiverged
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The state of a differed from its peers'. Check its memory and its JDK."}

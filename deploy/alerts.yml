@@ -26,6 +26,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} saw conflicting votes. Replace the voter that 'kestrel status' names."
+      - alert: KestrelStateDiverged
+        expr: kestrel_state_disputed > 0 or increase(kestrel_state_repairs_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The state of {{ $labels.instance }} differed from its peers'. Check its memory and its JDK."
+      - alert: KestrelConflictingConfigurationProof
+        expr: kestrel_events_total{event="configuration_proof_conflict"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} held two different proofs of one epoch. Audit the ledger."
       - alert: KestrelFrequentLeaderChanges
         expr: quantile by (region) (0.5, increase(kestrel_events_total{event="view_changed"}[10m])) > 10
         labels: {severity: warning}

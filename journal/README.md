@@ -89,3 +89,4 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
+- [A replica that distrusts its own state](divergence.md)

@@ -38,6 +38,7 @@ class ArchitectureTest {
           "exchange",
           "membership",
           "sync",
+          "divergence",
           "api",
           "replica");
 

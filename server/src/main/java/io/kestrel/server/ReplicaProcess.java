@@ -1,5 +1,7 @@
 package io.kestrel.server;
 
+import io.kestrel.core.divergence.Repair;
+import io.kestrel.core.divergence.RepairRequired;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.monitoring.EventLog;
 import io.kestrel.server.monitoring.LibraryLogHandler;
@@ -13,10 +15,16 @@ import java.util.concurrent.CompletionException;
 /** Makes a replica the purpose of this process: its log, its signals and its exit code. */
 public final class ReplicaProcess {
   private final EventLog log = new EventLog(System.err, InstantSource.system());
-  private final ReplicaServer server;
+  private final ReplicaConfiguration configuration;
+  private final ServerHooks hooks;
+
+  /** Guarded by this, which is held throughout a repair. */
+  private ReplicaServer server;
 
   /** Starts a replica, which SIGTERM and SIGINT stop gracefully with exit code 0. */
   public ReplicaProcess(ReplicaConfiguration configuration, ServerHooks hooks) throws IOException {
+    this.configuration = configuration;
+    this.hooks = hooks;
     LibraryLogHandler.install(log);
     server = ReplicaServer.start(configuration, hooks, log);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
@@ -28,20 +36,40 @@ public final class ReplicaProcess {
     return log;
   }
 
-  public ReplicaServer getServer() {
+  /** Returns the current server. A repair replaces it. */
+  public synchronized ReplicaServer getServer() {
     return server;
   }
 
-  /** Blocks until the replica stops. If it failed, the process ends at once with exit code 1. */
+  /**
+   * Blocks until the replica stops, and builds it again whenever it requires a repair. If it
+   * failed, the process ends at once with exit code 1.
+   */
   public void awaitTermination() {
-    try {
-      server.getReplicaThread().getTermination().join();
-    } catch (CompletionException exception) {
-      haltOnFailure(Objects.requireNonNullElse(exception.getCause(), exception));
+    while (true) {
+      try {
+        getServer().getReplicaThread().getTermination().join();
+        return;
+      } catch (CompletionException exception) {
+        if (exception.getCause() instanceof RepairRequired required) {
+          restartServer(required.getRepair());
+        } else {
+          haltOnFailure(Objects.requireNonNullElse(exception.getCause(), exception));
+        }
+      }
     }
   }
 
-  private void shutDown() {
+  private synchronized void restartServer(Repair repair) {
+    try {
+      server.close();
+      server = ReplicaServer.start(configuration, hooks, log, repair);
+    } catch (IOException | RuntimeException exception) {
+      haltOnFailure(exception);
+    }
+  }
+
+  private synchronized void shutDown() {
     log.recordEvent("server_stopping", "handing over leadership and closing the data directory");
     server.close();
     log.recordEvent("server_stopped", "the data directory is closed");

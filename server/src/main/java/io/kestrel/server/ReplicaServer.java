@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.replica.ReplicaStatus;
@@ -54,6 +55,7 @@ public final class ReplicaServer implements AutoCloseable {
       ReplicaConfiguration configuration,
       ServerHooks hooks,
       EventLog log,
+      @Nullable Repair repair,
       Deque<Runnable> closeActions)
       throws IOException {
     this.closeActions = closeActions;
@@ -94,7 +96,8 @@ public final class ReplicaServer implements AutoCloseable {
     Environment environment =
         new Environment(thread, workers, network, new SecureRandom(), Ed25519.INSTANCE, log);
     replica =
-        callOnReplicaThread(() -> startReplica(genesis, identityKey, settings, environment, hooks));
+        callOnReplicaThread(
+            () -> startReplica(genesis, identityKey, settings, environment, hooks, repair));
 
     SessionAcceptor acceptor = callOnReplicaThread(() -> hooks.decorateApi(replica.getApi()));
     ApiEndpoint api =
@@ -124,9 +127,16 @@ public final class ReplicaServer implements AutoCloseable {
    */
   public static ReplicaServer start(
       ReplicaConfiguration configuration, ServerHooks hooks, EventLog log) throws IOException {
+    return start(configuration, hooks, log, null);
+  }
+
+  /** Does the same, after applying the {@code repair} that stopped the previous server. */
+  static ReplicaServer start(
+      ReplicaConfiguration configuration, ServerHooks hooks, EventLog log, @Nullable Repair repair)
+      throws IOException {
     Deque<Runnable> closeActions = new ArrayDeque<>();
     try {
-      return new ReplicaServer(configuration, hooks, log, closeActions);
+      return new ReplicaServer(configuration, hooks, log, repair, closeActions);
     } catch (IOException | RuntimeException exception) {
       closeActions.forEach(Runnable::run);
       throw exception;
@@ -193,12 +203,16 @@ public final class ReplicaServer implements AutoCloseable {
       PrivateKey identityKey,
       ReplicaSettings settings,
       Environment environment,
-      ServerHooks hooks) {
+      ServerHooks hooks,
+      @Nullable Repair repair) {
     Environment decorated = hooks.decorateEnvironment(environment, storage);
     Replica created =
         new Replica(genesis, identityKey, settings, decorated, storage, hooks.getMergeProtocol());
     created.getApi().setStatusDetails(() -> Json.format(created.getStatus()));
     hooks.onReplicaCreated(created);
+    if (repair != null) {
+      created.applyRepair(repair);
+    }
     created.start();
     return created;
   }

@@ -9,7 +9,7 @@ import io.kestrel.core.store.ReplicaStorage;
 
 /**
  * The points at which a test harness wraps a replica's ports. No configuration file reaches them.
- * Each is called once, on the replica thread, in the order of this file.
+ * Each is called on the replica thread, in the order of this file, and again after each repair.
  */
 public interface ServerHooks {
   ServerHooks NONE = new ServerHooks() {};

@@ -91,7 +91,7 @@ public final class Backup {
         // The last proof may be half written. A restored replica fetches those that it lacks.
         var _ =
             FileProofStore.scanProofs(
-                getSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), proofs::add);
+                getSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), proofs::addOrReplace);
       }
       new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
           .write(snapshot.sequence(), snapshotBytes);

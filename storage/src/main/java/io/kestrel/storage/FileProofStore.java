@@ -1,6 +1,7 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -73,11 +74,21 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
 
   @Override
   public synchronized void add(ConfigurationProof proof) {
-    if (getOffset(proof.header().clusterId(), proof.header().epoch()) == ABSENT) {
-      ByteWriter frame = Frames.encode(endOffset, writer -> writer.writeByte(VERSION).write(proof));
-      proofFile.write(endOffset, frame);
-      recordAppend(proof, frame.getSize());
+    if (!addUnlessConflicting(proof)) {
+      throw new VerificationException(
+          "the configuration proof of clusterId=%d epoch=%d conflicts with the stored one"
+              .formatted(proof.header().clusterId(), proof.header().epoch()));
     }
+  }
+
+  /** The superseded proof stays in the file, as evidence. */
+  @Override
+  public synchronized boolean addOrReplace(ConfigurationProof proof) {
+    boolean isConflicting = !addUnlessConflicting(proof);
+    if (isConflicting) {
+      appendProof(proof);
+    }
+    return isConflicting;
   }
 
   /** A damaged proof ends the list, and counts as missing from then on. */
@@ -134,6 +145,23 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
         locationFile) {
       flush();
     }
+  }
+
+  /** Two certificates of one header may have different signers, which is no conflict. */
+  private boolean addUnlessConflicting(ConfigurationProof proof) {
+    List<ConfigurationProof> stored = read(proof.header().clusterId(), proof.header().epoch(), 1);
+    if (stored.isEmpty()) {
+      appendProof(proof);
+      return true;
+    }
+    return stored.getFirst().header().equals(proof.header())
+        && stored.getFirst().nextConfiguration().equals(proof.nextConfiguration());
+  }
+
+  private void appendProof(ConfigurationProof proof) {
+    ByteWriter frame = Frames.encode(endOffset, writer -> writer.writeByte(VERSION).write(proof));
+    proofFile.write(endOffset, frame);
+    recordAppend(proof, frame.getSize());
   }
 
   private void loadLocations(ByteReader reader) {

@@ -7,12 +7,14 @@ import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One file per snapshot: a frame with its length and checksum, then its bytes. */
 final class FileSnapshotStore implements SnapshotStore {
   private static final String SUFFIX = ".snapshot";
+  private static final String DIVERGED_SUFFIX = ".diverged";
   private static final String TEMPORARY_NAME = "incomplete";
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = Frames.HEADER_BYTES + 1 + 2 * Integer.BYTES;
@@ -82,6 +84,17 @@ final class FileSnapshotStore implements SnapshotStore {
         directory.delete(getFileName(stored));
       }
     }
+  }
+
+  @Override
+  public void quarantineSnapshots(LongPredicate isSelected) {
+    directory.listFiles(DIVERGED_SUFFIX).forEach(directory::delete);
+    for (long sequence : listSequences()) {
+      if (isSelected.test(sequence)) {
+        directory.rename(getFileName(sequence), getFileName(sequence) + DIVERGED_SUFFIX);
+      }
+    }
+    directory.sync();
   }
 
   private static byte @Nullable [] readRange(DiskFile file, int offset, int length) {

@@ -120,6 +120,11 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     return sessions.openSession(sink);
   }
 
+  /** Ends all sessions, and refuses new ones, with {@code reason}. */
+  public void stopAnswering(String reason) {
+    sessions.closeAllSessions(reason);
+  }
+
   /** Handles a message of {@link Topic#CHECKPOINTS}. */
   public void onMessage(PublicKey sender, byte[] message) {
     certifier.onMessage(sender, message);

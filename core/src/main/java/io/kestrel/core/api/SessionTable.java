@@ -13,8 +13,10 @@ import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SessionChallenge;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The open sessions of one replica, and the principals that they have authenticated. */
 final class SessionTable {
@@ -29,6 +31,7 @@ final class SessionTable {
   private final Environment environment;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final StatePusher statePusher;
+  private @Nullable String closeReason;
 
   /** Only a key that the ledger lists adds one, so the ledger's registry bounds their number. */
   private final Map<String, Principal> principals = new HashMap<>();
@@ -61,7 +64,9 @@ final class SessionTable {
             certifier,
             store,
             environment);
-    if (sessions.size() == MAX_SESSION_COUNT) {
+    if (closeReason != null) {
+      session.outbox.closeWithFailure(ErrorCode.CATCHING_UP, closeReason);
+    } else if (sessions.size() == MAX_SESSION_COUNT) {
       session.outbox.closeWithFailure(
           ErrorCode.OVERLOADED,
           "this replica has its limit of %d sessions; use another".formatted(MAX_SESSION_COUNT));
@@ -71,6 +76,13 @@ final class SessionTable {
       statePusher.pushFirstState(session);
     }
     return new TransportHandle(session);
+  }
+
+  /** Ends the open sessions, and each later one at once. */
+  void closeAllSessions(String reason) {
+    closeReason = reason;
+    List.copyOf(sessions)
+        .forEach(session -> session.outbox.closeWithFailure(ErrorCode.CATCHING_UP, reason));
   }
 
   boolean isEmpty() {

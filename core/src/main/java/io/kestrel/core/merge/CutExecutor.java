@@ -246,8 +246,16 @@ public final class CutExecutor implements ChainListener {
     chains.releasePayload(link);
     long firstPosition = ledger.executeBatch(header, payload);
     Certificate certificate = link.getTip().certificate();
-    if (payload.nextConfiguration() != null && certificate != null) {
-      proofs.add(new ConfigurationProof(header, certificate, payload.nextConfiguration()));
+    if (payload.nextConfiguration() != null
+        && certificate != null
+        && proofs.addOrReplace(
+            new ConfigurationProof(header, certificate, payload.nextConfiguration()))) {
+      diagnostics.recordRejection(
+          "configuration_proof_conflict",
+          "the stored proof of clusterId=%d epoch=%d differed from the executed one, and was"
+              + " replaced",
+          header.clusterId(),
+          header.epoch());
     }
     for (ExecutionListener listener : listeners) {
       listener.onBatchExecuted(header, payload, firstPosition);

@@ -5,12 +5,18 @@ import io.kestrel.core.api.ClientService;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.divergence.DivergenceMonitor;
+import io.kestrel.core.divergence.DivergenceStatus;
+import io.kestrel.core.divergence.GatedNetwork;
+import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.membership.MembershipAgent;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.core.pool.Refusal;
+import io.kestrel.core.pool.RefusalCode;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.MessageDispatcher.Senders;
 import io.kestrel.core.runtime.Environment;
@@ -35,6 +41,11 @@ import org.jspecify.annotations.Nullable;
  * process, and use it on the replica thread only.
  */
 public final class Replica {
+  private static final Refusal DIVERGED =
+      new Refusal(
+          RefusalCode.NOT_READY,
+          "this replica's state has diverged and is being restored; use another");
+
   private final int clusterId;
   private final Environment environment;
   private final ReplicatedState state;
@@ -43,16 +54,19 @@ public final class Replica {
   private final MembershipAgent membership;
   private final Ordering ordering;
   private final ClientService api;
+  private final GatedNetwork network;
+  private final DivergenceMonitor divergence;
 
   public Replica(
       Genesis genesis,
       PrivateKey identityKey,
       ReplicaSettings settings,
-      Environment environment,
+      Environment hostEnvironment,
       ReplicaStorage storage,
       MergeProtocol.Factory mergeProtocol) {
     this.clusterId = settings.clusterId();
-    this.environment = environment;
+    network = new GatedNetwork(hostEnvironment.network());
+    environment = hostEnvironment.withNetwork(network);
     SignatureScheme scheme = environment.signatureScheme();
     SigningContext signing = new SigningContext(scheme, genesis.getNetworkId());
     state =
@@ -107,6 +121,17 @@ public final class Replica {
             sync.getIndexCoverage(),
             membership::areEndedKeysErased);
     api = new ClientService(signing, createApiBackend(), storage, environment);
+    divergence =
+        new DivergenceMonitor(
+            signing,
+            state.chains,
+            state.ledger,
+            state.executor,
+            state.directory,
+            sync,
+            storage,
+            environment,
+            this::stopAnswering);
     addListeners();
   }
 
@@ -116,6 +141,11 @@ public final class Replica {
    */
   public static void formatFirstVoter(ReplicaStorage storage, Runnable onDurable) {
     ReplicaLog.format(storage.log(), AgreementEngines.createInitialVoteState(), onDurable);
+  }
+
+  /** Applies the repair of a {@code RepairRequired}. Called before {@link #start}. */
+  public void applyRepair(Repair repair) {
+    divergence.applyRepair(repair);
   }
 
   /** Recovers the state on disk, then joins the network. */
@@ -128,6 +158,7 @@ public final class Replica {
     sync.start();
     membership.start();
     api.start();
+    divergence.start();
   }
 
   /** Returns the entry point for clients' sessions. */
@@ -173,10 +204,13 @@ public final class Replica {
         chainStatuses,
         state.ledger.getSize(),
         TimeUnit.NANOSECONDS.toMillis(ordering.availability.getUnorderedNanos()),
-        ordering.availability.findRefusal(),
+        divergence.getStatus() == DivergenceStatus.DIVERGED
+            ? DIVERGED
+            : ordering.availability.findRefusal(),
         api.getCommitLatency(),
         sync.getStatus(),
         membership.getStatus(),
+        divergence.getStatus(),
         ordering.evidence.listAccusations().stream()
             .map(accusation -> accusation.member().name())
             .toList());
@@ -205,6 +239,13 @@ public final class Replica {
     state.executor.addListener(membership);
   }
 
+  private void stopAnswering() {
+    handOverLeadership();
+    network.restrictToRecovery();
+    sync.serveOnlyVerifiableData();
+    api.stopAnswering(DIVERGED.detail());
+  }
+
   private @Nullable PublicKey findLeader() {
     return ordering.agreement.findLeader();
   }
@@ -226,6 +267,7 @@ public final class Replica {
         Topic.CONTROL_RECORDS, Senders.KNOWN_PEERS, ordering.controlRecords::onMessage);
     dispatcher.addRoute(Topic.CHECKPOINTS, Senders.OWN_CLUSTER, api::onMessage);
     dispatcher.addRoute(Topic.ATTESTATIONS, Senders.OWN_CLUSTER, ordering.attestations::onMessage);
+    dispatcher.addRoute(Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     dispatcher.addRoute(Topic.EXCHANGE, Senders.KNOWN_PEERS, exchange::onMessage);
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {
       dispatcher.addRoute(

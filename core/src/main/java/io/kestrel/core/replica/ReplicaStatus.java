@@ -1,6 +1,7 @@
 package io.kestrel.core.replica;
 
 import io.kestrel.core.api.LatencyHistogram;
+import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.proposal.OrderingStatus;
@@ -27,6 +28,7 @@ public record ReplicaStatus(
     LatencyHistogram.Totals commitLatency,
     SyncStatus sync,
     MembershipStatus membership,
+    DivergenceStatus divergence,
     List<String> equivocators) {
   /** How far this replica holds, and has executed, one cluster's chain. */
   public record ChainStatus(int clusterId, long epoch, long height, long executedHeight) {}

@@ -10,7 +10,8 @@ public enum Topic {
   SYNC(false),
   /** Snapshot chunks and history, which must not queue in front of ordering. */
   BULK_SYNC(true),
-  ATTESTATIONS(false);
+  ATTESTATIONS(false),
+  STATE_REPORTS(false);
 
   private final boolean bulk;
 

@@ -1,12 +1,20 @@
 package io.kestrel.core.store;
 
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import java.util.List;
 
 /** Every configuration proof of every cluster, kept permanently. Thread-safe. */
 public interface ConfigurationProofStore {
-  /** Stores a verified proof, unless it is stored already. Does not wait for the disk. */
+  /**
+   * Stores a verified proof, unless its epoch has one. Does not wait for the disk.
+   *
+   * @throws VerificationException if the stored proof ends the epoch differently
+   */
   void add(ConfigurationProof proof);
+
+  /** Like {@link #add}, but supersedes a conflicting proof, and returns whether there was one. */
+  boolean addOrReplace(ConfigurationProof proof);
 
   /** Returns the consecutive stored proofs that end {@code firstEpoch} and the epochs after it. */
   List<ConfigurationProof> read(int clusterId, long firstEpoch, int maxCount);

@@ -17,9 +17,9 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
 
   /**
    * Continues the ledger at the size of {@code frontier}. Stored entries above it are hidden until
-   * the same bytes are appended again, and those below it that are not stored become a missing
-   * range. Called on the replica thread before the first append, and again when a snapshot is
-   * installed.
+   * they are appended again; a file that then differs counts as damaged. Entries below it that are
+   * not stored become a missing range. Called on the replica thread before the first append, and
+   * again when a snapshot is installed.
    */
   void reset(MerkleFrontier frontier);
 
@@ -48,4 +48,12 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
    *     that they are hashed only once. If it throws, nothing is stored.
    */
   void fillMissingRange(long start, List<byte[]> entries, Consumer<MerkleNodeSource> verifier);
+
+  /**
+   * Treats as damaged the files above the longest prefix that {@code frontier} proves, and returns
+   * the size of that prefix. Blocks; called before the first {@link #reset}.
+   *
+   * @param trustedSize a prefix that needs no proof
+   */
+  long quarantineUnverified(MerkleFrontier frontier, long trustedSize);
 }

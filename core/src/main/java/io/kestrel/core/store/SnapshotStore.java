@@ -1,6 +1,7 @@
 package io.kestrel.core.store;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checksummed snapshots by sequence number. Thread-safe; every method blocks. */
@@ -22,4 +23,7 @@ public interface SnapshotStore {
   byte @Nullable [] readPart(long sequence, int offset, int length);
 
   void deleteBelow(long sequence);
+
+  /** Durably takes the selected snapshots out of use. Their files stay until the next call. */
+  void quarantineSnapshots(LongPredicate isSelected);
 }

@@ -32,4 +32,7 @@ public interface TransferIdIndex {
 
   /** Returns the last durable coverage; empty for a new index, or one that was found damaged. */
   byte[] readCoverage();
+
+  /** Does what {@link #flush} does, and blocks until it is done. */
+  void replaceCoverage(byte[] coverage);
 }

@@ -31,6 +31,12 @@ public final class IndexGaps {
     return gaps.encode(ledgerSize);
   }
 
+  /** Returns {@code coverage} without the positions from {@code ledgerSize} on. */
+  public static byte[] limitCoverage(byte[] coverage, long ledgerSize) {
+    IndexGaps gaps = decode(coverage);
+    return gaps.encode(Math.min(gaps.storedSize, ledgerSize));
+  }
+
   /** Decodes the result of {@link #encode}, or the empty coverage of a new index. */
   static IndexGaps decode(byte[] coverage) {
     IndexGaps gaps = new IndexGaps();

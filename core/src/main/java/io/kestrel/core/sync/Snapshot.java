@@ -22,6 +22,10 @@ public record Snapshot(
     MerkleFrontier frontier,
     LedgerSnapshot ledgerState)
     implements Encodable {
+
+  /** The encoding starts with its own version and that of the ledger state. */
+  public static final int FORMAT_PREFIX_BYTES = 2;
+
   /** Version 1 has no term history, and is written while the ledger has rules version 1. */
   private static final int VERSION = 2;
 

@@ -4,11 +4,13 @@ import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.SnapshotStore;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +45,23 @@ final class SnapshotArchive {
   private final CutExecutor executor;
   private final Scheduler scheduler;
   private final Workers workers;
+  private BiConsumer<SnapshotManifest, CutId> listener = (_, _) -> {};
+  private CutId prunedCut = CutId.GENESIS;
 
   SnapshotArchive(SnapshotStore store, CutExecutor executor, Scheduler scheduler, Workers workers) {
     this.store = store;
     this.executor = executor;
     this.scheduler = scheduler;
     this.workers = workers;
+  }
+
+  void setListener(BiConsumer<SnapshotManifest, CutId> newListener) {
+    listener = newListener;
+  }
+
+  /** Returns the cut up to which this process has pruned the log. */
+  CutId getPrunedCut() {
+    return prunedCut;
   }
 
   /** Adds a snapshot that is durable and that execution has reached. */
@@ -58,6 +71,7 @@ final class SnapshotArchive {
       snapshots.lastEntry().getValue().lastUseNanos = nowNanos;
     }
     snapshots.put(manifest.sequence(), new StoredSnapshot(manifest, point, nowNanos));
+    listener.accept(manifest, point.cut());
   }
 
   /** Returns the newest manifests above {@code afterSequence}, as many as an offer holds. */
@@ -88,6 +102,7 @@ final class SnapshotArchive {
     }
     StoredSnapshot oldest = snapshots.firstEntry().getValue();
     executor.pruneLog(oldest.point);
+    prunedCut = oldest.point.cut();
     workers.submit(
         Workers.Pool.MAINTENANCE,
         () -> {

@@ -38,6 +38,10 @@ public record SnapshotManifest(long sequence, int sizeBytes, List<Hash> chunkHas
         reader.readList(MAX_CHUNK_COUNT, Hash::decode));
   }
 
+  public Hash computeHash() {
+    return Hash.compute(Domain.SNAPSHOT_MANIFEST, toBytes());
+  }
+
   int getChunkOffset(int chunkIndex) {
     return chunkIndex * CHUNK_SIZE_BYTES;
   }

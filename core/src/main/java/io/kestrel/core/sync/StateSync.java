@@ -18,11 +18,13 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,8 @@ public final class StateSync implements ExecutionListener {
   private final EntryScrubber scrubber;
   private final StoredHistory storedHistory;
   private final HistoryHandover handover;
+  private final SnapshotFetcher fetcher;
+
   private long previousCutLedgerSize;
 
   /** The caller adds the new instance to the listeners of {@code executor}. */
@@ -106,6 +110,7 @@ public final class StateSync implements ExecutionListener {
     // One for each kind of data: a peer may lack one kind, and their rates are not comparable.
     Supplier<PeerSelector> selectorFactory =
         () -> new PeerSelector(scheduler, environment.random(), client);
+    fetcher = new SnapshotFetcher(archive, client, selectorFactory.get(), directory);
     ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
     catchUp =
         new CatchUp(
@@ -157,6 +162,20 @@ public final class StateSync implements ExecutionListener {
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
 
+  /** Reports each durable snapshot, whether taken, restored or installed, with its cut. */
+  public void setSnapshotListener(BiConsumer<SnapshotManifest, CutId> listener) {
+    archive.setListener(listener);
+  }
+
+  public SnapshotFetcher getSnapshotFetcher() {
+    return fetcher;
+  }
+
+  /** Stops making claims about its own state. Peers verify all else that this replica serves. */
+  public void serveOnlyVerifiableData() {
+    server.serveOnlyVerifiableData();
+  }
+
   public IndexCoverage getIndexCoverage() {
     return indexer;
   }
@@ -181,6 +200,7 @@ public final class StateSync implements ExecutionListener {
   /** Handles a message of either sync topic. {@code sender} need not be a known peer. */
   public void onMessage(PublicKey sender, Topic topic, byte[] message) {
     SyncFrame.Header header = SyncFrame.Header.decode(new ByteReader(message));
+
     if (header.type().isRequest()) {
       server.onRequest(
           new ResponseQueue.Recipient(sender, topic, header.requestId()),

@@ -35,6 +35,7 @@ final class SyncServer {
   private final PeerDirectory directory;
   private final ResponseQueue memberResponses;
   private final ResponseQueue unknownPeerResponses;
+  private boolean makesClaims = true;
 
   SyncServer(
       ReplicaStorage storage,
@@ -57,8 +58,16 @@ final class SyncServer {
             MAX_UNKNOWN_PEER_PENDING_COUNT);
   }
 
+  void serveOnlyVerifiableData() {
+    makesClaims = false;
+  }
+
   void onRequest(ResponseQueue.Recipient recipient, SyncRequest request) {
-    if (directory.findPeer(recipient.peer()) != null) {
+    boolean isVerifiable =
+        request instanceof SyncRequest.GetProofs
+            || request instanceof SyncRequest.GetChunk
+            || request instanceof SyncRequest.GetEntries;
+    if (directory.findPeer(recipient.peer()) != null && (makesClaims || isVerifiable)) {
       memberResponses.submit(recipient, prepareResponse(request));
     } else if (request instanceof SyncRequest.GetProofs
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)

@@ -1,5 +1,6 @@
 package io.kestrel.server.monitoring;
 
+import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.replica.ReplicaStatus.ChainStatus;
@@ -48,6 +49,7 @@ public final class ReplicaMetrics {
       addOrderingMetrics(text, status.ordering());
     }
     addSyncMetrics(text, status.sync());
+    addDivergenceMetrics(text, status.divergence());
     addConnectionMetrics(text);
     addProcessMetrics(text);
     text.add("kestrel_events_total", "Events and rejected inputs.", "event", log.getCounts());
@@ -116,6 +118,17 @@ public final class ReplicaMetrics {
     text.add("kestrel_unindexed_entries", "The entries left to index.", sync.unindexedEntryCount());
     text.add("kestrel_backfilled_bytes_total", "The history fetched.", sync.backfilledBytes());
     text.add("kestrel_snapshot_sequence", "The newest snapshot.", sync.snapshotSequence());
+  }
+
+  private void addDivergenceMetrics(PrometheusText text, DivergenceStatus divergence) {
+    text.addFlag(
+        "kestrel_state_disputed",
+        "Whether f + 1 voters have signed a state other than this replica's.",
+        divergence != DivergenceStatus.NONE);
+    text.add(
+        "kestrel_state_repairs_total",
+        "The re-executions, and the adoptions of the peers' state.",
+        log.getCounts().getOrDefault("state_repair_started", 0L));
   }
 
   private void addConnectionMetrics(PrometheusText text) {

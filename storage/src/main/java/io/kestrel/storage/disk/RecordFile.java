@@ -22,13 +22,18 @@ public final class RecordFile implements AutoCloseable {
     truncate(visitRecords(file.read(0, Math.toIntExact(file.getSize())), visitor));
   }
 
-  /** Drops the records from {@code newSize}. Called before the first append. */
-  public synchronized void truncate(long newSize) {
-    size = newSize;
-    if (size < file.getSize()) {
-      // Without the sync, a power loss could bring dropped records back behind new ones.
-      file.truncate(size);
-      file.sync();
+  /** Drops the records from {@code newSize}. */
+  public void truncate(long newSize) {
+    synchronized (syncLock) {
+      synchronized (this) {
+        size = newSize;
+        syncedSize = Math.min(syncedSize, newSize);
+        if (size < file.getSize()) {
+          // Without the sync, a power loss could bring dropped records back behind new ones.
+          file.truncate(size);
+          file.sync();
+        }
+      }
     }
   }
 

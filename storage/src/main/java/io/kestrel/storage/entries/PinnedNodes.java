@@ -31,10 +31,22 @@ final class PinnedNodes implements AutoCloseable {
     return nodes.get(new NodeId(level, index));
   }
 
-  void addNode(int level, long index, Hash hash) {
-    if (nodes.putIfAbsent(new NodeId(level, index), hash) == null) {
-      file.append(
-          writer -> writer.writeByte(VERSION).writeByte(level).writeLong(index).write(hash));
+  synchronized void addNode(int level, long index, Hash hash) {
+    NodeId id = new NodeId(level, index);
+    if (!hash.equals(nodes.put(id, hash))) {
+      appendNode(id, hash);
+    }
+  }
+
+  /**
+   * Drops the nodes that cover a position from {@code size} on, whose entry may yet be replaced.
+   */
+  synchronized void removeAbove(long size) {
+    if (nodes
+        .keySet()
+        .removeIf(id -> SegmentLayout.getLastPosition(id.level(), id.index()) >= size)) {
+      file.truncate(0);
+      nodes.forEach(this::appendNode);
     }
   }
 
@@ -55,6 +67,12 @@ final class PinnedNodes implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+  }
+
+  private void appendNode(NodeId id, Hash hash) {
+    file.append(
+        writer ->
+            writer.writeByte(VERSION).writeByte(id.level()).writeLong(id.index()).write(hash));
   }
 
   private void loadNode(ByteReader reader) {

@@ -1,7 +1,6 @@
 package io.kestrel.storage.entries;
 
 import io.kestrel.core.store.PositionRange;
-import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.Directory;
@@ -17,16 +16,18 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The entries on disk. The entry at a position never changes, so execution and backfill both just
- * add what is absent, in any order, and nothing is ever rewritten. A file that fails a checksum is
- * renamed for inspection, and its positions become missing.
+ * add what is absent, in any order, and nothing is ever rewritten. A file that fails a checksum, or
+ * that a diverged execution wrote, is renamed for inspection, and its positions become missing.
  *
  * <p>Thread-safe. Writers hold a lock per segment; readers take it only after a failed read.
  */
@@ -51,6 +52,8 @@ final class SegmentFiles implements AutoCloseable {
 
   /** Sealed files hold every position below this, so scans start here. Guarded by this. */
   private long sealedPrefixEnd;
+
+  private final AtomicInteger quarantineCount = new AtomicInteger();
 
   /** Reads the partial files; sealed files are only listed, so the time hardly grows with them. */
   SegmentFiles(Directory directory, SegmentLayout layout) {
@@ -119,6 +122,19 @@ final class SegmentFiles implements AutoCloseable {
     return ranges;
   }
 
+  /** Returns a counter that changes whenever a block that was read earlier may be obsolete. */
+  int getQuarantineCount() {
+    return quarantineCount.get();
+  }
+
+  /** Quarantines every file that holds a position from {@code size} on. No write may be running. */
+  void quarantineAbove(long size) {
+    filesByStart.values().stream()
+        .filter(file -> file.end() > size)
+        .toList()
+        .forEach(this::quarantineFile);
+  }
+
   /** Makes all written blocks durable. */
   void sync() {
     for (SegmentFile file : filesByStart.tailMap(advanceSealedPrefix()).values()) {
@@ -181,15 +197,22 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  private static long compareEntries(MemoryBlock block, StoredBlock stored, long firstPosition) {
+  /**
+   * Returns the position at which to continue. Of two executions that differ, the later one stays,
+   * because its Merkle root is the one that is compared with the peers'.
+   */
+  private long compareEntries(MemoryBlock block, StoredBlock stored, long firstPosition) {
     long end = Math.min(block.getEnd(), stored.getEnd());
-    for (long position = firstPosition; position < end; position++) {
-      if (!Arrays.equals(block.copyEntry(position), stored.getEntry(position))) {
-        throw new InvariantViolation(
-            "the entry at position=" + position + " differs from the one stored there earlier");
-      }
+    boolean isEqual =
+        end < stored.getEnd() || Arrays.equals(block.copyStoredNodes(end), stored.nodes());
+    for (long position = firstPosition; isEqual && position < end; position++) {
+      isEqual = Arrays.equals(block.copyEntry(position), stored.getEntry(position));
     }
-    return end;
+    if (isEqual) {
+      return end;
+    }
+    quarantineFile(Objects.requireNonNull(findFile(firstPosition)));
+    return firstPosition;
   }
 
   /** Applies {@code reader}, which returns null for damage, to the file with {@code position}. */
@@ -251,6 +274,7 @@ final class SegmentFiles implements AutoCloseable {
 
   private void quarantineFile(SegmentFile file) {
     removeFile(file);
+    quarantineCount.incrementAndGet();
     sealedIndexes.remove(file);
     if (file.writer() != null) {
       file.writer().close();

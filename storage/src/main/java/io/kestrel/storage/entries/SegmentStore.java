@@ -65,6 +65,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     recentEntries.closeBlock();
     writeQueue.submit(this::writeBlocks);
     writeQueue.drain();
+    pinnedNodes.removeAbove(frontier.getSize());
     pinnedNodes.addFrontier(frontier);
     recentEntries.reset(frontier);
   }
@@ -106,7 +107,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   @Override
   public List<byte[]> readEntries(PositionRange range, int maxBytes) {
-    EntryCursor cursor = proofCursors.get();
+    EntryCursor cursor = getProofCursor();
     List<byte[]> entries = new ArrayList<>();
     long end = Math.min(range.end(), getSize());
     long totalBytes = 0;
@@ -126,7 +127,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     if (level < 0 || level >= Long.SIZE || index < 0 || index >= getSize() >>> level) {
       throw new MissingNodeException(level, index);
     }
-    return resolveNode(level, index, proofCursors.get());
+    return resolveNode(level, index, getProofCursor());
   }
 
   @Override
@@ -164,6 +165,27 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     files.writeBlocks(blocksByStart.values());
   }
 
+  @Override
+  public long quarantineUnverified(MerkleFrontier frontier, long trustedSize) {
+    // Only the files may prove a node here: a pinned one says nothing about the entries below it.
+    pinnedNodes.removeAbove(0);
+    long provedSize = 0;
+    while (provedSize < frontier.getSize()) {
+      long entryCount = Long.highestOneBit(frontier.getSize() - provedSize);
+      int level = Long.numberOfTrailingZeros(entryCount);
+      if (!hasNode(level, provedSize >>> level, frontier)) {
+        break;
+      }
+      provedSize += entryCount;
+    }
+    long verifiedSize = Math.max(provedSize, trustedSize);
+    if (verifiedSize < frontier.getSize()) {
+      files.quarantineAbove(verifiedSize);
+    }
+    pinnedNodes.removeAbove(verifiedSize);
+    return verifiedSize;
+  }
+
   /** Makes all entries durable and closes the files. */
   @Override
   public void close() {
@@ -171,6 +193,25 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
         pinnedNodes) {
       submitFlush();
       writeQueue.drain();
+    }
+  }
+
+  private EntryCursor getProofCursor() {
+    EntryCursor cursor = proofCursors.get();
+    int quarantineCount = files.getQuarantineCount();
+    if (cursor.quarantineCount != quarantineCount) {
+      cursor = new EntryCursor();
+      cursor.quarantineCount = quarantineCount;
+      proofCursors.set(cursor);
+    }
+    return cursor;
+  }
+
+  private boolean hasNode(int level, long index, MerkleNodeSource expected) {
+    try {
+      return resolveNode(level, index, new EntryCursor()).equals(expected.getNode(level, index));
+    } catch (MissingNodeException _) {
+      return false;
     }
   }
 
@@ -262,6 +303,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   private static final class EntryCursor {
     final Deque<StoredBlock> blocks = new ArrayDeque<>();
     final BlockNodeCache nodes = new BlockNodeCache();
+    int quarantineCount;
 
     /** Drops the blocks below {@code position}, and returns whether the first one holds it. */
     boolean moveTo(long position) {

@@ -94,6 +94,12 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
   }
 
   @Override
+  public void replaceCoverage(byte[] coverage) {
+    submitTable(coverage);
+    writeQueue.drain();
+  }
+
+  @Override
   public byte[] readCoverage() {
     return database.readCoverage();
   }

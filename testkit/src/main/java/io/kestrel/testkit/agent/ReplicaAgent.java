@@ -87,6 +87,11 @@ final class ReplicaAgent implements ServerHooks {
       impairments = instruction.impairments();
       applyImpairments();
     }
+    if (instruction.corruption() != null) {
+      instruction
+          .corruption()
+          .applyTo(requireNonNull(replica).getLedger(), requireNonNull(entries));
+    }
     ReplicaStatus status = requireNonNull(replica).getStatus();
     TreeHead head = requireNonNull(entries).copyFrontier().getTreeHead();
     return new Observation(

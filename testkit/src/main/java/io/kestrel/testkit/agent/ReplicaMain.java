@@ -17,6 +17,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Runs the real server under the control of a runner on standard input and output. The arguments
@@ -65,21 +68,39 @@ public final class ReplicaMain {
 
   private static void serveRunner(
       ControlChannel channel, AgentInstruction first, ReplicaAgent agent, ReplicaProcess process) {
-    ReplicaThread replicaThread = process.getServer().getReplicaThread();
+
     try {
       for (AgentInstruction next = first;
           next != null;
           next = channel.readMessage(AgentInstruction.class)) {
-        AgentInstruction instruction = next;
-        Map<String, Long> eventCounts = process.getLog().getCounts();
-        channel.writeMessage(
-            replicaThread
-                .submitQuery(() -> agent.executeInstruction(instruction, eventCounts))
-                .join());
+        channel.writeMessage(executeInstruction(next, agent, process));
       }
     } catch (IOException _) {
       // The runner is gone, as it is at the end of the input.
     }
     Runtime.getRuntime().halt(1);
+  }
+
+  /** Repeats the instruction on the next server if a repair stops the current one first. */
+  private static Observation executeInstruction(
+      AgentInstruction instruction, ReplicaAgent agent, ReplicaProcess process) {
+    while (true) {
+      ReplicaThread thread = process.getServer().getReplicaThread();
+      Map<String, Long> eventCounts = process.getLog().getCounts();
+      CompletableFuture<Observation> result =
+          thread.submitQuery(() -> agent.executeInstruction(instruction, eventCounts));
+      while (!result.isDone()) {
+        try {
+          return result.copy().orTimeout(1, TimeUnit.SECONDS).join();
+        } catch (CompletionException _) {
+          if (thread.getTermination().isDone()) {
+            break;
+          }
+        }
+      }
+      if (result.isDone()) {
+        return result.join();
+      }
+    }
   }
 }

@@ -2,6 +2,9 @@ package io.kestrel.testkit.history;
 
 import io.kestrel.protocol.transfer.CurrencyCodes;
 import io.kestrel.protocol.transfer.Transfer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.UUID;
 
 /**
@@ -47,10 +50,14 @@ public record TransferFields(
   }
 
   public Transfer toTransfer() {
-    byte[] reference = new byte[referenceLength];
-    for (int i = 0; i < reference.length; i++) {
-      reference[i] = (byte) ('A' + (Long.rotateRight(idLow + i * idHigh, i) & 15));
-    }
+    // Temurin 25.0.3 miscompiles a loop that derives the bytes; see journal/divergence.md.
+    String digits = HexFormat.of().toHexDigits(idHigh ^ idLow);
+    byte[] reference =
+        Arrays.copyOf(
+            digits
+                .repeat(Math.ceilDiv(referenceLength, digits.length()))
+                .getBytes(StandardCharsets.US_ASCII),
+            referenceLength);
     return new Transfer(
         getId(), payerAccount, payeeAccount, amount, CurrencyCodes.format(currencyCode), reference);
   }

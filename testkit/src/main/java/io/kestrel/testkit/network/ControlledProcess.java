@@ -4,6 +4,7 @@ import io.kestrel.testkit.agent.AgentInstruction;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.agent.ControlChannel;
 import io.kestrel.testkit.agent.Observation;
+import io.kestrel.testkit.fixture.StateCorruption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,8 @@ final class ControlledProcess {
   private final Consumer<Observation> observer;
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicReference<@Nullable Impairments> unsentImpairments;
+  private final AtomicReference<@Nullable StateCorruption> unsentCorruption =
+      new AtomicReference<>();
   private final AtomicReference<CompletableFuture<Boolean>> nextExchange =
       new AtomicReference<>(new CompletableFuture<>());
   private final AtomicLong cpuNanos = new AtomicLong();
@@ -52,6 +55,11 @@ final class ControlledProcess {
 
   CompletableFuture<?> setImpairments(Impairments impairments) {
     unsentImpairments.set(impairments);
+    return requestObservation();
+  }
+
+  CompletableFuture<?> corruptState(StateCorruption corruption) {
+    unsentCorruption.set(corruption);
     return requestObservation();
   }
 
@@ -92,7 +100,9 @@ final class ControlledProcess {
     try {
       while (true) {
         exchange = nextExchange.getAndSet(new CompletableFuture<>());
-        channel.writeMessage(new AgentInstruction(unsentImpairments.getAndSet(null)));
+        channel.writeMessage(
+            new AgentInstruction(
+                unsentImpairments.getAndSet(null), unsentCorruption.getAndSet(null)));
         Observation observation = channel.readMessage(Observation.class);
         if (observation == null) {
           return;

@@ -4,6 +4,7 @@ import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.agent.Observation;
 import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.emulation.LinkConditions;
+import io.kestrel.testkit.fixture.StateCorruption;
 import io.kestrel.testkit.history.ReplicaRecord.ResourceUsage;
 import io.kestrel.testkit.workload.Action.Behavior;
 import io.kestrel.testkit.workload.Action.Disk;
@@ -114,6 +115,11 @@ public final class LocalReplica {
     return current != null && isChanged
         ? current.setImpairments(impairments)
         : CompletableFuture.completedFuture(null);
+  }
+
+  /** The result completes when the running process has corrupted its own memory. */
+  public synchronized CompletableFuture<?> corruptState(StateCorruption corruption) {
+    return Objects.requireNonNull(current).corruptState(corruption);
   }
 
   /** Copies the disk as it is now, for a later restart with {@link Disk#OLD}. */

@@ -1,6 +1,8 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.divergence.Repair;
+import io.kestrel.core.divergence.RepairRequired;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Environment;
@@ -14,6 +16,7 @@ import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.disk.SimulatedStorage;
+import io.kestrel.testkit.fixture.StateCorruption;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,6 +45,10 @@ public final class SimulatedReplica {
   private int diskDelayFactor = 1;
   private boolean diskFull;
   private boolean destroyed;
+  private boolean corrupted;
+  private boolean repairAllowed;
+  private int repairCount;
+  private @Nullable Repair pendingRepair;
   private @Nullable Running running;
 
   private record Running(
@@ -156,6 +163,26 @@ public final class SimulatedReplica {
     }
   }
 
+  /** Corrupts the memory, and exempts the ledger from the checkers until {@link #resumeChecks}. */
+  public void corruptState(StateCorruption corruption) {
+    corrupted = true;
+    allowRepair();
+    corruption.applyTo(getReplica().getLedger(), getStorage().entries());
+  }
+
+  public void resumeChecks() {
+    corrupted = false;
+  }
+
+  /** Without this call, a repair fails the simulation: the replica had no reason for one. */
+  public void allowRepair() {
+    repairAllowed = true;
+  }
+
+  public int getRepairCount() {
+    return repairCount;
+  }
+
   /** Starts the process, unless it is running or the machine is destroyed. */
   public void start() {
     if (running != null || destroyed) {
@@ -251,18 +278,27 @@ public final class SimulatedReplica {
         new ExecutionListener() {
           @Override
           public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
-            checker.checkLedger(getName(), storage.entries());
+            checkLedger(storage);
             simulation.getDurabilityChecker().checkCut(cut, replica.getLedger());
           }
 
           @Override
           public void onRestored() {
-            checker.checkLedger(getName(), storage.entries());
+            checkLedger(storage);
           }
         });
     hooks.onReplicaCreated(replica);
     running = new Running(process, endpoint, storage, replica, hooks.decorateApi(replica.getApi()));
+    if (pendingRepair != null) {
+      replica.applyRepair(pendingRepair);
+    }
     replica.start();
+  }
+
+  private void checkLedger(ReplicaStorage storage) {
+    if (!corrupted) {
+      simulation.getOrderChecker().checkLedger(getName(), storage.entries());
+    }
   }
 
   private void stop(boolean resetsConnections) {
@@ -274,6 +310,14 @@ public final class SimulatedReplica {
   }
 
   private void onFailure(RuntimeException exception) {
+    if (repairAllowed && exception instanceof RepairRequired required) {
+      kill();
+      repairCount++;
+      pendingRepair = required.getRepair();
+      start();
+      pendingRepair = null;
+      return;
+    }
     if (!(diskFull && exception instanceof UncheckedIOException)) {
       throw new SimulationFailure(getName() + " stopped: " + exception, exception);
     }

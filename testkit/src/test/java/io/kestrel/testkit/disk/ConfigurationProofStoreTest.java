@@ -1,8 +1,10 @@
 package io.kestrel.testkit.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.ChainHeights;
@@ -88,6 +90,29 @@ class ConfigurationProofStoreTest {
     assertThat(store.findFirstMissingEpoch(CLUSTER_ID, 0)).isEqualTo(2);
     store.add(createProof(2));
     checkProofs(harness.openStorage().proofs(), 5);
+  }
+
+  @Test
+  void reportsSecondDifferentProofOfOneEpoch() {
+    StorageHarness harness = writeFiveProofs();
+    ConfigurationProofStore store = harness.openStorage().proofs();
+    ConfigurationProof first = createProof(2);
+    ConfigurationProof second =
+        new ConfigurationProof(
+            first.header(), first.certificate(), first.nextConfiguration().withFirstLeaderIndex(1));
+    Certificate otherCertificate = new Certificate(1, new SignatureSet(List.of()));
+
+    assertThat(
+            store.addOrReplace(
+                new ConfigurationProof(
+                    first.header(), otherCertificate, first.nextConfiguration())))
+        .isFalse();
+    assertThatThrownBy(() -> store.add(second)).isInstanceOf(VerificationException.class);
+    checkProofs(store, 5);
+
+    assertThat(store.addOrReplace(second)).isTrue();
+    store.flush();
+    assertThat(harness.openStorage().proofs().read(CLUSTER_ID, 2, 1)).containsExactly(second);
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
-import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleProof;
@@ -120,7 +119,7 @@ class EntryStoreTest {
   }
 
   @Test
-  void hidesEntriesAboveTheSizeAndRefusesToChangeThem() {
+  void hidesEntriesAboveTheSizeAndQuarantinesFileThatDiffersFromThem() {
     StorageHarness harness = new StorageHarness(1);
     EntryStore store = writeEntries(harness, 100);
 
@@ -130,9 +129,10 @@ class EntryStoreTest {
 
     store.append(new byte[] {-1}, 0, 1);
     store.flush(() -> {});
-    assertThatThrownBy(harness::runAllTasks)
-        .isInstanceOf(InvariantViolation.class)
-        .hasMessageContaining("position=10");
+    harness.runAllTasks();
+    assertThat(store.getMissingRanges()).containsExactly(new PositionRange(0, 10));
+    store.reset(store.copyFrontier());
+    assertThat(store.readEntries(new PositionRange(10, 11), 1)).containsExactly(new byte[] {-1});
   }
 
   @Test

@@ -1,0 +1,32 @@
+# A replica that distrusts its own state
+
+## The problem
+
+One of 38 replicas had another Merkle root for a whole run. It kept voting, and logged its correct peers as liars. Its preloaded history had three
+wrong bytes, from a loop in `TransferFields` that Temurin 25.0.3 miscompiles in about 1 of 1,500 JVMs.
+
+The tests missed this kind of fault because their model had two kinds of replica: correct ones, which compute correctly, and liars, which need no help.
+The simulator's checker stopped a run at the first wrong root, so no test asked what the replica would do next.
+
+## Options
+
+| question | options | choice |
+| --- | --- | --- |
+| the position of a digest | the ledger size; the cut | The cut. A replica that drops a command has other sizes from then on, and would never be compared. |
+| the signing key | the identity key, which the links already prove; the epoch key | The epoch key. Identity keys outlive a membership, so former voters could outvote a replica that lags. |
+| the repair | rewind each component; exit; build the replica again in the process | Build it again. A restart is the one path that is known to restore every component, and an exit needs a supervisor. It keeps the JIT's code, so a persistent miscompilation repeats, with an alert each time. |
+| stored entries at f + 1 | cut them back to the snapshot; compare them with the second execution | Compare. A correct replica that a diverged one and f liars outvote then loses no file. |
+| a durable record of the repair | a marker file; none | None. Each step leaves a directory that is either right or detected again. |
+
+## What went wrong on the way
+
+- The entry store stopped the replica when an execution differed from a stored entry. A replica that was killed between its fault and the
+  comparison would then have failed at every start. The stored file now yields, and its Merkle nodes are compared too.
+- The first test of that read the old entry back: each reader thread caches its last block. A quarantine now invalidates those caches.
+- The design's threshold "f + 1 in each of a majority of regions" is plain f + 1 in a network of one region, which is what it was meant to exceed. It needs two regions at least.
+- A second, different proof of one epoch was ignored. A peer's is now rejected. The executed chain's replaces the stored one, with an alert.
+
+## The miscompiled loop
+
+The reference now comes from library calls, without a loop. No other loop in the project rotates by its counter. No JDK 25 newer than 25.0.3
+was available to test, so it is not known whether a later update has the fault.

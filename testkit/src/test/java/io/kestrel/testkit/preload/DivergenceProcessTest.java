@@ -1,0 +1,112 @@
+package io.kestrel.testkit.preload;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
+import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.storage.FileStorage;
+import io.kestrel.testkit.agent.Observation;
+import io.kestrel.testkit.fixture.StateCorruption;
+import io.kestrel.testkit.network.ClientPool;
+import io.kestrel.testkit.network.LocalNetwork;
+import io.kestrel.testkit.network.LocalReplica;
+import io.kestrel.testkit.network.NetworkPlan;
+import io.kestrel.testkit.network.Polling;
+import io.kestrel.testkit.network.PortReservations;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Corrupts the memory of a real process while a bank pays. */
+class DivergenceProcessTest {
+  private static final String REGION = "frankfurt";
+  private static final int PRELOADED_REQUEST_COUNT = 10;
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  @TempDir Path directory;
+
+  private long requestIndex = PRELOADED_REQUEST_COUNT;
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void corruptedReplicasRestoreThemselvesAndVoteWithTheRightLedger() throws Exception {
+    try (PortReservations ports = new PortReservations()) {
+      NetworkPlan plan =
+          new NetworkPlan(
+              new LinkedHashMap<>(Map.of(REGION, 4)),
+              1,
+              AgreementEngines.DEFAULT_NAME,
+              (_, _) -> ports.reserveAddress());
+      try (LocalNetwork network = new LocalNetwork(plan, directory, null);
+          ClientPool clients =
+              new ClientPool(plan.getGenesis(), plan.getKeys(), ClientSettings.DEFAULT)) {
+        SampleHistory history =
+            JoinProcessTest.startPreloaded(plan, network, PRELOADED_REQUEST_COUNT);
+        BankClient bank = clients.openBank(REGION, 0).withTimeout(TIMEOUT);
+        List<LocalReplica> voters = network.findReplicas(plan.getGenesisVoters());
+
+        // Each corruption is repaired by re-execution or by adoption, as the snapshots' times
+        // decide.
+        for (StateCorruption corruption : StateCorruption.values()) {
+          LocalReplica voter = voters.get(corruption.ordinal());
+          voter.corruptState(corruption).join();
+          while (!voter.matchesObservation(DivergenceProcessTest::isRepaired)) {
+            assertThat(voter.findFailure()).isNull();
+            saveTransfers(bank, history);
+          }
+        }
+
+        voters.getLast().kill();
+        saveTransfers(bank, history);
+        List<LocalReplica> quorum = voters.subList(0, 3);
+        assertThat(Polling.waitUntil(() -> countLedgerRoots(quorum) == 1, TIMEOUT)).isTrue();
+        String expectedRoot = requireNonNull(voters.get(2).findObservation()).ledgerRoot();
+        assertThat(voters.get(2).getResourceUsage().eventCounts())
+            .doesNotContainKey("state_disputed");
+        for (LocalReplica voter : quorum) {
+          voter.shutDown();
+          MerkleFrontier stored = new MerkleFrontier();
+          FileStorage.scanEntries(voter.getDataDirectory(), (_, entry) -> stored.append(entry));
+          assertThat(stored.getRoot()).hasToString(expectedRoot);
+        }
+      }
+    }
+  }
+
+  private static boolean isRepaired(Observation state) {
+    return state.eventCounts().getOrDefault("server_started", 0L) > 1
+        && state.isVoting()
+        && state.acceptsWrites()
+        && state.hasWholeLedger();
+  }
+
+  private static long countLedgerRoots(List<LocalReplica> replicas) {
+    return replicas.stream()
+        .map(replica -> requireNonNull(replica.findObservation()).ledgerRoot())
+        .distinct()
+        .count();
+  }
+
+  /** Submits new transfers, and repeats those that a change of leader causes to be refused. */
+  private void saveTransfers(BankClient bank, SampleHistory history) {
+    List<Transfer> transfers =
+        Stream.generate(() -> history.createTransfer(requestIndex++, 0)).limit(50).toList();
+    List<CompletableFuture<Outcome>> outcomes;
+    do {
+      outcomes = transfers.stream().map(bank::submit).toList();
+    } while (!outcomes.stream().allMatch(outcome -> outcome.join() instanceof Outcome.Saved));
+  }
+}

@@ -1,0 +1,347 @@
+package io.kestrel.testkit.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.core.api.FrameSink;
+import io.kestrel.core.divergence.DivergenceStatus;
+import io.kestrel.core.divergence.ReportMessage;
+import io.kestrel.core.divergence.StateDigest;
+import io.kestrel.core.divergence.StateReport;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.SnapshotInterval;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.server.ServerHooks;
+import io.kestrel.testkit.fixture.StateCorruption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DivergenceTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** One snapshot interval of the simulation, the delay of its write, and two ticks. */
+  private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(8);
+
+  @ParameterizedTest
+  @EnumSource
+  void corruptedLeaderExecutesAgainAndVotes(StateCorruption corruption) {
+    Simulation simulation = startTraffic(new Simulation(SimulationSettings.create(1, 4, 4, 4)));
+    SimulatedReplica leader = requireNonNull(simulation.findLeader(0));
+
+    leader.corruptState(corruption);
+    simulation.runUntil("the repair", () -> leader.getRepairCount() == 1, DETECTION_TIMEOUT);
+
+    checkRecovery(simulation, leader);
+    assertThat(leader.getRepairCount()).isEqualTo(1);
+    assertThat(simulation.getLog().getCount("state_diverged")).isZero();
+  }
+
+  @Test
+  void idleReplicaComparesItsRootBeforeAnySnapshot() {
+    Simulation simulation =
+        new Simulation(
+                SimulationSettings.create(2, 4)
+                    .withSnapshotInterval(new SnapshotInterval(1_000_000, 3_600_000)))
+            .start();
+    simulation.runFor(Duration.ofSeconds(10));
+    SimulatedReplica replica = simulation.getReplicas(0).getLast();
+
+    replica.corruptState(StateCorruption.MERKLE_FRONTIER);
+    simulation.runUntil("the repair", () -> replica.getRepairCount() == 1, Duration.ofSeconds(5));
+
+    checkRecovery(simulation, replica);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicaWithCorruptedSnapshotStopsAnsweringAndAdoptsItsPeersState(
+      StateCorruption corruption) {
+    Simulation simulation = startTraffic(new Simulation(SimulationSettings.create(3, 4)));
+    SimulatedReplica replica = simulation.getReplicas(0).getLast();
+    Set<Topic> sentTopics = EnumSet.noneOf(Topic.class);
+    AtomicBoolean isDownloadBlocked = new AtomicBoolean(true);
+    replica.setHooks(
+        createSendFilter(
+            topic -> {
+              sentTopics.add(topic);
+              return topic != Topic.BULK_SYNC || !isDownloadBlocked.get();
+            }));
+    restartFromCorruptedSnapshot(simulation, replica, corruption);
+
+    simulation.runUntil(
+        "the replica stops answering",
+        () -> getDivergence(replica) == DivergenceStatus.DIVERGED,
+        DETECTION_TIMEOUT);
+    sentTopics.clear();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(sentTopics).doesNotContain(Topic.AGREEMENT, Topic.CHECKPOINTS, Topic.ATTESTATIONS);
+    assertThat(requireNonNull(replica.getReplica().getStatus().writeRefusal()).detail())
+        .contains("diverged");
+    assertThat(openSession(replica)).singleElement().asString().contains("CATCHING_UP", "diverged");
+
+    isDownloadBlocked.set(false);
+    simulation.runUntil("the adoption", () -> replica.getRepairCount() == 1, TIMEOUT);
+    checkRecovery(simulation, replica);
+  }
+
+  @Test
+  void replicaKilledBeforeDetectionReplacesItsStoredNodes() {
+    Simulation simulation =
+        startTraffic(
+            new Simulation(
+                SimulationSettings.create(4, 4).withSnapshotInterval(SnapshotInterval.DEFAULT)));
+    SimulatedReplica replica = simulation.getReplicas(0).getLast();
+    replica.corruptState(StateCorruption.MERKLE_FRONTIER);
+    for (int index = 0; index < 100; index++) {
+      var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(0));
+    }
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(replica.getRepairCount()).isZero();
+
+    replica.kill();
+    replica.start();
+
+    checkRecovery(simulation, replica);
+  }
+
+  @Test
+  void toleratedLiarsCauseNoDispute() {
+    Simulation simulation = new Simulation(SimulationSettings.create(5, 7, 4, 4));
+    for (SimulatedReplica liar : simulation.getReplicas(0).subList(0, 2)) {
+      liar.setHooks(
+          createReportHooks(simulation, digest -> new StateDigest(digest.subject(), Hash.ZERO)));
+    }
+
+    startTraffic(simulation).runFor(Duration.ofSeconds(15));
+
+    assertThat(simulation.getLog().getCount("state_disputed")).isZero();
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void liarThatEchoesDivergedVoterCannotMakeCorrectVotersDiscardState() {
+    Simulation simulation = runEchoScenario(SimulationSettings.create(6, 4));
+
+    assertThat(simulation.getLog().getCount("state_diverged")).isZero();
+    for (SimulatedReplica correct : simulation.getReplicas(0).subList(0, 2)) {
+      assertThat(getDivergence(correct)).isEqualTo(DivergenceStatus.DISPUTED);
+      assertThat(correct.getRepairCount()).isEqualTo(1);
+      assertThat(correct.getReplica().getStatus().writeRefusal()).isNull();
+      assertThat(correct.getReplica().getStatus().sync().backfilledBytes()).isZero();
+      checkStoredLedger(simulation, correct);
+    }
+  }
+
+  @Test
+  void majorityOfRegionsRestoresVoterThatLiarEchoes() {
+    Simulation simulation = runEchoScenario(SimulationSettings.create(7, 4, 4, 4));
+
+    assertThat(simulation.getLog().getCount("state_diverged")).isEqualTo(1);
+    checkRecovery(simulation, simulation.getReplicas(0).getLast());
+  }
+
+  /**
+   * In cluster 0, voter 3 starts from a corrupted snapshot, and voter 2 signs what voter 3 signs.
+   */
+  private static Simulation runEchoScenario(SimulationSettings settings) {
+    Simulation simulation = new Simulation(settings);
+    List<SimulatedReplica> voters = simulation.getReplicas(0);
+    Map<StateDigest.Subject, StateDigest> echoed = new HashMap<>();
+    voters
+        .get(2)
+        .setHooks(
+            createReportHooks(
+                simulation,
+                digest ->
+                    echoed.getOrDefault(
+                        digest.subject(), new StateDigest(digest.subject(), Hash.ZERO))));
+    voters
+        .get(3)
+        .setHooks(
+            createReportHooks(
+                simulation,
+                digest -> {
+                  echoed.put(digest.subject(), digest);
+                  return digest;
+                }));
+    voters.forEach(SimulatedReplica::allowRepair);
+    restartFromCorruptedSnapshot(
+        startTraffic(simulation), voters.get(3), StateCorruption.MERKLE_FRONTIER);
+    simulation.runFor(TIMEOUT);
+    return simulation;
+  }
+
+  private static Simulation startTraffic(Simulation simulation) {
+    simulation.start().getBanks().startTraffic(20);
+    simulation.runFor(Duration.ofSeconds(10));
+    return simulation;
+  }
+
+  /**
+   * The links are cut while the snapshot is written, so that no report arrives before the restart.
+   */
+  private static void restartFromCorruptedSnapshot(
+      Simulation simulation, SimulatedReplica replica, StateCorruption corruption) {
+    long nextSequence = replica.getReplica().getStatus().sync().snapshotSequence() + 1;
+    long intervalNanos =
+        TimeUnit.MILLISECONDS.toNanos(simulation.getSettings().snapshotInterval().durationMillis());
+    simulation.runFor(
+        Duration.ofNanos(intervalNanos - simulation.getEvents().getNowNanos() % intervalNanos)
+            .minusMillis(700));
+    replica.corruptState(corruption);
+    simulation.runUntil(
+        "the snapshot is taken",
+        () -> replica.getReplica().getStatus().sync().snapshotSequence() >= nextSequence,
+        TIMEOUT);
+    Cancellable isolation =
+        simulation.getLinks().cutLinks((_, receiver) -> receiver.equals(replica.getHost()));
+    simulation.runUntil(
+        "the snapshot is stored",
+        () -> replica.getStorage().snapshots().listSequences().contains(nextSequence),
+        TIMEOUT);
+    assertThat(replica.getRepairCount()).isZero();
+    replica.kill();
+    isolation.cancel();
+    replica.start();
+  }
+
+  /** Stops another voter, so that the cluster commits only if {@code replica} votes. */
+  private static void checkRecovery(Simulation simulation, SimulatedReplica replica) {
+    replica.resumeChecks();
+    simulation.finish(TIMEOUT);
+    simulation.getReplicas(0).stream()
+        .filter(other -> !other.equals(replica))
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    simulation.getBanks().awaitReceipts(List.of(0), TIMEOUT);
+    simulation.runFor(DETECTION_TIMEOUT);
+    simulation.finish(TIMEOUT);
+    assertThat(getDivergence(replica)).isEqualTo(DivergenceStatus.NONE);
+    checkStoredLedger(simulation, replica);
+  }
+
+  /** Checks each stored entry, and each Merkle node that it completes. */
+  private static void checkStoredLedger(Simulation simulation, SimulatedReplica replica) {
+    EntryStore store = replica.getStorage().entries();
+    MerkleFrontier frontier = new MerkleFrontier();
+    for (int position = 0; position < store.getSize(); position++) {
+      byte[] expected = simulation.getOrderChecker().getEntries().get(position).toBytes();
+      assertThat(store.readEntries(new PositionRange(position, position + 1L), 1))
+          .containsExactly(expected);
+      frontier.append(
+          expected,
+          0,
+          expected.length,
+          (level, index, hash) ->
+              assertThat(store.getNode(level, index)).isEqualTo(Hash.fromBytes(hash.clone())));
+    }
+  }
+
+  private static DivergenceStatus getDivergence(SimulatedReplica replica) {
+    return replica.getReplica().getStatus().divergence();
+  }
+
+  private static List<ServerFrame> openSession(SimulatedReplica replica) {
+    List<ServerFrame> frames = new ArrayList<>();
+    replica
+        .getApi()
+        .openSession(
+            new FrameSink() {
+              @Override
+              public void send(ServerFrame frame) {
+                frames.add(frame);
+              }
+
+              @Override
+              public boolean isWritable() {
+                return true;
+              }
+
+              @Override
+              public void close() {}
+            });
+    return frames;
+  }
+
+  private static ServerHooks createSendFilter(Predicate<Topic> isSent) {
+    return new ServerHooks() {
+      @Override
+      public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+        Network network = environment.network();
+        return environment.withNetwork(
+            new InterceptedNetwork(
+                network,
+                (peer, topic, message) -> {
+                  if (isSent.test(topic)) {
+                    network.send(peer, topic, message);
+                  }
+                }));
+      }
+    };
+  }
+
+  /** Makes a voter of epoch 0 sign and send the edited digests. */
+  private static ServerHooks createReportHooks(
+      Simulation simulation, UnaryOperator<StateDigest> editDigest) {
+    return new ServerHooks() {
+      @Override
+      public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+        SigningContext signing =
+            new SigningContext(
+                environment.signatureScheme(), simulation.getGenesis().getNetworkId());
+        PrivateKey key =
+            requireNonNull(
+                storage
+                    .epochKeys()
+                    .findPrivateKey(storage.epochKeys().listPublicKeys().getFirst()));
+        Network network = environment.network();
+        return environment.withNetwork(
+            new InterceptedNetwork(
+                network,
+                (peer, topic, message) -> {
+                  byte[] sent = message;
+                  if (topic == Topic.STATE_REPORTS
+                      && ByteReader.decode(message, ReportMessage::decode)
+                          instanceof ReportMessage.SignedReport(StateReport report, _)) {
+                    StateReport edited =
+                        new StateReport(
+                            report.clusterId(),
+                            report.epoch(),
+                            report.digests().stream().map(editDigest).toList());
+                    sent =
+                        new ReportMessage.SignedReport(
+                                edited, signing.sign(key, Domain.STATE_REPORT, edited))
+                            .toBytes();
+                  }
+                  network.send(peer, topic, sent);
+                }));
+      }
+    };
+  }
+}
