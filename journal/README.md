@@ -90,3 +90,5 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
 - [A replica that distrusts its own state](divergence.md)
+- [Labels on data directories](data-labels.md)
+- [Accidents of the host](host-accidents.md)

@@ -4,7 +4,8 @@
 
 java_home=$(source "$distribution/bin/find-jdk")
 
-# A cache is valid for one JDK build and one class path.
-checksum=$(cksum <<<"$distribution $(<"$java_home/release")")
+# A cache is valid for one JDK build and one class path. JDK 25.0.3 does not check the jars itself
+# (JDK-8377932), and would run the cached classes of the previous version.
+checksum=$(cksum "$java_home/release" "$distribution"/lib/*.jar | cksum)
 server_cache=$distribution/lib/kestrel-${checksum%% *}.aot
 client_cache=$distribution/lib/kestrel-${checksum%% *}-client.aot

@@ -28,10 +28,11 @@ import io.kestrel.cli.operator.StatusCommand;
 import io.kestrel.cli.server.InitCommand;
 import io.kestrel.cli.server.ServerCommand;
 import io.kestrel.cli.simulate.SimulateCommand;
+import io.kestrel.server.runtime.DnsCache;
+import io.kestrel.server.runtime.SoftwareVersion;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -109,6 +110,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    DnsCache.limitTtl();
     if (arguments.length > 0 && CONNECTING_COMMANDS.contains(arguments[0])) {
       LibraryPreloader.startLoading();
     }
@@ -147,8 +149,7 @@ public final class Main {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"kestrel " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"kestrel " + SoftwareVersion.getVersion()};
     }
   }
 }

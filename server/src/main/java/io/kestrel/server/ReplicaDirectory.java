@@ -10,6 +10,7 @@ import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.config.TomlValue;
+import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,7 @@ public record ReplicaDirectory(Path path) {
     KeyFiles.writePrivateKey(path.resolve(IDENTITY_KEY_FILE), identityKey);
     if (memberFile.isFirstVoter()) {
       formatFirstVoter(epochKeys);
+      DataOwnership.labelFirstVoter(getDataDirectory(), member.identityKey());
     }
     Files.writeString(
         getConfigurationFile(),

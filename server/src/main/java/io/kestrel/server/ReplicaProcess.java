@@ -3,10 +3,13 @@ package io.kestrel.server;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
 import io.kestrel.server.config.ReplicaConfiguration;
+import io.kestrel.server.monitoring.AsyncLineWriter;
 import io.kestrel.server.monitoring.EventLog;
 import io.kestrel.server.monitoring.LibraryLogHandler;
 import io.kestrel.server.runtime.HeapLimiter;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.Objects;
@@ -14,7 +17,8 @@ import java.util.concurrent.CompletionException;
 
 /** Makes a replica the purpose of this process: its log, its signals and its exit code. */
 public final class ReplicaProcess {
-  private final EventLog log = new EventLog(System.err, InstantSource.system());
+  private final AsyncLineWriter output = new AsyncLineWriter(System.err);
+  private final EventLog log = new EventLog(output::offerLine, InstantSource.system());
   private final ReplicaConfiguration configuration;
   private final ServerHooks hooks;
 
@@ -73,6 +77,7 @@ public final class ReplicaProcess {
     log.recordEvent("server_stopping", "handing over leadership and closing the data directory");
     server.close();
     log.recordEvent("server_stopped", "the data directory is closed");
+    output.close();
     // The JVM would exit with 128 plus the signal's number.
     Runtime.getRuntime().halt(0);
   }
@@ -85,9 +90,12 @@ public final class ReplicaProcess {
       } else {
         log.recordFailure(
             "replica_failed", failure + "; report it with the stack trace below, then restart");
-        failure.printStackTrace(System.err);
+        StringWriter stackTrace = new StringWriter();
+        failure.printStackTrace(new PrintWriter(stackTrace));
+        output.offerLine(stackTrace.toString().stripTrailing());
       }
     } finally {
+      output.close();
       Runtime.getRuntime().halt(1);
     }
   }

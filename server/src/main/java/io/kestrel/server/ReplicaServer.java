@@ -24,13 +24,15 @@ import io.kestrel.server.monitoring.Json;
 import io.kestrel.server.monitoring.MonitoringEndpoint;
 import io.kestrel.server.monitoring.ReplicaMetrics;
 import io.kestrel.server.runtime.EventLoops;
+import io.kestrel.server.runtime.OpenFileLimit;
 import io.kestrel.server.runtime.ReplicaThread;
+import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.NettyNetwork;
 import io.kestrel.server.transport.TlsContexts;
+import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -63,6 +65,11 @@ public final class ReplicaServer implements AutoCloseable {
     ReplicaSettings settings = configuration.createSettings(genesis);
     PrivateKey identityKey = KeyFiles.readPrivateKey(configuration.identityKeyFile());
 
+    OpenFileLimit.requireSufficient(genesis);
+    new DataOwnership(configuration.dataDirectory())
+        .claimForReplica(
+            genesis, settings.clusterId(), Ed25519.INSTANCE.derivePublicKey(identityKey));
+
     EventLoops loops = new EventLoops();
     ReplicaThread thread = new ReplicaThread(loops.getReplicaLoop());
     replicaThread = thread;
@@ -91,7 +98,8 @@ public final class ReplicaServer implements AutoCloseable {
     }
 
     NettyNetwork network = new NettyNetwork(loops, thread, tls, log);
-    listen("peer_listen_address", configuration.peerListenAddress(), network::bind);
+    ListenAddresses.bindAdvertised(
+        "peer_listen_address", configuration.peerListenAddress(), log, network::bind);
     storage = callOnReplicaThread(() -> hooks.decorateStorage(files.getStorage()));
     Environment environment =
         new Environment(thread, workers, network, new SecureRandom(), Ed25519.INSTANCE, log);
@@ -101,9 +109,10 @@ public final class ReplicaServer implements AutoCloseable {
 
     SessionAcceptor acceptor = callOnReplicaThread(() -> hooks.decorateApi(replica.getApi()));
     ApiEndpoint api =
-        listen(
+        ListenAddresses.bindAdvertised(
             "api_listen_address",
             configuration.apiListenAddress(),
+            log,
             address ->
                 new ApiEndpoint(address, tls.createApiContext(), loops, thread, acceptor, log));
     closeActions.addFirst(api::close);
@@ -112,7 +121,8 @@ public final class ReplicaServer implements AutoCloseable {
         new ReplicaMetrics(log, network, workers, api, configuration.dataDirectory()));
     log.recordEvent(
         "server_started",
-        "region=%s networkId=%s peerAddress=%s apiAddress=%s",
+        "version=%s region=%s networkId=%s peerAddress=%s apiAddress=%s",
+        SoftwareVersion.getVersion(),
         configuration.region(),
         genesis.getNetworkId(),
         configuration.peerListenAddress(),
@@ -190,7 +200,7 @@ public final class ReplicaServer implements AutoCloseable {
       throws IOException {
     if (metricsAddress != null) {
       MonitoringEndpoint monitoring =
-          listen(
+          ListenAddresses.bindExactly(
               "metrics_listen_address",
               metricsAddress,
               address -> new MonitoringEndpoint(address, this::getStatus, metrics));
@@ -222,26 +232,5 @@ public final class ReplicaServer implements AutoCloseable {
     CompletableFuture<T> result = replicaThread.submitQuery(step);
     Futures.joinUnwrapped(CompletableFuture.anyOf(result, replicaThread.getTermination()));
     return result.join();
-  }
-
-  private interface Binder<T> {
-    T bind(InetSocketAddress address) throws IOException;
-  }
-
-  private static <T> T listen(String key, HostPort hostPort, Binder<T> binder) throws IOException {
-    InetSocketAddress address = new InetSocketAddress(hostPort.host(), hostPort.port());
-    if (address.isUnresolved()) {
-      throw new InputException(
-          key + "=" + hostPort + ": unknown host, expected one of this machine");
-    }
-    try {
-      return binder.bind(address);
-    } catch (IOException exception) {
-      Throwable cause = exception.getCause() == null ? exception : exception.getCause();
-      throw new IOException(
-          "cannot listen on %s=%s (%s); choose a free port on an address of this machine"
-              .formatted(key, hostPort, cause.getMessage()),
-          exception);
-    }
   }
 }

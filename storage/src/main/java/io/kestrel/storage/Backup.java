@@ -1,6 +1,7 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.disk.Directory;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger of a data directory as of its newest snapshot. A copy is a data directory with only
@@ -37,6 +39,18 @@ public final class Backup {
 
   /** Opens a backup or a data directory, whose replica may be running. It is only read. */
   public static Backup open(Path directory) throws IOException {
+    Backup backup = find(directory);
+    if (backup == null) {
+      throw new IOException(
+          directory
+              + " has no intact snapshot, expected a complete backup or the data directory of a"
+              + " replica that has synced");
+    }
+    return backup;
+  }
+
+  /** Like {@link #open}, but returns null if there is no intact snapshot. */
+  public static @Nullable Backup find(Path directory) {
     Path snapshotDirectory = directory.resolve(DirectoryStorage.SNAPSHOTS_DIRECTORY);
     for (int i = 0; i < MAX_SNAPSHOT_READ_COUNT && Files.isDirectory(snapshotDirectory); i++) {
       FileSnapshotStore snapshots =
@@ -48,10 +62,7 @@ public final class Backup {
         }
       }
     }
-    throw new IOException(
-        directory
-            + " has no intact snapshot, expected a complete backup or the data directory of a"
-            + " replica that has synced");
+    return null;
   }
 
   /** Throws unless {@code target} is absent, empty, or the root of an empty file system. */
@@ -67,6 +78,10 @@ public final class Backup {
 
   public Snapshot getSnapshot() {
     return snapshot;
+  }
+
+  Hash getNetworkId() {
+    return snapshot.point().chains().getFirst().header().networkId();
   }
 
   /** Returns whether every byte of the configuration proofs has its checksum. */
@@ -85,6 +100,7 @@ public final class Backup {
     requireEmptyTarget(target);
     FileSystemDirectory root = FileSystemDirectory.create(target);
     try (var _ = FileStorage.lockDirectory(target)) {
+      new DataLabel(getNetworkId(), null, null).writeTo(root);
       copyEntries(root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY), onProgress);
       try (FileProofStore proofs =
           new FileProofStore(root.openSubdirectory(DirectoryStorage.PROOFS_DIRECTORY))) {

@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
 /** The stores of one data directory, on a real or a simulated disk. */
 public final class DirectoryStorage implements AutoCloseable {
   public static final String ID_INDEX_DIRECTORY = "id-index";
+  static final String LOG_DIRECTORY = "log";
+  static final String EPOCH_KEYS_DIRECTORY = "epoch-keys";
   static final String ENTRIES_DIRECTORY = "entries";
   static final String PROOFS_DIRECTORY = "configurations";
   static final String SNAPSHOTS_DIRECTORY = "snapshots";
@@ -31,7 +33,8 @@ public final class DirectoryStorage implements AutoCloseable {
       StorageThreads threads,
       SignatureScheme scheme,
       RandomGenerator random) {
-    log = new FileLog(root.openSubdirectory("log"), settings.logFileBytes(), threads, random);
+    log =
+        new FileLog(root.openSubdirectory(LOG_DIRECTORY), settings.logFileBytes(), threads, random);
     entries =
         new SegmentStore(
             root.openSubdirectory(ENTRIES_DIRECTORY),
@@ -47,7 +50,7 @@ public final class DirectoryStorage implements AutoCloseable {
             idIndex,
             new FileSnapshotStore(root.openSubdirectory(SNAPSHOTS_DIRECTORY)),
             proofs,
-            new FileEpochKeyStore(root.openSubdirectory("epoch-keys"), scheme),
+            new FileEpochKeyStore(root.openSubdirectory(EPOCH_KEYS_DIRECTORY), scheme),
             new FileEvidenceStore(root.openSubdirectory("evidence")));
   }
 

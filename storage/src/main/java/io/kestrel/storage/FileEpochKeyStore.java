@@ -9,9 +9,11 @@ import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One file per key, so that erasing a key overwrites its only copy and touches no other. */
@@ -45,6 +47,20 @@ final class FileEpochKeyStore implements EpochKeyStore {
     }
     directory.sync();
     keys = loadedKeys;
+  }
+
+  /** Returns the public keys of the intact files, without changing any file. */
+  static Set<PublicKey> scanPublicKeys(Directory directory, SignatureScheme scheme) {
+    Set<PublicKey> publicKeys = new HashSet<>();
+    for (long sequence : FileNames.listNumbers(directory, SUFFIX)) {
+      try (DiskFile file = directory.openForReading(getFileName(sequence))) {
+        PrivateKey key = file == null ? null : readKey(file, sequence);
+        if (key != null) {
+          publicKeys.add(scheme.derivePublicKey(key));
+        }
+      }
+    }
+    return publicKeys;
   }
 
   @Override
@@ -86,13 +102,17 @@ final class FileEpochKeyStore implements EpochKeyStore {
   private @Nullable PrivateKey recoverKey(long sequence) {
     try (DiskFile file = directory.openForWriting(getFileName(sequence))) {
       file.sync();
-      ByteReader reader = Frames.read(file, 0, Integer.MAX_VALUE, sequence);
-      if (reader == null) {
-        return null;
-      }
-      reader.expectVersion("epoch key file", VERSION);
-      return PrivateKey.fromSeed(reader.readRaw(PrivateKey.SIZE));
+      return readKey(file, sequence);
     }
+  }
+
+  private static @Nullable PrivateKey readKey(DiskFile file, long sequence) {
+    ByteReader reader = Frames.read(file, 0, Integer.MAX_VALUE, sequence);
+    if (reader == null) {
+      return null;
+    }
+    reader.expectVersion("epoch key file", VERSION);
+    return PrivateKey.fromSeed(reader.readRaw(PrivateKey.SIZE));
   }
 
   private StoredKey writeKey(PrivateKey privateKey) {

@@ -13,6 +13,7 @@ import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.storage.Backup;
+import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +56,10 @@ public final class BackupCommand {
       @Mixin ReplicaOption replica,
       @Mixin OutputOptions output)
       throws IOException {
-    Backup backup = Backup.open(replica.readConfiguration().dataDirectory());
+    ReplicaConfiguration configuration = replica.readConfiguration();
+    new DataOwnership(configuration.dataDirectory())
+        .requireNetwork(GenesisFile.read(configuration.genesisFile()).getNetworkId());
+    Backup backup = Backup.open(configuration.dataDirectory());
     Result result = copyBackup(backup, directory, output);
     output.print(result, result.formatText("Wrote the backup to " + directory + "."));
   }
@@ -119,6 +123,7 @@ public final class BackupCommand {
       throw new InputException(
           directory + " holds no ledger, expected a directory from 'kestrel backup create'");
     }
+    new DataOwnership(directory).requireNetwork(genesis.getNetworkId());
     Backup backup = Backup.open(directory);
     if (!backup.areProofsIntact()) {
       throw new CommandFailure(

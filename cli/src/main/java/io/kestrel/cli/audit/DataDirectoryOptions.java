@@ -2,7 +2,9 @@ package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.GenesisOption;
 import io.kestrel.server.config.InputException;
+import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
+import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -15,13 +17,14 @@ final class DataDirectoryOptions extends GenesisOption {
       description = "A replica's data directory or a backup of it. It is only read.")
   private Path dataDirectory;
 
-  /** Returns the directory, or throws {@link InputException} if it is not a data directory. */
-  Path getDataDirectory() {
+  /** Returns the directory, after checking that it holds a ledger of the genesis's network. */
+  Path getDataDirectory() throws IOException {
     if (!FileStorage.isDataDirectory(dataDirectory)) {
       throw new InputException(
           "--data-directory=%s holds no ledger, expected the data_directory of a replica.toml"
               .formatted(dataDirectory));
     }
+    new DataOwnership(dataDirectory).requireNetwork(readGenesis().getNetworkId());
     return dataDirectory;
   }
 }

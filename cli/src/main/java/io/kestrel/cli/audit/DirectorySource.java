@@ -4,6 +4,7 @@ import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.entries.SegmentScanner;
 import java.io.UncheckedIOException;
@@ -19,9 +20,11 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
     return genesis;
   }
 
+  /** The entries are durable before their snapshot is, so fewer or other entries are damage. */
   @Override
   public List<TreeHead> listCheckpoints() {
-    return List.of();
+    Backup newest = Backup.find(dataDirectory);
+    return newest == null ? List.of() : List.of(newest.getSnapshot().frontier().getTreeHead());
   }
 
   @Override

@@ -2,12 +2,14 @@ package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
-import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.server.export.LedgerCsvWriter;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -44,19 +46,27 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Genesis genesis = source.readGenesis();
-    Path dataDirectory = source.getDataDirectory();
-    OutputStream file = Files.newOutputStream(outputFile, StandardOpenOption.CREATE_NEW);
+    DirectorySource ledger = new DirectorySource(source.readGenesis(), source.getDataDirectory());
+    if (Files.exists(outputFile)) {
+      throw new FileAlreadyExistsException(outputFile.toString());
+    }
+    // A truncated export would pass for a shorter ledger, so only a whole one gets the name.
+    Path partialFile =
+        outputFile.resolveSibling(
+            outputFile.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+    OutputStream file = PrivateFiles.openOutputStream(partialFile, StandardOpenOption.CREATE_NEW);
+    partialFile.toFile().deleteOnExit();
     long entryCount;
     try (file;
+        FileChannel channel = FileChannel.open(partialFile);
         ProgressBar progress = output.startProgressBar("export")) {
-      LedgerCsvWriter csv = new LedgerCsvWriter(genesis, file);
-      entryCount = writeRows(dataDirectory, csv, progress);
+      LedgerCsvWriter csv = new LedgerCsvWriter(ledger.genesis(), file);
+      entryCount = writeRows(ledger, csv, progress);
       csv.flush();
-    } catch (IOException | RuntimeException exception) {
-      // A truncated export would pass for a shorter ledger.
-      Files.delete(outputFile);
-      throw exception;
+      channel.force(true);
+      Files.move(partialFile, outputFile);
+    } finally {
+      Files.deleteIfExists(partialFile);
     }
     output.print(
         new Result(outputFile, entryCount),
@@ -64,10 +74,10 @@ final class ExportCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private static long writeRows(Path dataDirectory, LedgerCsvWriter csv, ProgressBar progress) {
-    long estimatedCount = FileStorage.estimateEntryCount(dataDirectory);
-    return FileStorage.scanEntries(
-        dataDirectory,
+  private static long writeRows(DirectorySource ledger, LedgerCsvWriter csv, ProgressBar progress) {
+    long estimatedCount = FileStorage.estimateEntryCount(ledger.dataDirectory());
+    return ExportVerifier.scanEntries(
+        ledger,
         (position, bytes) -> {
           try {
             csv.writeEntry(bytes);

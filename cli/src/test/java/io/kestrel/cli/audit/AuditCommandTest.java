@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.config.GenesisFile;
+import io.kestrel.testkit.simulator.Simulation;
+import io.kestrel.testkit.simulator.SimulationSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +79,48 @@ class AuditCommandTest {
             """);
     assertThat(runOnLedger("ledger", "export", "--output", csv).errorOutput())
         .contains("already exists");
+  }
+
+  @Test
+  void exportIsReadableByItsOwnerOnly() throws IOException {
+    sample.writeFiles(directory);
+    Path csv = directory.resolve("ledger.csv");
+
+    runOnLedger("ledger", "export", "--output", csv);
+
+    assertThat(Files.getPosixFilePermissions(csv))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void exportOfDamagedLedgerFailsAndLeavesNoFile() throws IOException {
+    sample.addTransfers(1024);
+    sample.writeFiles(directory);
+    Path file = findSegmentFile(".partial");
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 2] ^= 1;
+    Files.write(file, content);
+
+    CommandResult result =
+        runOnLedger("ledger", "export", "--output", directory.resolve("ledger.csv"));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("fail their checksum");
+    assertThat(directory.toFile().list()).noneMatch(name -> name.startsWith("ledger.csv"));
+  }
+
+  @Test
+  void exportRefusesGenesisOfAnotherNetwork() throws IOException {
+    sample.writeFiles(directory);
+    Path genesisFile = directory.resolve("genesis.toml");
+    Files.delete(genesisFile);
+    GenesisFile.write(genesisFile, new Simulation(SimulationSettings.create(99, 4)).getGenesis());
+
+    CommandResult result =
+        runOnLedger("ledger", "export", "--output", directory.resolve("ledger.csv"));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("networkId=");
   }
 
   @Test

@@ -98,7 +98,7 @@ class BackupCommandTest {
   @Test
   void holdsCertifiedLedgerAndNoKeyOrVoteState() {
     assertThat(backup.toFile().list())
-        .containsExactlyInAnyOrder("configurations", "entries", "lock", "snapshots");
+        .containsExactlyInAnyOrder("configurations", "entries", "label", "lock", "snapshots");
     Checkpoint checkpoint = firstReceipt.getCheckpoint();
 
     assertThat(
@@ -174,6 +174,26 @@ class BackupCommandTest {
                     "backup", "verify", copy, "--genesis", network.getGenesisFile())
                 .exitCode())
         .isEqualTo(1);
+  }
+
+  @Test
+  void exportDetectsMissingLastFile(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    Files.delete(findFile(copy, ".partial"));
+
+    CommandResult result =
+        CommandResult.runCommand(
+            "ledger",
+            "export",
+            "--data-directory",
+            copy,
+            "--genesis",
+            network.getGenesisFile(),
+            "--output",
+            copy.resolve("ledger.csv"));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("expected at least the snapshot's size");
   }
 
   @Test

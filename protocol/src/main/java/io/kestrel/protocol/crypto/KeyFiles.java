@@ -3,16 +3,15 @@ package io.kestrel.protocol.crypto;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
-import java.nio.channels.Channels;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -30,8 +29,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 public final class KeyFiles {
   private static final String PEM_TYPE = "PRIVATE KEY";
   private static final int MAX_FILE_BYTES = 4096;
-  private static final Set<PosixFilePermission> OWNER_READ_WRITE =
-      PosixFilePermissions.fromString("rw-------");
+
   private static final Set<PosixFilePermission> OWNER_ALL =
       PosixFilePermissions.fromString("rwx------");
 
@@ -50,10 +48,7 @@ public final class KeyFiles {
    * Durably creates {@code file} with mode 0600 and ASCII {@code text}. It never replaces a file.
    */
   public static void writeSecret(Path file, String text) throws IOException {
-    var permissions = PosixFilePermissions.asFileAttribute(OWNER_READ_WRITE);
-    try (OutputStream output =
-        Channels.newOutputStream(
-            Files.newByteChannel(file, Set.of(CREATE_NEW, WRITE, SYNC), permissions))) {
+    try (OutputStream output = PrivateFiles.openOutputStream(file, CREATE_NEW, SYNC)) {
       output.write(text.getBytes(ISO_8859_1));
     }
     DurableDirectories.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));

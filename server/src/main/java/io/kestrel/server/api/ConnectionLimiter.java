@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * buffers. It is a handler of the listening channel.
  */
 final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
-  private static final int MAX_CONNECTION_COUNT = 20_000;
-
-  /** The open files that clients leave to the storage and the peers. */
-  private static final int RESERVED_FILE_COUNT = 2_048;
 
   private static final int MAX_BUFFER_BYTES = 96 << 20;
 
@@ -41,8 +37,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final EventLoop replicaLoop;
   private final Diagnostics diagnostics;
-  private final long maxConnectionCount =
-      computeMaxConnectionCount(OpenFileLimit.readMaxFileCount());
+  private final long maxConnectionCount = OpenFileLimit.computeClientConnectionLimit();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final PooledByteBufAllocator allocator = new PooledByteBufAllocator(true);
 
@@ -52,10 +47,6 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   ConnectionLimiter(EventLoop replicaLoop, Diagnostics diagnostics) {
     this.replicaLoop = replicaLoop;
     this.diagnostics = diagnostics;
-  }
-
-  private static long computeMaxConnectionCount(long fileLimit) {
-    return Math.min(MAX_CONNECTION_COUNT, Math.max(fileLimit / 2, fileLimit - RESERVED_FILE_COUNT));
   }
 
   /** Returns the allocator that every client connection must use. */

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -25,11 +26,22 @@ public final class EventLog implements Diagnostics {
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
-  private final PrintStream output;
+  private final Predicate<String> output;
   private final InstantSource clock;
   private final Map<String, EventState> events = new ConcurrentHashMap<>();
 
+  /** Creates a log whose callers wait for {@code output}. */
   public EventLog(PrintStream output, InstantSource clock) {
+    this(
+        line -> {
+          output.println(line);
+          return true;
+        },
+        clock);
+  }
+
+  /** Creates a log whose {@code output} takes a line, or returns false if it drops it. */
+  public EventLog(Predicate<String> output, InstantSource clock) {
     this.output = output;
     this.clock = clock;
   }
@@ -80,7 +92,9 @@ public final class EventLog implements Diagnostics {
     // Details can quote remote input, which must not be able to start a line or a field.
     JsonStringEncoder.getInstance()
         .quoteAsString(detail.subSequence(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)), line);
-    output.println(line.append('"'));
+    if (!output.test(line.append('"').toString())) {
+      countEvent("log_line_dropped");
+    }
   }
 
   private static final class EventState {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.kestrel.server.runtime.OpenFileLimit;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.concurrent.Executors;
  * so each request has a virtual thread: a few stalled clients would otherwise fail a health check.
  */
 public final class PageServer implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT = 256;
+
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final int TIMEOUT_SECONDS = 60;
   private static final String SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
@@ -39,7 +40,7 @@ public final class PageServer implements AutoCloseable {
   public PageServer(InetSocketAddress address, PageSource source) throws IOException {
     // The JDK has no default for the timeouts, and reads these when it creates its first server.
     Map.of(
-            "jdk.httpserver.maxConnections", MAX_CONNECTION_COUNT,
+            "jdk.httpserver.maxConnections", OpenFileLimit.computePageConnectionLimit(),
             "sun.net.httpserver.maxReqHeaderSize", MAX_HEADER_BYTES,
             "sun.net.httpserver.maxReqTime", TIMEOUT_SECONDS,
             "sun.net.httpserver.maxRspTime", TIMEOUT_SECONDS)

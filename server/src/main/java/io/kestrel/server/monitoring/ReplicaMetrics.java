@@ -8,6 +8,7 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers.Pool;
 import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.server.api.ApiEndpoint;
+import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.NettyNetwork;
 import java.lang.management.GarbageCollectorMXBean;
@@ -151,6 +152,11 @@ public final class ReplicaMetrics {
   }
 
   private void addProcessMetrics(PrometheusText text) {
+    text.add(
+        "kestrel_build_info",
+        "The version of the software.",
+        "version",
+        Map.of(SoftwareVersion.getVersion(), 1));
     text.add(
         "kestrel_worker_queued_tasks",
         "The tasks that wait for a worker thread.",

@@ -1,11 +1,62 @@
 package io.kestrel.server.runtime;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.server.config.InputException;
 import java.lang.management.ManagementFactory;
 
-/** This process's limit on open files, which the JVM raises to the hard limit as it starts. */
+/**
+ * Divides this process's limit on open files, which the JVM raises to the hard limit as it starts.
+ * Each port that anybody can connect to has a share, so that the storage and the peers keep theirs.
+ */
 public final class OpenFileLimit {
+  private static final int MAX_CLIENT_CONNECTION_COUNT = 20_000;
+  private static final int MAX_PEER_HANDSHAKE_COUNT = 512;
+  private static final int MAX_PAGE_CONNECTION_COUNT = 256;
+
+  /** What the clients leave of a large limit. */
+  private static final int RESERVED_FILE_COUNT = 2_048;
+
+  /** For the jars, the event loops, the log, the segments and the ID index. */
+  private static final int BASE_FILE_COUNT = 256;
+
+  private static final int CONNECTIONS_PER_PEER = 2;
+
   private OpenFileLimit() {}
+
+  public static int computeClientConnectionLimit() {
+    long fileLimit = readMaxFileCount();
+    return (int)
+        Math.min(
+            MAX_CLIENT_CONNECTION_COUNT, Math.max(fileLimit / 2, fileLimit - RESERVED_FILE_COUNT));
+  }
+
+  public static int computePeerHandshakeLimit() {
+    return Math.clamp(readMaxFileCount() / 16, 1, MAX_PEER_HANDSHAKE_COUNT);
+  }
+
+  public static int computePageConnectionLimit() {
+    return Math.clamp(readMaxFileCount() / 32, 1, MAX_PAGE_CONNECTION_COUNT);
+  }
+
+  /**
+   * Throws {@link InputException} if full shares would leave a replica of {@code genesis} too few.
+   */
+  public static void requireSufficient(Genesis genesis) {
+    int voterCount =
+        genesis.getConfigurations().stream().mapToInt(cluster -> cluster.voters().size()).sum();
+    int requiredCount = BASE_FILE_COUNT + CONNECTIONS_PER_PEER * voterCount;
+    long remainingCount =
+        readMaxFileCount()
+            - computeClientConnectionLimit()
+            - computePeerHandshakeLimit()
+            - computePageConnectionLimit();
+    if (remainingCount < requiredCount) {
+      throw new InputException(
+          "the limit of %d open files leaves %d for storage and peers, expected at least %d; raise it to 65536 with 'ulimit -n' or LimitNOFILE"
+              .formatted(readMaxFileCount(), remainingCount, requiredCount));
+    }
+  }
 
   public static long readMaxFileCount() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system

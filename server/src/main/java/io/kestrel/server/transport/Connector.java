@@ -4,6 +4,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.server.runtime.EventLoops;
+import io.kestrel.server.runtime.OpenFileLimit;
 import io.kestrel.server.runtime.WorkerPools;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * of them can delay ordering. A connection is handed over registered with no event loop.
  */
 final class Connector {
-  private static final int MAX_INBOUND_HANDSHAKE_COUNT = 512;
+
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
   private static final int RECEIVE_BUFFER_BYTES = 32 << 10;
@@ -45,6 +46,7 @@ final class Connector {
   private final Diagnostics diagnostics;
   private final Executor resolver =
       WorkerPools.createExecutor("resolver", RESOLVER_THREAD_COUNT, Thread.NORM_PRIORITY);
+  private final int maxInboundHandshakeCount = OpenFileLimit.computePeerHandshakeLimit();
   private final SequencedSet<Channel> inboundHandshakes = new LinkedHashSet<>();
 
   Connector(EventLoop loop, TlsContexts tls, Diagnostics diagnostics) {
@@ -131,7 +133,7 @@ final class Connector {
   }
 
   private void acceptChannel(Channel channel, Consumer<Connection> onAccepted) {
-    if (inboundHandshakes.size() == MAX_INBOUND_HANDSHAKE_COUNT) {
+    if (inboundHandshakes.size() == maxInboundHandshakeCount) {
       diagnostics.countEvent("peer_handshake_evicted");
       var _ = inboundHandshakes.removeFirst().close();
     }

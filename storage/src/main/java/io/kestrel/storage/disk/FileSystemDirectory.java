@@ -6,13 +6,12 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,15 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory of the real file system. What it creates is accessible to its owner only. */
 public record FileSystemDirectory(Path path) implements Directory {
-  private static final FileAttribute<?> FILE_PERMISSIONS =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-  private static final FileAttribute<?> DIRECTORY_PERMISSIONS =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   /** Returns the directory at {@code path}, creating it durably if it is absent. */
   public static FileSystemDirectory create(Path path) {
     FileOperation.run(
-        "create", path, () -> DurableDirectories.createDirectories(path, DIRECTORY_PERMISSIONS));
+        "create",
+        path,
+        () -> DurableDirectories.createDirectories(path, PrivateFiles.DIRECTORY_PERMISSIONS));
     return new FileSystemDirectory(path);
   }
 
@@ -47,7 +44,8 @@ public record FileSystemDirectory(Path path) implements Directory {
         FileOperation.call(
             "open",
             file,
-            () -> FileChannel.open(file, Set.of(CREATE, READ, WRITE), FILE_PERMISSIONS));
+            () ->
+                FileChannel.open(file, Set.of(CREATE, READ, WRITE), PrivateFiles.FILE_PERMISSIONS));
     return new ChannelFile(file, channel);
   }
 

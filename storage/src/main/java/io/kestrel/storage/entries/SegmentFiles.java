@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. Writers hold a lock per segment; readers take it only after a failed read.
  */
 final class SegmentFiles implements AutoCloseable {
-  private static final String DAMAGED_SUFFIX = ".damaged";
+  static final String DAMAGED_SUFFIX = ".damaged";
   private static final int LOCK_COUNT = 64;
   private static final int MAX_READ_BYTES = 256 << 10;
 

@@ -2,13 +2,17 @@ package io.kestrel.storage.entries;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
+import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Reads all stored entries in order without changing any file, for export and audit. */
 public final class SegmentScanner {
@@ -18,12 +22,14 @@ public final class SegmentScanner {
 
     /**
      * Reports bytes at the end of a file that are not intact, although no entry is known to be
-     * missing: a damaged index, or a block that is damaged or was being written.
+     * missing: a damaged index, or a block that is damaged or was torn by a crash.
      *
      * @param position the position after the file's last intact entry
      */
     default void visitUnreadableBytes(String fileName, long position, int byteCount) {}
   }
+
+  private static final long WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EntryVisitor visitor;
   private long nextPosition;
@@ -75,10 +81,23 @@ public final class SegmentScanner {
     if (isSealed) {
       expectPosition(file.end());
     }
-    if (intactBytes < content.length) {
+    if (intactBytes < content.length
+        && (isSealed || !wasBeingWritten(directory, name, intactBytes))) {
       visitor.visitUnreadableBytes(name, nextPosition, content.length - intactBytes);
     }
     return true;
+  }
+
+  /**
+   * A running replica completes the block, or seals the file, soon after a read that saw a part.
+   */
+  private static boolean wasBeingWritten(Directory directory, String name, int offset) {
+    LockSupport.parkNanos(WRITE_WAIT_NANOS);
+    try (DiskFile file = directory.openForReading(name)) {
+      return file == null
+          ? directory.listFiles(name + SegmentFiles.DAMAGED_SUFFIX).isEmpty()
+          : Frames.read(file, offset, Integer.MAX_VALUE, offset) != null;
+    }
   }
 
   private void visitFrame(ByteReader frame) {

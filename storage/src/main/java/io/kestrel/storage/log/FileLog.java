@@ -1,6 +1,7 @@
 package io.kestrel.storage.log;
 
 import io.kestrel.core.store.WriteAheadLog;
+import io.kestrel.core.store.WriteAheadLog.RecordVisitor;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -69,8 +70,8 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
 
   @Override
   public boolean replay(RecordVisitor visitor) {
-    LogRecovery recovery = new LogRecovery(files, visitor);
-    recovery.replayFiles();
+    LogRecovery recovery = new LogRecovery(visitor);
+    recovery.replayFiles(files);
     synchronized (this) {
       InvariantViolation.check(pendingGroups.isEmpty(), "the log was replayed after an append");
       nextGroupAddress = LogAddress.create(recovery.getLastFileSequence() + 1, LogFileHeader.SIZE);

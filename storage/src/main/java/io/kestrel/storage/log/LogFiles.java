@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * previous use. Thread-safe.
  */
 final class LogFiles {
-  private static final String LOG_SUFFIX = ".log";
+  static final String LOG_SUFFIX = ".log";
   private static final String FREE_SUFFIX = ".free";
   private static final byte[] ZEROS = new byte[64 << 10];
 
@@ -158,7 +158,7 @@ final class LogFiles {
     freeFileNames.addAll(names);
   }
 
-  private static String getFileName(long sequence) {
+  static String getFileName(long sequence) {
     return FileNames.formatName(sequence, LOG_SUFFIX);
   }
 

@@ -2,15 +2,16 @@ package io.kestrel.storage.log;
 
 import io.kestrel.core.store.WriteAheadLog.RecordVisitor;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
 
 /**
  * One pass over the log at start. Unreadable bytes are damage if a later {@link SyncMarker} shows
  * that they had been durable, and a torn write otherwise. Reading resumes at the next marker.
  */
-final class LogRecovery {
-  private final LogFiles files;
+public final class LogRecovery {
   private final RecordVisitor visitor;
 
   private long lastFileSequence;
@@ -20,19 +21,30 @@ final class LogRecovery {
   /** The end of the last range that was durable and is unreadable. */
   private long damageEndAddress;
 
-  LogRecovery(LogFiles files, RecordVisitor visitor) {
-    this.files = files;
+  LogRecovery(RecordVisitor visitor) {
     this.visitor = visitor;
   }
 
+  /** Visits the intact records of a log without changing any file. */
+  public static void scanRecords(Directory directory, RecordVisitor visitor) {
+    LogRecovery recovery = new LogRecovery(visitor);
+    for (long sequence : FileNames.listNumbers(directory, LogFiles.LOG_SUFFIX)) {
+      byte[] content = directory.readFile(LogFiles.getFileName(sequence));
+      if (content != null) {
+        recovery.lastFileSequence = sequence;
+        recovery.replayFile(content, content.length);
+      }
+    }
+  }
+
   /** Visits the records, and syncs them: a killed process may have left them in the page cache. */
-  void replayFiles() {
+  void replayFiles(LogFiles files) {
     files.syncDirectory();
     for (long sequence : files.listSequences()) {
       try (DiskFile file = files.openForWriting(sequence)) {
         file.sync();
         lastFileSequence = sequence;
-        replayFile(file.read(0, Math.toIntExact(file.getSize())));
+        replayFile(file.read(0, Math.toIntExact(file.getSize())), files.getFileBytes());
       }
     }
   }
@@ -54,9 +66,9 @@ final class LogRecovery {
     return pruneAddress;
   }
 
-  private void replayFile(byte[] content) {
+  private void replayFile(byte[] content, int expectedBytes) {
     LogFileHeader header = LogFileHeader.decode(content, lastFileSequence);
-    if (header == null || content.length < files.getFileBytes()) {
+    if (header == null || content.length < expectedBytes) {
       // The header and the size were durable before the file received its name.
       damageEndAddress = LogAddress.create(lastFileSequence + 1, 0);
     }

@@ -16,6 +16,10 @@ public abstract class ForwardingEntryStore implements EntryStore {
     this.delegate = delegate;
   }
 
+  public EntryStore getDelegate() {
+    return delegate;
+  }
+
   @Override
   public void append(byte[] buffer, int offset, int length) {
     delegate.append(buffer, offset, length);
@@ -65,5 +69,10 @@ public abstract class ForwardingEntryStore implements EntryStore {
   public void fillMissingRange(
       long start, List<byte[]> entries, Consumer<MerkleNodeSource> verifier) {
     delegate.fillMissingRange(start, entries, verifier);
+  }
+
+  @Override
+  public long quarantineUnverified(MerkleFrontier frontier, long trustedSize) {
+    return delegate.quarantineUnverified(frontier, trustedSize);
   }
 }

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +156,12 @@ final class DurableState {
     @Override
     public byte @Nullable [] readPart(long sequence, int offset, int length) {
       return delegate.readPart(sequence, offset, length);
+    }
+
+    /** The replay that follows a repair records the snapshot that remains. */
+    @Override
+    public void quarantineSnapshots(LongPredicate isSelected) {
+      delegate.quarantineSnapshots(isSelected);
     }
 
     @Override

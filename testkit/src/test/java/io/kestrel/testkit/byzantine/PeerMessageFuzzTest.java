@@ -13,6 +13,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.testkit.fixture.ByteMutator;
+import io.kestrel.testkit.simulator.SimulatedBanks;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
@@ -120,6 +121,10 @@ class PeerMessageFuzzTest {
       restarted.start();
     }
     simulation.runFor(Duration.ofSeconds(4));
+    // Only a liar that checks for its leader attests, so every cluster gets large requests.
+    for (int count = 0; count < 600; count++) {
+      var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(count % 3));
+    }
     liars.forEach(this::requestBulkData);
     IntStream.range(0, 3).forEach(simulation.getOperator()::addMember);
     simulation.runUntil(
