@@ -3,13 +3,20 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.LoopbackNetwork;
+import io.kestrel.client.transport.FrameListener;
+import io.kestrel.client.transport.GrpcTransport;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +61,29 @@ class GrpcConnectionTest {
                 Outcome.Refused.class,
                 refused -> assertThat(refused.detail()).contains("identity"));
       }
+    }
+  }
+
+  @Test
+  void reportsAHostThatGrpcRejectsAsAFailedConnection() throws Exception {
+    CompletableFuture<String> closeReason = new CompletableFuture<>();
+    FrameListener listener =
+        new FrameListener() {
+          @Override
+          public void onFrame(ServerFrame frame) {}
+
+          @Override
+          public void onClosed(String reason) {
+            closeReason.complete(reason);
+          }
+        };
+    try (GrpcTransport transport =
+        new GrpcTransport(new SigningContext(Ed25519.INSTANCE, Hash.ZERO))) {
+      CompletableFuture.runAsync(
+              () -> transport.connect("frankfurt_5.localhost:7200", null, listener),
+              transport.getExecutor())
+          .join();
+      assertThat(closeReason.get(1, TimeUnit.MINUTES)).contains("invalid host");
     }
   }
 

@@ -9,6 +9,7 @@ import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.codec.ByteReader;
@@ -274,6 +275,18 @@ final class FormatExamples {
             nextConfiguration);
     addExample("complaint", complaint, Complaint::decode);
     addExample("payload", payload, Payload::decode);
+    PublicKey zeroKey = PublicKey.fromBytes(new byte[PublicKey.SIZE]);
+    ReadinessProof readinessProof =
+        new ReadinessProof(
+            zeroKey,
+            new Member("a", zeroKey, "a:1", "a:2"),
+            5,
+            Signature.fromBytes(new byte[Signature.SIZE]));
+    addExample(
+        "payload_version_2",
+        new Payload(
+            List.of(), List.of(), List.of(), List.of(), null, List.of(), List.of(readinessProof)),
+        Payload::decode);
     addExample("batch_header", header, BatchHeader::decode);
     addExample("vote", vote, Vote::decode);
     addExample(

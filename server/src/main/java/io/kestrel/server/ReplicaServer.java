@@ -5,6 +5,7 @@ import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.replica.ReplicaStatus;
+import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.store.ReplicaStorage;
@@ -29,6 +30,7 @@ import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.NettyNetwork;
+import io.kestrel.server.transport.TlsAddressProber;
 import io.kestrel.server.transport.TlsContexts;
 import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
@@ -103,9 +105,10 @@ public final class ReplicaServer implements AutoCloseable {
     storage = callOnReplicaThread(() -> hooks.decorateStorage(files.getStorage()));
     Environment environment =
         new Environment(thread, workers, network, new SecureRandom(), Ed25519.INSTANCE, log);
+    AddressProber prober = new TlsAddressProber(loops, thread, tls, log);
     replica =
         callOnReplicaThread(
-            () -> startReplica(genesis, identityKey, settings, environment, hooks, repair));
+            () -> startReplica(genesis, identityKey, settings, environment, prober, hooks, repair));
 
     SessionAcceptor acceptor = callOnReplicaThread(() -> hooks.decorateApi(replica.getApi()));
     ApiEndpoint api =
@@ -213,11 +216,13 @@ public final class ReplicaServer implements AutoCloseable {
       PrivateKey identityKey,
       ReplicaSettings settings,
       Environment environment,
+      AddressProber prober,
       ServerHooks hooks,
       @Nullable Repair repair) {
     Environment decorated = hooks.decorateEnvironment(environment, storage);
     Replica created =
-        new Replica(genesis, identityKey, settings, decorated, storage, hooks.getMergeProtocol());
+        new Replica(
+            genesis, identityKey, settings, decorated, storage, prober, hooks.getMergeProtocol());
     created.getApi().setStatusDetails(() -> Json.format(created.getStatus()));
     hooks.onReplicaCreated(created);
     if (repair != null) {

@@ -91,7 +91,7 @@ public final class MemberCommand {
 
   @Command(
       name = "cancel",
-      description = "Withdraw a requested change that is not yet decided.",
+      description = "Withdraw a requested change that has not taken effect.",
       footer = "%nExample:%n  kestrel member cancel lagos-5 --region lagos --profile operator.toml")
   static final class Cancel extends MemberChange {
     @Parameters(paramLabel = "NAME", description = "The replica that the change adds or removes.")

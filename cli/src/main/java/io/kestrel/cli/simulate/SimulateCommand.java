@@ -3,6 +3,7 @@ package io.kestrel.cli.simulate;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.testkit.campaign.Campaign;
+import io.kestrel.testkit.campaign.ScenarioKind;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.Callable;
@@ -30,19 +31,26 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "How many consecutive seeds (default: ${DEFAULT-VALUE}).")
   long seedCount = 1_000;
 
+  @Option(
+      names = "--scenario",
+      description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+  ScenarioKind scenario = ScenarioKind.FAULTS;
+
   @Mixin OutputOptions output;
 
   @Override
   public Integer call() {
     Campaign.Result result;
     try (ProgressBar progress = output.startProgressBar("Seeds")) {
-      result = Campaign.runSeeds(firstSeed, seedCount, count -> progress.update(count, seedCount));
+      result =
+          Campaign.runSeeds(
+              scenario, firstSeed, seedCount, count -> progress.update(count, seedCount));
     }
     output.print(result, formatResult(result));
     return result.failureBySeed().isEmpty() ? 0 : 1;
   }
 
-  private static String formatResult(Campaign.Result result) {
+  private String formatResult(Campaign.Result result) {
     StringBuilder text = new StringBuilder("Seeds that reached each event:\n");
     result
         .seedCountByEvent()
@@ -51,7 +59,9 @@ public final class SimulateCommand implements Callable<Integer> {
     for (Map.Entry<Long, String> failure :
         failures.entrySet().stream().limit(MAX_LISTED_FAILURE_COUNT).toList()) {
       String report = failure.getValue();
-      text.append("%nkestrel simulate --first-seed %d --seeds 1%n".formatted(failure.getKey()));
+      text.append(
+          "%nkestrel simulate --first-seed %d --seeds 1 --scenario %s%n"
+              .formatted(failure.getKey(), scenario));
       text.append(result.seedCount() == 1 ? report : report.lines().findFirst().orElseThrow());
     }
     return text

@@ -78,8 +78,15 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   public FrameStream connect(
       String address, @Nullable PublicKey identityKey, FrameListener listener) {
     HostPort hostPort = HostPort.parse(address);
+    NettyChannelBuilder builder;
+    try {
+      builder = NettyChannelBuilder.forAddress(hostPort.host(), hostPort.port());
+    } catch (IllegalArgumentException exception) {
+      // A certified configuration may list such a voter, which then counts as one that is down.
+      return FailedStream.open(eventLoop, listener, "address=" + address + " has an invalid host");
+    }
     ManagedChannel channel =
-        NettyChannelBuilder.forAddress(hostPort.host(), hostPort.port())
+        builder
             .eventLoopGroup(eventLoopGroup)
             .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .sslContext(getSslContext(identityKey))

@@ -9,6 +9,7 @@ import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.WriteAvailability;
+import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.runtime.Environment;
@@ -41,6 +42,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       WriteAvailability availability,
       LocalAgreement agreement,
       EvidenceRecorder evidence,
+      EpochChangeRules epochChanges,
       IndexCoverage coverage) {}
 
   private final Scheduler scheduler;
@@ -93,7 +95,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new ProgressReads(state, backend.chains(), backend.agreement(), statements, steps),
             new ConfigurationReads(storage.proofs(), ledger, steps),
             new OperatorCommands(state, ledger, store, backend.controlRecords(), liveness, steps),
-            new OperatorReads(state, ledger, directory, backend.evidence(), steps));
+            new OperatorReads(
+                state, ledger, directory, backend.evidence(), backend.epochChanges(), steps));
     this.sessions =
         new SessionTable(
             directory.getIdentityKey(), signing, router, certifier, store, environment);

@@ -6,6 +6,7 @@ import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.ledger.OperatorState;
 import io.kestrel.core.ledger.PendingChange;
+import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
@@ -26,6 +27,7 @@ final class OperatorReads {
   private final Ledger ledger;
   private final PeerDirectory directory;
   private final EvidenceRecorder evidence;
+  private final EpochChangeRules epochChanges;
   private final ReadSteps steps;
   private Supplier<String> statusDetails = () -> "{}";
 
@@ -34,11 +36,13 @@ final class OperatorReads {
       Ledger ledger,
       PeerDirectory directory,
       EvidenceRecorder evidence,
+      EpochChangeRules epochChanges,
       ReadSteps steps) {
     this.state = state;
     this.ledger = ledger;
     this.directory = directory;
     this.evidence = evidence;
+    this.epochChanges = epochChanges;
     this.steps = steps;
   }
 
@@ -100,7 +104,7 @@ final class OperatorReads {
               .setPosition(change.position())
               .setAddedName(Objects.requireNonNullElse(change.addedName(), ""))
               .setRemovedName(Objects.requireNonNullElse(change.removedName(), ""))
-              .setWaitReason(cluster.explainWait(change)));
+              .setWaitReason(epochChanges.explainWait(cluster, change)));
     }
     return description.build();
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public final class ClusterState {
   static final int MAX_PENDING_CHANGE_COUNT = 64;
   static final int MAX_RETIRING_COUNT = 8;
 
+  /** The change that rules version 1 decided last can return to a full queue. */
+  private static final int MAX_STORED_CHANGE_COUNT = MAX_PENDING_CHANGE_COUNT + 1;
+
   /** Voters, learners and retiring members together. */
   static final int MAX_MEMBER_COUNT = Configuration.MAX_VOTER_COUNT + MAX_RETIRING_COUNT + 1;
 
@@ -36,12 +40,16 @@ public final class ClusterState {
   OperatorState operatorState;
   @Nullable Configuration firstConfiguration;
   @Nullable Configuration configuration;
-  @Nullable Configuration decidedConfiguration;
+
+  /** The one decision of {@link Version1ConfigurationRules}; null under later rules. */
+  @Nullable Configuration finalConfiguration;
+
   long epochStartPosition = Entry.NO_POSITION;
   int successorId = NO_SUCCESSOR;
   long retirementPosition = Entry.NO_POSITION;
   final List<MemberState> members = new ArrayList<>();
   final List<PendingChange> pendingChanges = new ArrayList<>();
+  final List<Decision> decisions = new ArrayList<>();
 
   ClusterState(int clusterId, String name, String engineName, OperatorState operatorState) {
     this.clusterId = clusterId;
@@ -74,13 +82,18 @@ public final class ClusterState {
     state.status = reader.readEnum(ClusterStatus.values());
     state.firstConfiguration = reader.readOptional(Configuration::decode);
     state.configuration = reader.readOptional(Configuration::decode);
-    state.decidedConfiguration = reader.readOptional(Configuration::decode);
+    state.finalConfiguration = reader.readOptional(Configuration::decode);
     state.epochStartPosition = reader.readLong();
     state.successorId = reader.readInt();
     state.retirementPosition = reader.readLong();
     state.members.addAll(
         reader.readList(MAX_MEMBER_COUNT, source -> MemberState.decode(source, formatVersion)));
-    state.pendingChanges.addAll(reader.readList(MAX_PENDING_CHANGE_COUNT, PendingChange::decode));
+    state.pendingChanges.addAll(reader.readList(MAX_STORED_CHANGE_COUNT, PendingChange::decode));
+    if (formatVersion >= 2) {
+      state.decisions.addAll(
+          reader.readList(
+              MAX_STORED_CHANGE_COUNT + Configuration.MAX_VOTER_COUNT, Decision::decode));
+    }
     return state;
   }
 
@@ -89,12 +102,13 @@ public final class ClusterState {
     copy.status = status;
     copy.firstConfiguration = firstConfiguration;
     copy.configuration = configuration;
-    copy.decidedConfiguration = decidedConfiguration;
+    copy.finalConfiguration = finalConfiguration;
     copy.epochStartPosition = epochStartPosition;
     copy.successorId = successorId;
     copy.retirementPosition = retirementPosition;
     members.forEach(member -> copy.members.add(member.copy()));
     copy.pendingChanges.addAll(pendingChanges);
+    copy.decisions.addAll(decisions);
     return copy;
   }
 
@@ -141,9 +155,45 @@ public final class ClusterState {
     return configuration;
   }
 
-  /** Returns the next epoch's configuration, which is final but for its first leader, or null. */
+  /** Returns the configurations with which the executed epoch may end, the preferred one first. */
+  public List<Decision> getDecisions() {
+    return finalConfiguration == null
+        ? Collections.unmodifiableList(decisions)
+        : List.of(new Decision(finalConfiguration, null));
+  }
+
+  /** Returns the configuration of the first decision, or null. */
   public @Nullable Configuration findDecidedConfiguration() {
-    return decidedConfiguration;
+    return decisions.isEmpty() ? finalConfiguration : decisions.getFirst().configuration();
+  }
+
+  /** Returns the decision that makes one of the pending changes, or null. */
+  public @Nullable Decision findDecision(PendingChange change) {
+    return decisions.stream()
+        .filter(decision -> change.isMadeBetween(getConfiguration(), decision.configuration()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the member's epoch keys for which the executed or a later epoch may have a use. */
+  public List<PublicKey> listKeys(MemberState member) {
+    return Stream.concat(
+            Stream.concat(
+                    Stream.ofNullable(configuration),
+                    getDecisions().stream().map(Decision::configuration))
+                .flatMap(
+                    listing -> Stream.ofNullable(listing.findSigningKey(member.getIdentityKey()))),
+            member.epochKeys.stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the epoch keys that the member should hold, as it has reported the loss of none. */
+  public List<PublicKey> listRequiredKeys(MemberState member) {
+    Voter voter = member.signingKeyLost ? null : findLatestVoter(member);
+    return Stream.concat(
+            Stream.ofNullable(voter == null ? null : voter.signingKey()), member.epochKeys.stream())
+        .toList();
   }
 
   /** Returns the entry that began the executed epoch; {@link Entry#NO_POSITION} for the genesis. */
@@ -174,7 +224,7 @@ public final class ClusterState {
     return findMemberWhere(member -> member.getName().equals(memberName));
   }
 
-  /** Returns the undecided changes, oldest first. */
+  /** Returns the changes that have not taken effect, oldest first. */
   public List<PendingChange> getPendingChanges() {
     return Collections.unmodifiableList(pendingChanges);
   }
@@ -182,20 +232,23 @@ public final class ClusterState {
   /** Returns what one of the pending changes waits for, in words for an operator. */
   public String explainWait(PendingChange change) {
     String unmetCondition = ConfigurationRules.findUnmetCondition(this, change);
-    return unmetCondition != null
-        ? unmetCondition
-        : "the decided change before it has yet to take effect";
+    if (unmetCondition != null) {
+      return unmetCondition;
+    }
+    return findDecision(change) != null
+        ? "its voters have yet to prove their keys and addresses"
+        : Version1ConfigurationRules.explainWait(this);
   }
 
   /**
-   * Returns the member as a voter of the latest configuration, decided or else executed, or null.
+   * Returns the member as a voter of the final configuration, or else of the executed one, or null.
    */
   @Nullable Voter findLatestVoter(MemberState member) {
-    Configuration latest = decidedConfiguration != null ? decidedConfiguration : configuration;
+    Configuration latest = finalConfiguration != null ? finalConfiguration : configuration;
     return latest == null ? null : latest.findVoter(member.getIdentityKey());
   }
 
-  /** Returns the members of the latest configuration, decided or else executed. */
+  /** Returns the members of the final configuration, or else of the executed one. */
   List<MemberState> listLatestVoters() {
     return members.stream().filter(member -> findLatestVoter(member) != null).toList();
   }
@@ -227,9 +280,10 @@ public final class ClusterState {
   /** Ends the cluster's membership in the network. Its ID and configurations remain. */
   void unlist(ClusterStatus finalStatus) {
     status = finalStatus;
-    decidedConfiguration = null;
+    finalConfiguration = null;
     members.clear();
     pendingChanges.clear();
+    decisions.clear();
   }
 
   private @Nullable MemberState findMemberWhere(Predicate<MemberState> condition) {
@@ -239,10 +293,13 @@ public final class ClusterState {
   void encode(ByteWriter writer, int formatVersion) {
     writer.writeShort(clusterId).writeString(name).writeString(engineName).write(operatorState);
     writer.writeEnum(status).writeOptional(firstConfiguration).writeOptional(configuration);
-    writer.writeOptional(decidedConfiguration).writeLong(epochStartPosition);
+    writer.writeOptional(finalConfiguration).writeLong(epochStartPosition);
     writer.writeInt(successorId).writeLong(retirementPosition);
     writer.writeInt(members.size());
     members.forEach(member -> member.encode(writer, formatVersion));
     writer.writeList(pendingChanges);
+    if (formatVersion >= 2) {
+      writer.writeList(decisions);
+    }
   }
 }

@@ -81,11 +81,11 @@ final class CommandExecution {
         if (member != null) {
           member.nextSequence++;
         }
-        ConfigurationRules.decideNext(cluster);
+        ConfigurationRules.decideNext(cluster, draft.getRulesVersion());
       }
       case Scope.RegionScope(int clusterId) -> {
         draft.updateOperatorState(command.scope(), state -> state.withCommandAt(position));
-        ConfigurationRules.decideNext(draft.editCluster(clusterId));
+        ConfigurationRules.decideNext(draft.editCluster(clusterId), draft.getRulesVersion());
       }
       case Scope.NetworkScope _ ->
           draft.updateOperatorState(command.scope(), state -> state.withCommandAt(position));

@@ -3,6 +3,8 @@ package io.kestrel.core.ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.membership.Member;
 import java.util.Locale;
 
 /** Ends the execution of a command. It never leaves this package. */
@@ -20,6 +22,15 @@ final class CommandRejection extends RuntimeException {
     if (!scheme.isValidPublicKey(key)) {
       throw new CommandRejection(
           ResultCode.INVALID_KEY, "key=%s is not a valid Ed25519 public key", key);
+    }
+  }
+
+  static void requireValidAddresses(Member member) {
+    try {
+      Names.validateNewAddresses(member);
+    } catch (IllegalArgumentException exception) {
+      throw new CommandRejection(
+          ResultCode.INVALID_ADDRESS, "%s", String.valueOf(exception.getMessage()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.core.ledger;
 
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.ArrayList;
@@ -9,57 +10,55 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides each next configuration of a cluster, and applies it when its batch executes.
+ * Decides the configurations that may follow a cluster's executed one, and applies the one that its
+ * chain certifies.
  *
- * <p>At most one configuration is decided at a time, and it never changes, so every voter that
- * prepares an epoch's last batch expects the same one. Each decided configuration has at least 4
- * voters, at most f incomplete ones, and a quorum with keys that no earlier epoch used.
+ * <p>Each pending change whose conditions hold gets a decision, and so does each voter that needs a
+ * new key. They are alternatives, so one that cannot take effect delays no other. A decision stands
+ * unchanged until the epoch ends or one of the {@link Withdrawals} removes it. It has at least 4
+ * voters, of which at most f are incomplete.
  */
 final class ConfigurationRules {
-  /**
-   * Faulty voters can ask for epochs while a correct one is down and registers no keys. If they
-   * used up its keys and then stopped voting, the cluster would have no quorum for good.
-   */
-  private static final int RESERVED_KEY_COUNT = 2;
-
   private ConfigurationRules() {}
 
-  /**
-   * Decides the oldest pending change whose conditions hold, so that a slow learner delays no other
-   * change. Failing that, it decides an epoch for a voter that needs a key; any epoch re-keys all.
-   */
-  static void decideNext(ClusterState cluster) {
-    if (cluster.status != ClusterStatus.ACTIVE || cluster.decidedConfiguration != null) {
+  /** Adds the decisions that have become possible. */
+  static void decideNext(ClusterState cluster, int rulesVersion) {
+    if (cluster.status != ClusterStatus.ACTIVE) {
       return;
     }
-    long nextEpoch = cluster.getConfiguration().epoch() + 1;
-    for (PendingChange change : cluster.pendingChanges) {
-      if (findUnmetCondition(cluster, change) == null) {
-        cluster.pendingChanges.remove(change);
-        cluster.decidedConfiguration =
-            createConfiguration(cluster, nextEpoch, listVoters(cluster, change));
-        return;
-      }
+    if (rulesVersion == RulesVersions.V1) {
+      Version1ConfigurationRules.decideNext(cluster);
+      return;
     }
     List<MemberState> voters = cluster.listLatestVoters();
-    if (isRekeyingDue(cluster, voters)) {
-      cluster.decidedConfiguration = createConfiguration(cluster, nextEpoch, voters);
+    for (MemberState voter : voters) {
+      PublicKey identityKey = voter.getIdentityKey();
+      if (isRenewalDue(cluster, voter)
+          && cluster.decisions.stream()
+              .map(Decision::renewedVoter)
+              .noneMatch(identityKey::equals)) {
+        cluster.decisions.add(
+            new Decision(createConfiguration(cluster, voters, identityKey), identityKey));
+      }
     }
-  }
-
-  private static boolean isRekeyingDue(ClusterState cluster, List<MemberState> voters) {
-    return voters.stream().anyMatch(voter -> needsKey(cluster, voter) && !voter.epochKeys.isEmpty())
-        && voters.stream()
-            .allMatch(
-                voter -> needsKey(cluster, voter) || voter.epochKeys.size() > RESERVED_KEY_COUNT)
-        && hasKeyedQuorum(voters);
+    for (PendingChange change : cluster.pendingChanges) {
+      if (cluster.findDecision(change) == null && findUnmetCondition(cluster, change) == null) {
+        cluster.decisions.add(
+            new Decision(createConfiguration(cluster, listVoters(cluster, change), null), null));
+      }
+    }
   }
 
   /** Returns why {@code change} cannot follow the latest configuration, or null if it can. */
   static @Nullable String findUnmetCondition(ClusterState cluster, PendingChange change) {
     String addedName = change.addedName();
-    if (addedName != null && !cluster.requireMember(addedName).ready) {
+    if (addedName != null && !isReady(cluster.requireMember(addedName))) {
       return "learner " + addedName + " has not reported that it is ready";
+    }
+    String removedName = change.removedName();
+    if (removedName != null
+        && cluster.findLatestVoter(cluster.requireMember(removedName)) == null) {
+      return "member " + removedName + " is not a voter yet";
     }
     List<MemberState> voters = listVoters(cluster, change);
     try {
@@ -68,9 +67,7 @@ final class ConfigurationRules {
     } catch (CommandRejection rejection) {
       return rejection.getMessage();
     }
-    return hasKeyedQuorum(voters)
-        ? null
-        : "fewer than a quorum of the next voters have registered an epoch key";
+    return null;
   }
 
   /** Rejects a step from {@code previousVoterCount} voters to {@code voters} that is unsafe. */
@@ -110,38 +107,65 @@ final class ConfigurationRules {
     return listIncompleteNames(voters).size() > Configuration.computeFaultTolerance(voters.size());
   }
 
-  /** Returns whether the latest configuration lists the member without a key that it holds. */
+  /** Returns whether the member is a voter without a key, or with a lost or a reused one. */
   static boolean needsKey(ClusterState cluster, MemberState member) {
     Voter voter = cluster.findLatestVoter(member);
-    return voter != null && (voter.signingKey() == null || member.signingKeyLost);
+    return voter != null
+        && (voter.signingKey() == null || member.signingKeyLost || member.signingKeyReused);
   }
 
-  /** Builds a configuration of {@code members}, consuming the oldest registered key of each. */
+  static boolean isRenewalDue(ClusterState cluster, MemberState member) {
+    return needsKey(cluster, member) && !member.epochKeys.isEmpty();
+  }
+
+  /** Builds a configuration of {@code members} for the cluster's next epoch. */
   static Configuration createConfiguration(
-      ClusterState cluster, long epoch, List<MemberState> members) {
+      ClusterState cluster, List<MemberState> members, @Nullable PublicKey renewedVoter) {
     List<Voter> voters = new ArrayList<>();
     for (MemberState member : members) {
-      List<PublicKey> keys = member.epochKeys;
       voters.add(
-          new Voter(member.getMember(), keys.isEmpty() ? null : keys.getFirst(), member.complete));
-      member.epochKeys = keys.stream().skip(1).toList();
-      member.signingKeyLost = false;
+          new Voter(member.getMember(), selectKey(cluster, member, renewedVoter), member.complete));
     }
-    // A keyed quorum and at most f incomplete voters leave at least f + 1 that can lead.
+    return createConfiguration(cluster, voters);
+  }
+
+  static Configuration createConfiguration(ClusterState cluster, List<Voter> voters) {
+    // At most f voters have no key and at most f are incomplete, so one can lead.
     int firstLeaderIndex = voters.stream().map(Voter::canLead).toList().indexOf(true);
+    long epoch = cluster.configuration == null ? 0 : cluster.configuration.epoch() + 1;
     return new Configuration(cluster.getClusterId(), epoch, voters, firstLeaderIndex);
   }
 
-  /** Returns whether {@code next} is the decided configuration with a valid first leader. */
+  /**
+   * Returns the member's oldest registered key. A voter keeps its current key if it has registered
+   * none, as after a long outage. It also keeps it after reporting a loss, until its own renewal:
+   * the report may come from a process on a temporary disk, while the real disk still has the key.
+   */
+  private static @Nullable PublicKey selectKey(
+      ClusterState cluster, MemberState member, @Nullable PublicKey renewedVoter) {
+    boolean awaitsRenewal = member.signingKeyLost && !member.getIdentityKey().equals(renewedVoter);
+    if (!member.epochKeys.isEmpty() && !awaitsRenewal) {
+      return member.epochKeys.getFirst();
+    }
+    Voter voter = cluster.findLatestVoter(member);
+    return voter == null ? null : voter.signingKey();
+  }
+
   static boolean isDecided(ClusterState cluster, Configuration next) {
-    Configuration decided = cluster.decidedConfiguration;
-    return decided != null && next.equals(decided.withFirstLeaderIndex(next.firstLeaderIndex()));
+    return cluster.getDecisions().stream()
+        .anyMatch(decision -> decision.matchesConfiguration(next));
   }
 
   /** Makes {@code next} the executed configuration from the entry at {@code position} on. */
   static void beginEpoch(ClusterState cluster, Configuration next, long position) {
+    if (cluster.finalConfiguration == null) {
+      cluster.members.forEach(member -> consumeKey(cluster, member, next));
+    }
+    cluster.pendingChanges.removeIf(
+        change -> change.isMadeBetween(cluster.getConfiguration(), next));
     cluster.configuration = next;
-    cluster.decidedConfiguration = null;
+    cluster.finalConfiguration = null;
+    cluster.decisions.clear();
     cluster.epochStartPosition = position;
     for (MemberState member : List.copyOf(cluster.members)) {
       if (next.findVoter(member.getIdentityKey()) != null) {
@@ -150,7 +174,15 @@ final class ConfigurationRules {
         retireMember(cluster, member);
       }
     }
-    decideNext(cluster);
+  }
+
+  private static void consumeKey(ClusterState cluster, MemberState member, Configuration next) {
+    PublicKey key = next.findSigningKey(member.getIdentityKey());
+    Voter previous = cluster.findLatestVoter(member);
+    member.signingKeyReused = key != null && previous != null && key.equals(previous.signingKey());
+    if (!member.epochKeys.isEmpty() && member.epochKeys.getFirst().equals(key)) {
+      member.consumeOldestKey();
+    }
   }
 
   /** A member that is removed because it is dead never reports, so the oldest ones are dropped. */
@@ -166,7 +198,7 @@ final class ConfigurationRules {
     }
   }
 
-  private static List<MemberState> listVoters(ClusterState cluster, PendingChange change) {
+  static List<MemberState> listVoters(ClusterState cluster, PendingChange change) {
     // A change involves a voter only to remove it, and a learner only to add it.
     return cluster.members.stream()
         .filter(
@@ -180,9 +212,7 @@ final class ConfigurationRules {
     return voters.stream().filter(voter -> !voter.complete).map(MemberState::getName).toList();
   }
 
-  /** An epoch without a keyed quorum could certify nothing, not even its own end. */
-  private static boolean hasKeyedQuorum(List<MemberState> voters) {
-    long keylessCount = voters.stream().filter(voter -> voter.epochKeys.isEmpty()).count();
-    return keylessCount <= Configuration.computeFaultTolerance(voters.size());
+  private static boolean isReady(MemberState learner) {
+    return learner.ready && !learner.epochKeys.isEmpty();
   }
 }

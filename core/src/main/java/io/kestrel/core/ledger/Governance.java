@@ -81,6 +81,9 @@ final class Governance {
 
   void setRulesVersion(int newVersion) {
     rulesVersion = newVersion;
+    for (int clusterId = 0; clusterId < clusters.size(); clusterId++) {
+      Version1ConfigurationRules.reopenDecision(editCluster(clusterId));
+    }
   }
 
   List<ClusterState> getClusters() {
@@ -174,6 +177,9 @@ final class Governance {
    */
   void admitLearner(SignatureScheme scheme, ClusterState cluster, Member member, long position) {
     CommandRejection.requireValidKey(scheme, member.identityKey());
+    if (getRulesVersion() > RulesVersions.V1) {
+      CommandRejection.requireValidAddresses(member);
+    }
     if (cluster.findMemberByName(member.name()) != null) {
       throw new CommandRejection(
           ResultCode.NAME_IN_USE,

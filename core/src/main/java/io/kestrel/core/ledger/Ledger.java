@@ -234,7 +234,7 @@ public final class Ledger {
 
   public @Nullable Configuration findDecidedConfiguration(int clusterId) {
     ClusterState cluster = findCluster(clusterId);
-    return cluster == null ? null : cluster.decidedConfiguration;
+    return cluster == null ? null : cluster.findDecidedConfiguration();
   }
 
   /** Returns the retired clusters whose banks {@code clusterId} serves, through any successions. */
@@ -298,6 +298,9 @@ public final class Ledger {
     } catch (CommandRejection _) {
       return;
     }
+    if (Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())) {
+      return;
+    }
     CommandExecution execution = createExecution(signed.command(), origin.timestampMillis());
     CommandError error = execution.applyOperations();
     if (error == null) {
@@ -325,6 +328,7 @@ public final class Ledger {
     }
     Entry entry = new MembershipEntry(origin, cluster.epochStartPosition, next);
     ConfigurationRules.beginEpoch(cluster, next, size);
+    ConfigurationRules.decideNext(cluster, draft.getRulesVersion());
     appendEntry(entry, draft);
     return true;
   }

@@ -77,11 +77,17 @@ final class MemberRules {
     if (change == null) {
       throw new CommandRejection(
           ResultCode.NO_PENDING_CHANGE,
-          "member %s has no undecided change; a decided one is final, so request its reverse",
+          "member %s has no pending change; if it has taken effect, request its reverse",
           name);
     }
+    cluster.decisions.remove(cluster.findDecision(change));
     cluster.pendingChanges.remove(change);
-    cluster.members.removeIf(member -> member.getName().equals(change.addedName()));
+    String addedName = change.addedName();
+    if (addedName != null) {
+      cluster.members.remove(cluster.requireMember(addedName));
+      // Rules version 1 accepted the removal of a learner whose promotion was decided.
+      cluster.pendingChanges.removeIf(other -> other.involvesMember(addedName));
+    }
   }
 
   private void queueChange(PendingChange change) {

@@ -18,8 +18,11 @@ public final class MemberState implements Encodable {
   boolean ready;
   boolean complete;
 
-  /** Whether it has lost the private key that the latest configuration lists for it. */
+  /** Whether it has reported the loss of its keys, and no epoch lists one of the new ones yet. */
   boolean signingKeyLost;
+
+  /** Whether the executed configuration lists the same key for it as the one before. */
+  boolean signingKeyReused;
 
   List<PublicKey> epochKeys = List.of();
   long nextSequence;
@@ -64,6 +67,7 @@ public final class MemberState implements Encodable {
     state.epochKeys = reader.readList(GenesisVoter.MAX_EPOCH_KEY_COUNT, PublicKey::decode);
     state.rekeyBudgetFullMillis = reader.readLong();
     state.keysRefusedUntilMillis = reader.readLong();
+    state.signingKeyReused = formatVersion >= 2 && reader.readBoolean();
     return state;
   }
 
@@ -72,10 +76,16 @@ public final class MemberState implements Encodable {
     copy.ready = ready;
     copy.complete = complete;
     copy.signingKeyLost = signingKeyLost;
+    copy.signingKeyReused = signingKeyReused;
     copy.epochKeys = epochKeys;
     copy.rekeyBudgetFullMillis = rekeyBudgetFullMillis;
     copy.keysRefusedUntilMillis = keysRefusedUntilMillis;
     return copy;
+  }
+
+  void consumeOldestKey() {
+    epochKeys = epochKeys.stream().skip(1).toList();
+    signingKeyLost = false;
   }
 
   public Member getMember() {
@@ -103,14 +113,7 @@ public final class MemberState implements Encodable {
     return complete;
   }
 
-  /**
-   * Returns whether it has reported the loss of its signing key and awaits a new one's decision.
-   */
-  public boolean isSigningKeyLost() {
-    return signingKeyLost;
-  }
-
-  /** Returns its registered keys that no configuration, executed or decided, lists yet. */
+  /** Returns its registered keys for future epochs, in the order of use. */
   public List<PublicKey> getEpochKeys() {
     return epochKeys;
   }
@@ -128,5 +131,8 @@ public final class MemberState implements Encodable {
     writer.write(member).writeEnum(role).writeLong(nextSequence);
     writer.writeBoolean(ready).writeBoolean(complete).writeBoolean(signingKeyLost);
     writer.writeList(epochKeys).writeLong(rekeyBudgetFullMillis).writeLong(keysRefusedUntilMillis);
+    if (formatVersion >= 2) {
+      writer.writeBoolean(signingKeyReused);
+    }
   }
 }

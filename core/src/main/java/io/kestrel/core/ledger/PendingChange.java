@@ -4,10 +4,11 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.membership.Configuration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A requested change of voters that is not yet decided. It adds a learner, removes a voter, or
+ * A requested change of voters that has not taken effect. It adds a learner, removes a voter, or
  * both.
  *
  * @param position the entry of the command that requested it
@@ -28,6 +29,16 @@ public record PendingChange(
 
   public boolean involvesMember(String name) {
     return name.equals(addedName) || name.equals(removedName);
+  }
+
+  boolean isMadeBetween(Configuration current, Configuration next) {
+    return (addedName == null || hasVoter(next, addedName))
+        && (removedName == null
+            || (hasVoter(current, removedName) && !hasVoter(next, removedName)));
+  }
+
+  private static boolean hasVoter(Configuration configuration, String name) {
+    return configuration.voters().stream().anyMatch(voter -> voter.member().name().equals(name));
   }
 
   @Override

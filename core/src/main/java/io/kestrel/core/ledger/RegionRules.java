@@ -102,7 +102,7 @@ final class RegionRules {
 
   private static TopologyEntry.Addition activateCluster(ClusterState cluster, long position) {
     Configuration configuration =
-        ConfigurationRules.createConfiguration(cluster, 0, cluster.members);
+        ConfigurationRules.createConfiguration(cluster, cluster.members, null);
     cluster.status = ClusterStatus.ACTIVE;
     cluster.firstConfiguration = configuration;
     ConfigurationRules.beginEpoch(cluster, configuration, position);

@@ -7,10 +7,9 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.GenesisVoter;
-import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.genesis.RulesVersions;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a member's reports about itself. Any member may lie, so each report that succeeds changes
@@ -29,11 +28,13 @@ final class ReplicaRules {
   private final ClusterState cluster;
   private final MemberState member;
   private final long timestampMillis;
+  private final int rulesVersion;
 
   ReplicaRules(Governance draft, Scope.ReplicaScope scope, long timestampMillis) {
     this.cluster = draft.editCluster(scope.clusterId());
     this.member = draft.requireMember(scope);
     this.timestampMillis = timestampMillis;
+    this.rulesVersion = draft.getRulesVersion();
   }
 
   static void validateKeys(SignatureScheme scheme, Operation operation) {
@@ -70,7 +71,9 @@ final class ReplicaRules {
   }
 
   private void registerKeys(List<PublicKey> keys) {
-    if (member.epochKeys.isEmpty() && ConfigurationRules.needsKey(cluster, member)) {
+    // A decision that was made while it had no key leads to a renewal, even if it needs none yet.
+    if (member.epochKeys.isEmpty()
+        && (rulesVersion > RulesVersions.V1 || ConfigurationRules.needsKey(cluster, member))) {
       spendRekeyBudget();
     }
     appendKeys(keys);
@@ -79,6 +82,7 @@ final class ReplicaRules {
   private void replaceKeys(List<PublicKey> keys, boolean complete) {
     spendRekeyBudget();
     member.epochKeys = List.of();
+    cluster.decisions.clear();
     appendKeys(keys);
     member.signingKeyLost = cluster.findLatestVoter(member) != null;
     if (!complete && member.complete) {
@@ -105,14 +109,14 @@ final class ReplicaRules {
    */
   private void appendKeys(List<PublicKey> keys) {
     requireTime(member.keysRefusedUntilMillis, "has submitted an invalid key");
+    List<PublicKey> listedKeys = cluster.listKeys(member);
     List<PublicKey> registered = new ArrayList<>(member.epochKeys);
     CommandRejection.requireCapacity(
         "epochKeyCount", (long) registered.size() + keys.size(), GenesisVoter.MAX_EPOCH_KEY_COUNT);
     for (PublicKey key : keys) {
       if (registered.contains(key)
           || key.equals(member.getIdentityKey())
-          || isSigningKey(cluster.configuration, key)
-          || isSigningKey(cluster.decidedConfiguration, key)) {
+          || listedKeys.contains(key)) {
         throw new CommandRejection(
             ResultCode.KEY_IN_USE,
             "member %s has key=%s already, expected a new key for each epoch",
@@ -122,11 +126,6 @@ final class ReplicaRules {
       registered.add(key);
     }
     member.epochKeys = List.copyOf(registered);
-  }
-
-  private boolean isSigningKey(@Nullable Configuration configuration, PublicKey key) {
-    return configuration != null
-        && key.equals(configuration.findSigningKey(member.getIdentityKey()));
   }
 
   private void requireTime(long allowedMillis, String reason) {

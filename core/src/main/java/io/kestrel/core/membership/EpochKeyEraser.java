@@ -45,7 +45,7 @@ final class EpochKeyEraser {
 
   /** Notes the keys that the ledger lists now. Called after each change of its membership. */
   void recordListedKeys() {
-    previouslyListedKeys.addAll(ListedKeys.list(ledger, clusterId, identityKey));
+    previouslyListedKeys.addAll(listLedgerKeys());
     previouslyListedKeys.retainAll(storage.epochKeys().listPublicKeys());
   }
 
@@ -85,7 +85,7 @@ final class EpochKeyEraser {
     if (hasLeft()) {
       return heldKeys;
     }
-    List<PublicKey> listedKeys = ListedKeys.list(ledger, clusterId, identityKey);
+    List<PublicKey> listedKeys = listLedgerKeys();
     List<PublicKey> endedKeys = new ArrayList<>();
     boolean newerKeyListed = false;
     for (PublicKey key : heldKeys.reversed()) {
@@ -96,6 +96,11 @@ final class EpochKeyEraser {
       }
     }
     return endedKeys;
+  }
+
+  private List<PublicKey> listLedgerKeys() {
+    MemberState member = ledger.findMember(clusterId, identityKey);
+    return member == null ? List.of() : ledger.getClusters().get(clusterId).listKeys(member);
   }
 
   private boolean hasLeft() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * has a used sequence number, and execution drops it. Used on the replica thread.
  */
 final class MemberReporter {
-  /** A replica can miss this many epochs, less one, and still have a key in the next. */
+  /** A replica can miss this many epochs, less one, and still get a new key in the next. */
   private static final int MIN_REGISTERED_KEY_COUNT = 6;
 
   private static final int KEY_COUNT_PER_REGISTRATION = 8;
@@ -96,7 +96,7 @@ final class MemberReporter {
   }
 
   private boolean hasLostKeys(MemberState member) {
-    return ListedKeys.listRequired(ledger.getClusters().get(scope.clusterId()), member).stream()
+    return ledger.getClusters().get(scope.clusterId()).listRequiredKeys(member).stream()
         .anyMatch(key -> keyStore.findPrivateKey(key) == null);
   }
 

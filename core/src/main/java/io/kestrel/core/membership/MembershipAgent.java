@@ -1,6 +1,8 @@
 package io.kestrel.core.membership;
 
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.ledger.ClusterState;
+import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A learner registers epoch keys, reports that it is ready, and later that it is complete.
  *   <li>A voter keeps keys registered ahead, erases those of ended epochs, and replaces lost ones.
+ *   <li>Both prove that they are ready for each decided configuration.
  *   <li>A retiring member erases all its keys, and reports that once its successors have taken
  *       over.
  * </ol>
@@ -43,6 +46,7 @@ public final class MembershipAgent implements ExecutionListener {
   private final Scheduler scheduler;
   private final EpochKeyEraser eraser;
   private final MemberReporter reporter;
+  private final ReadinessProver prover;
   private long membershipVersion = -1;
   private long reportingEndNanos = Long.MIN_VALUE;
   private boolean started;
@@ -65,6 +69,7 @@ public final class MembershipAgent implements ExecutionListener {
       BooleanSupplier isHandoverPending,
       BooleanSupplier isHistoryComplete,
       BooleanSupplier isReadyToVote,
+      ReadinessProver prover,
       ReplicaStorage storage,
       Environment environment) {
     this.scope =
@@ -75,6 +80,7 @@ public final class MembershipAgent implements ExecutionListener {
     this.chains = chains;
     this.isHistoryComplete = isHistoryComplete;
     this.isReadyToVote = isReadyToVote;
+    this.prover = prover;
     this.scheduler = environment.scheduler();
     this.eraser =
         new EpochKeyEraser(scope.clusterId(), scope.identityKey(), ledger, storage, environment);
@@ -135,14 +141,23 @@ public final class MembershipAgent implements ExecutionListener {
   private void reconcileState() {
     eraser.eraseEndedKeys(this::reconcileState);
     MemberState member = findOwnState();
-    if (member == null || !isReporting()) {
+    if (member == null) {
+      return;
+    }
+    ClusterState cluster = ledger.getClusters().get(scope.clusterId());
+    boolean mayVote = isReadyToVote.getAsBoolean();
+    prover.proveReadiness(
+        cluster, member, mayVote && eraser.areEndedKeysErased(), this::reconcileState);
+    if (!isReporting()) {
       return;
     }
     if (member.getRole() != MemberRole.RETIRING) {
       reporter.reportProgress(
           member,
           isHistoryComplete.getAsBoolean(),
-          isReadyToVote.getAsBoolean(),
+          mayVote
+              && (cluster.getStatus() != ClusterStatus.PENDING
+                  || prover.areFirstVotersReady(cluster)),
           this::reconcileState);
     } else if (eraser.areEndedKeysErased()
         && hasExecutedEpochBegun()

@@ -6,6 +6,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.Withdrawals;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
@@ -15,6 +16,8 @@ import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -86,11 +89,14 @@ public final class ControlRecordPool implements ChainListener {
 
   /**
    * Offers a command for ordering, once; the caller retries until it sees the command's effect. A
-   * replica of a cluster that is still being added offers it to the other clusters in rotation.
+   * replica of a cluster that is still being added offers it to the other clusters in rotation. A
+   * withdrawal goes to the cluster that it concerns.
    */
   public void submitCommand(EncodedCommand command) {
     ControlMessage message = new ControlMessage(List.of(command), List.of(), List.of());
-    if (chains.findOwnChain() != null) {
+    if (isForeignWithdrawal(command)) {
+      sendToVoters(Withdrawals.findClusterId(command), message);
+    } else if (chains.findOwnChain() != null) {
       publish(message);
     } else {
       List<Integer> clusterIds = ledger.getTopology().clusterIds();
@@ -110,6 +116,26 @@ public final class ControlRecordPool implements ChainListener {
 
   public void onMessage(PublicKey sender, byte[] message) {
     addRecords(sender, ByteReader.decode(message, ControlMessage::decode));
+  }
+
+  /**
+   * Drops the commands that {@code replica} signed, when its connection has closed or it has sent a
+   * new restart nonce. They may describe the disk of a process that has ended. A running one
+   * repeats them.
+   */
+  public void dropCommandsOf(PublicKey replica) {
+    Scope scope = new Scope.ReplicaScope(chains.getOwnClusterId(), replica);
+    List<EncodedCommand> dropped =
+        commands.listOldest(Integer.MAX_VALUE).stream()
+            .filter(
+                command ->
+                    SignedCommand.fromEncodedCommand(command).command().scope().equals(scope))
+            .toList();
+    if (!dropped.isEmpty()) {
+      commands.removeAll(dropped);
+      // A voter that learns of the restart a little later may forward them once more.
+      scheduler.schedule(NONCE_RETRY_NANOS, () -> commands.removeAll(dropped));
+    }
   }
 
   /** Returns the records for the next batch, whose header will have {@code networkEpoch}. */
@@ -162,6 +188,12 @@ public final class ControlRecordPool implements ChainListener {
     }
   }
 
+  private boolean isForeignWithdrawal(EncodedCommand command) {
+    int clusterId = Withdrawals.findClusterId(command);
+    return clusterId != chains.getOwnClusterId()
+        && ledger.getTopology().clusterIds().contains(clusterId);
+  }
+
   private void publishNonce(RestartNonce nonce) {
     if (nonce.equals(ownNonce)) {
       publish(new ControlMessage(List.of(), List.of(), List.of(nonce)));
@@ -189,11 +221,15 @@ public final class ControlRecordPool implements ChainListener {
       return;
     }
     long nowNanos = scheduler.getMonotonicNanos();
+    if (message.nonces().size() == 1
+        && nonces.hasCapacityFor(message.nonces().getFirst(), sender)) {
+      dropCommandsOf(sender);
+    }
     for (EncodedCommand command : message.commands()) {
       if (commands.hasCapacityFor(command, sender)) {
         chargeSignatures(
             sender, Math.min(command.bytes().length / Signature.SIZE, OperatorSet.MAX_KEY_COUNT));
-        if (isFirstForFreeSlot(command)) {
+        if (isFirstForFreeSlot(command) && !isForeignWithdrawal(command)) {
           commands.add(command, sender, nowNanos);
         }
       }

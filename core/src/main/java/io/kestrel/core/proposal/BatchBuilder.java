@@ -102,8 +102,7 @@ public final class BatchBuilder {
     if (plan.urgent()) {
       return lastBuildNanos + (isAcceptingCuts(chain, plan) ? intervalNanos / 2 : intervalNanos);
     }
-    if (getOldestRecordNanos(chain) != Long.MAX_VALUE
-        || epochChanges.findDue(chain.getConfiguration()) != null) {
+    if (getOldestRecordNanos(chain) != Long.MAX_VALUE || epochChanges.isDue(chain)) {
       Chain coordinator = chains.findChain(plan.merge().acceptedCut().clusterId());
       return lastBuildNanos
           + (followingCuts ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
@@ -150,8 +149,9 @@ public final class BatchBuilder {
     followingCuts = plan.urgent() && isAcceptingCuts(chain, plan);
 
     long timestampMillis = clock.selectTimestamp(chain);
-    Configuration due = epochChanges.findDue(configuration);
-    Configuration next = due == null ? null : epochChanges.assignFirstLeader(due);
+    EpochChangeRules.EpochEnd epochEnd =
+        epochChanges.selectEpochEnd(chain, timestampMillis, control.commands());
+    Configuration next = epochEnd.nextConfiguration();
     // Every region waits for a cut, and the coordinator's banks have the shortest path to spare.
     boolean relayedOnly = protocol.hasCoordinator() && !isAcceptingCuts(chain, plan);
     Payload payload =
@@ -161,7 +161,8 @@ public final class BatchBuilder {
             control.complaints(),
             control.nonces(),
             next,
-            importRules.listImportHashes(parent, plan.imports(), plan.merge()));
+            importRules.listImportHashes(parent, plan.imports(), plan.merge()),
+            epochEnd.proofs());
     Batch batch =
         Batch.create(
             payload.toBytes(),

@@ -5,6 +5,7 @@ import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ public final class LeaderMonitor {
   }
 
   /** Takes one sample, and returns the reason to replace the leader, or null. */
-  @Nullable String sampleLeader(Chain chain) {
+  @Nullable String sampleLeader(Chain chain, PublicKey leader) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (backoffExponent > 0 && nowNanos - backoffChangeNanos > BACKOFF_DECAY_NANOS) {
       backoffExponent--;
@@ -78,6 +79,9 @@ public final class LeaderMonitor {
     }
     MergePlan plan = builder.createFullPlan(chain);
     trackExpectations(chain, plan, nowNanos);
+    if (epochChangeDueNanos < nowNanos) {
+      epochChanges.forwardDueProofs(chain, leader);
+    }
     long recordNanos = Math.min(builder.getOldestRecordNanos(chain), epochChangeDueNanos);
     long lastBatchNanos = chain.getLastLink().getArrivalNanos();
     // The last batch was built after its parent's certificate. Measuring to that time blames the
@@ -109,9 +113,7 @@ public final class LeaderMonitor {
     urgentSinceNanos =
         plan != null && plan.urgent() ? Math.min(urgentSinceNanos, nowNanos) : Long.MAX_VALUE;
     epochChangeDueNanos =
-        epochChanges.findDue(chain.getConfiguration()) != null
-            ? Math.min(epochChangeDueNanos, nowNanos)
-            : Long.MAX_VALUE;
+        epochChanges.isDue(chain) ? Math.min(epochChangeDueNanos, nowNanos) : Long.MAX_VALUE;
   }
 
   private boolean areImported(BatchHeader tip) {

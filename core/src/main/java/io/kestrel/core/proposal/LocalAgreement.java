@@ -292,7 +292,8 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     }
   }
 
-  private void scheduleStep() {
+  /** Reports that a batch may have become due. */
+  public void scheduleStep() {
     if (started && !stepScheduled) {
       stepScheduled = true;
       scheduler.schedule(0, this::runStep);
@@ -367,7 +368,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     runStep();
     AgreementStatus status = engine.getStatus();
     if (status.voting() && !status.leader().equals(directory.getIdentityKey())) {
-      String reason = leaderMonitor.sampleLeader(chain);
+      String reason = leaderMonitor.sampleLeader(chain, status.leader());
       if (reason != null) {
         engine.suspectLeader(reason);
       }

@@ -114,7 +114,7 @@ public final class ProposalValidator {
         padding.createCheck(payload, configuration, leader),
         () -> clock.verifyTimestamp(header.timestampMillis(), chain),
         () -> verifyMergeFields(header, parent, complainedTerm, payload.importHashes()),
-        () -> next == null || verifyNextConfiguration(next, configuration));
+        () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload));
   }
 
   /** Returns a check that resumes at the first of {@code checks} that has not passed. */
@@ -181,18 +181,6 @@ public final class ProposalValidator {
         importHashes.equals(importRules.listImportHashes(parent, header.imports(), header.merge())),
         "importHashes do not match the headers at imports=%s",
         header.imports());
-    return true;
-  }
-
-  private boolean verifyNextConfiguration(Configuration next, Configuration current) {
-    Configuration decided = epochChanges.findDecided(current);
-    if (decided == null) {
-      return false;
-    }
-    require(
-        next.withFirstLeaderIndex(decided.firstLeaderIndex()).equals(decided),
-        "the next configuration is not the one that the ledger decided for epoch=%d",
-        decided.epoch());
     return true;
   }
 

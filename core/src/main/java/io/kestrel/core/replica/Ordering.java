@@ -13,6 +13,7 @@ import io.kestrel.core.pool.CheckerSelection;
 import io.kestrel.core.pool.CommandSlots;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
+import io.kestrel.core.pool.ReadinessPool;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.RequestRouter;
 import io.kestrel.core.pool.WriteAvailability;
@@ -45,6 +46,7 @@ final class Ordering {
   final LocalAgreement agreement;
   final EpochKeys epochKeys;
   final EvidenceRecorder evidence;
+  final EpochChangeRules epochChanges;
 
   private final SigningContext signing;
   private final ReplicaSettings settings;
@@ -61,6 +63,7 @@ final class Ordering {
       ReplicatedState state,
       BatchFetcher fetcher,
       IndexCoverage coverage,
+      ReadinessPool readiness,
       BooleanSupplier endedKeysErased) {
     this.signing = signing;
     this.settings = settings;
@@ -91,9 +94,17 @@ final class Ordering {
             this::findLeader,
             state.budgets,
             environment);
-    agreement =
-        createAgreement(
-            fetcher, coverage, new EpochChangeRules(ledger, directory, endedKeysErased));
+
+    epochChanges =
+        new EpochChangeRules(
+            settings.clusterId(),
+            directory.getIdentityKey(),
+            ledger,
+            state.executor,
+            readiness,
+            endedKeysErased);
+    agreement = createAgreement(fetcher, coverage);
+    readiness.setChangeListener(agreement::scheduleStep);
     coordinatorMonitor =
         new CoordinatorMonitor(
             signing,
@@ -111,6 +122,7 @@ final class Ordering {
   void addListeners() {
     state.chains.addListener(requests);
     state.chains.addListener(controlRecords);
+    state.chains.addListener(epochChanges);
     state.chains.addListener(agreement);
     state.executor.addListener(requests);
     state.executor.addListener(agreement);
@@ -147,8 +159,7 @@ final class Ordering {
         environment);
   }
 
-  private LocalAgreement createAgreement(
-      BatchFetcher fetcher, IndexCoverage coverage, EpochChangeRules epochChanges) {
+  private LocalAgreement createAgreement(BatchFetcher fetcher, IndexCoverage coverage) {
     BatchBuilder builder =
         new BatchBuilder(
             state.chains,

@@ -12,13 +12,16 @@ import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.membership.MembershipAgent;
+import io.kestrel.core.membership.ReadinessProver;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.core.pool.ReadinessPool;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.RefusalCode;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.MessageDispatcher.Senders;
+import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
@@ -51,6 +54,7 @@ public final class Replica {
   private final ReplicatedState state;
   private final BatchExchange exchange;
   private final StateSync sync;
+  private final ReadinessPool readiness;
   private final MembershipAgent membership;
   private final Ordering ordering;
   private final ClientService api;
@@ -63,6 +67,7 @@ public final class Replica {
       ReplicaSettings settings,
       Environment hostEnvironment,
       ReplicaStorage storage,
+      AddressProber addressProber,
       MergeProtocol.Factory mergeProtocol) {
     this.clusterId = settings.clusterId();
     network = new GatedNetwork(hostEnvironment.network());
@@ -98,6 +103,9 @@ public final class Replica {
             state.directory,
             exchange,
             this::findLeader);
+    readiness =
+        new ReadinessPool(
+            signing, clusterId, state.ledger, state.directory, state.budgets, environment);
     membership =
         new MembershipAgent(
             signing,
@@ -108,6 +116,8 @@ public final class Replica {
             sync::isHandoverPending,
             () -> sync.getStatus().historyComplete(),
             this::isReadyToVote,
+            new ReadinessProver(
+                signing, state.chains, storage.epochKeys(), readiness, addressProber, environment),
             storage,
             environment);
     ordering =
@@ -119,6 +129,7 @@ public final class Replica {
             state,
             exchange,
             sync.getIndexCoverage(),
+            readiness,
             membership::areEndedKeysErased);
     api = new ClientService(signing, createApiBackend(), storage, environment);
     divergence =
@@ -227,6 +238,7 @@ public final class Replica {
         ordering.availability,
         ordering.agreement,
         ordering.evidence,
+        ordering.epochChanges,
         sync.getIndexCoverage());
   }
 
@@ -268,6 +280,7 @@ public final class Replica {
     dispatcher.addRoute(Topic.CHECKPOINTS, Senders.OWN_CLUSTER, api::onMessage);
     dispatcher.addRoute(Topic.ATTESTATIONS, Senders.OWN_CLUSTER, ordering.attestations::onMessage);
     dispatcher.addRoute(Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
+    dispatcher.addRoute(Topic.READINESS, Senders.OWN_CLUSTER, readiness::onMessage);
     dispatcher.addRoute(Topic.EXCHANGE, Senders.KNOWN_PEERS, exchange::onMessage);
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {
       dispatcher.addRoute(
@@ -276,6 +289,8 @@ public final class Replica {
     dispatcher.addConnectionHandler(exchange::onPeerConnected);
     dispatcher.addConnectionHandler(sync::onPeerConnected);
     dispatcher.addDisconnectionHandler(ordering.agreement::onPeerDisconnected);
+    dispatcher.addDisconnectionHandler(readiness::onPeerDisconnected);
+    dispatcher.addDisconnectionHandler(ordering.controlRecords::dropCommandsOf);
     dispatcher.addDisconnectionHandler(exchange::onPeerDisconnected);
     dispatcher.addDisconnectionHandler(sync::onPeerDisconnected);
     return dispatcher;

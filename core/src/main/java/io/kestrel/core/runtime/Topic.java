@@ -11,7 +11,8 @@ public enum Topic {
   /** Snapshot chunks and history, which must not queue in front of ordering. */
   BULK_SYNC(true),
   ATTESTATIONS(false),
-  STATE_REPORTS(false);
+  STATE_REPORTS(false),
+  READINESS(false);
 
   private final boolean bulk;
 

@@ -35,7 +35,9 @@ import io.kestrel.protocol.command.ReplicaOperation.ReportComplete;
 import io.kestrel.protocol.command.ReplicaOperation.ReportKeysErased;
 import io.kestrel.protocol.command.ReplicaOperation.ReportReady;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
@@ -47,6 +49,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipTest {
   private LedgerDriver driver = new LedgerDriver(4);
@@ -90,20 +94,21 @@ class MembershipTest {
     driver.assertReproducible();
   }
 
-  @Test
-  void refusesUnsafeRemovals() {
+  @ParameterizedTest
+  @CsvSource({"1, WRONG_MEMBER_STATE", "2, CHANGE_PENDING"})
+  void refusesUnsafeRemovals(int rulesVersion, ResultCode resultForDecidedRemoval) {
     assertThat(driver.runCommand(FRANKFURT, new RemoveMember("f0", true)))
         .isEqualTo(TOO_FEW_VOTERS);
     assertThat(driver.runCommand(FRANKFURT, new RemoveMember("x", true))).isEqualTo(UNKNOWN_MEMBER);
 
-    driver = new LedgerDriver(7);
+    driver = new LedgerDriver(7, rulesVersion);
     assertThat(driver.runCommand(FRANKFURT, new RemoveMember("f0", false)))
         .isEqualTo(LOWERS_FAULT_TOLERANCE);
     for (String name : List.of("f0", "f1", "f2")) {
       assertThat(driver.runCommand(FRANKFURT, new RemoveMember(name, true))).isEqualTo(OK);
     }
     assertThat(driver.runCommand(FRANKFURT, new RemoveMember("f0", true)))
-        .isEqualTo(WRONG_MEMBER_STATE);
+        .isEqualTo(resultForDecidedRemoval);
     assertThat(driver.runCommand(FRANKFURT, new RemoveMember("f1", true)))
         .isEqualTo(CHANGE_PENDING);
     assertThat(driver.runCommand(FRANKFURT, new RemoveMember("f3", true)))
@@ -167,7 +172,8 @@ class MembershipTest {
   }
 
   @Test
-  void cancelsOnlyBeforeTheDecision() {
+  void cancelsOnlyBeforeTheDecisionUnderRulesVersion1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
     driver.runCommand(
         FRANKFURT, new ReplaceMember("f0", createMember("a")), new AddMember(createMember("b")));
     driver.reportReady("b");
@@ -220,7 +226,8 @@ class MembershipTest {
   }
 
   @Test
-  void rekeysAgainWhenTheDecidedConfigurationListsALostKey() {
+  void rekeysAgainWhenTheDecidedConfigurationListsALostKeyUnderRulesVersion1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
     driver.runReport("f0", new ReplaceEpochKeys(driver.generateKeys(4), true));
     Configuration decided = driver.ledger.findDecidedConfiguration(0);
     List<PublicKey> keys = driver.generateKeys(2);
@@ -243,7 +250,8 @@ class MembershipTest {
   }
 
   @Test
-  void rekeyingCannotUseUpTheKeysOfAVoterThatIsDown() {
+  void rekeyingCannotUseUpTheKeysOfAVoterThatIsDownUnderRulesVersion1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
     for (int round = 0; round < 30; round++) {
       driver.timestampMillis += ReplicaRules.REKEY_INTERVAL_MILLIS;
       assertThat(replaceKeys("f0")).isEqualTo(OK);
@@ -263,7 +271,8 @@ class MembershipTest {
   }
 
   @Test
-  void decidesNoEpochWithoutAKeyedQuorum() {
+  void decidesNoEpochWithoutAKeyedQuorumUnderRulesVersion1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
     replaceKeys("f0");
     driver.endEpoch(0);
     replaceKeys("f1");
@@ -297,9 +306,9 @@ class MembershipTest {
   }
 
   @Property(tries = 25)
-  void decidesOnlySafeConfigurationsAndNeverChangesOne(@ForAll long seed) {
+  void decidesOnlySafeConfigurationsAndNeverChangesOneUnderRulesVersion1(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    driver = new LedgerDriver(random.nextInt(4, 9));
+    driver = new LedgerDriver(random.nextInt(4, 9), RulesVersions.V1);
     Set<PublicKey> usedKeys = new HashSet<>();
     for (int step = 0; step < 120; step++) {
       Configuration decided = driver.ledger.findDecidedConfiguration(0);
@@ -312,6 +321,30 @@ class MembershipTest {
         runRandomCommand(random, createMember("n" + step));
         assertThat(decided == null || decided.equals(driver.ledger.findDecidedConfiguration(0)))
             .isTrue();
+      }
+    }
+    driver.assertReproducible();
+  }
+
+  @Property(tries = 25)
+  void keepsEveryDecisionUntilAWithdrawalAndListsAKeyForEveryVoter(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    driver = new LedgerDriver(random.nextInt(4, 9));
+    for (int step = 0; step < 120; step++) {
+      List<Decision> decisions = driver.getCluster(0).getDecisions();
+      if (!decisions.isEmpty() && random.nextInt(4) == 0) {
+        Configuration next = decisions.get(random.nextInt(decisions.size())).configuration();
+        assertSafe(next, new HashSet<>());
+        assertThat(next.voters()).map(Voter::signingKey).doesNotContainNull();
+        driver.ledger.restore(
+            ByteReader.decode(driver.ledger.captureSnapshot().toBytes(), LedgerSnapshot::decode));
+        driver.endEpoch(next);
+        continue;
+      }
+      runRandomCommand(random, createMember("n" + step));
+      if (!driver.getCluster(0).getDecisions().containsAll(decisions)) {
+        CommandEntry entry = (CommandEntry) driver.getEntry(driver.entries.size() - 1L);
+        assertThat(Withdrawals.findClusterId(entry.signedCommand().toEncodedCommand())).isZero();
       }
     }
     driver.assertReproducible();
@@ -360,7 +393,7 @@ class MembershipTest {
     return cluster.explainWait(cluster.getPendingChanges().getFirst());
   }
 
-  private static List<String> listNames(Configuration configuration) {
+  static List<String> listNames(Configuration configuration) {
     return configuration.voters().stream().map(voter -> voter.member().name()).toList();
   }
 

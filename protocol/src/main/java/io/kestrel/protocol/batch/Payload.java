@@ -2,6 +2,7 @@ package io.kestrel.protocol.batch;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param commands encoded commands of operators and replicas, which execution validates
  * @param nextConfiguration present only in the last batch of an epoch
  * @param importHashes in a cut, the hash of the header at each of its imports; otherwise empty
+ * @param readinessProofs what allows {@code nextConfiguration} to take effect; voters check them
  */
 public record Payload(
     List<MarkedRequest> requests,
@@ -22,9 +24,14 @@ public record Payload(
     List<Complaint> complaints,
     List<RestartNonce> nonces,
     @Nullable Configuration nextConfiguration,
-    List<Hash> importHashes)
+    List<Hash> importHashes,
+    List<ReadinessProof> readinessProofs)
     implements Encodable {
   public static final int VERSION = 1;
+
+  /** Adds the readiness proofs. A payload without any has version 1, so each has one encoding. */
+  public static final int VERSION_WITH_PROOFS = 2;
+
   public static final int MAX_SIZE_BYTES = 4 << 20;
   public static final int MAX_REQUEST_COUNT = 16_384;
   public static final int MAX_COMMAND_COUNT = 8;
@@ -40,15 +47,40 @@ public record Payload(
     this(requests, commands, complaints, nonces, nextConfiguration, List.of());
   }
 
+  /** Creates a payload without readiness proofs. */
+  public Payload(
+      List<MarkedRequest> requests,
+      List<EncodedCommand> commands,
+      List<Complaint> complaints,
+      List<RestartNonce> nonces,
+      @Nullable Configuration nextConfiguration,
+      List<Hash> importHashes) {
+    this(requests, commands, complaints, nonces, nextConfiguration, importHashes, List.of());
+  }
+
   public static Payload decode(ByteReader reader) {
-    reader.expectVersion("payload", VERSION);
+    int version = reader.readByte();
+    if (version != VERSION && version != VERSION_WITH_PROOFS) {
+      throw new DecodeException(
+          "payload has version=%d, expected %d or %d"
+              .formatted(version, VERSION, VERSION_WITH_PROOFS));
+    }
     return new Payload(
         reader.readList(MAX_REQUEST_COUNT, MarkedRequest::decode),
         reader.readList(MAX_COMMAND_COUNT, EncodedCommand::decode),
         reader.readList(Configuration.MAX_VOTER_COUNT, Complaint::decode),
         reader.readList(Configuration.MAX_VOTER_COUNT, RestartNonce::decode),
         reader.readOptional(Configuration::decode),
-        reader.readList(ChainHeights.MAX_CLUSTER_COUNT, Hash::decode));
+        reader.readList(ChainHeights.MAX_CLUSTER_COUNT, Hash::decode),
+        version == VERSION ? List.of() : decodeProofs(reader));
+  }
+
+  private static List<ReadinessProof> decodeProofs(ByteReader reader) {
+    List<ReadinessProof> proofs = ReadinessProof.decodeList(reader);
+    if (proofs.isEmpty()) {
+      throw new DecodeException("payload of version=2 has no readiness proof, expected at least 1");
+    }
+    return proofs;
   }
 
   /** Returns whether executing this payload can add a ledger entry. */
@@ -58,8 +90,12 @@ public record Payload(
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).writeList(requests).writeList(commands);
+    writer.writeByte(readinessProofs.isEmpty() ? VERSION : VERSION_WITH_PROOFS);
+    writer.writeList(requests).writeList(commands);
     writer.writeList(complaints).writeList(nonces).writeOptional(nextConfiguration);
     writer.writeList(importHashes);
+    if (!readinessProofs.isEmpty()) {
+      writer.writeList(readinessProofs);
+    }
   }
 }

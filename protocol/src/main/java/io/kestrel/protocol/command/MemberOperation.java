@@ -84,7 +84,7 @@ public sealed interface MemberOperation extends Operation {
     }
   }
 
-  /** Withdraws the undecided change that adds or removes the member {@code name}. */
+  /** Withdraws the pending change that adds or removes the member {@code name}. */
   record CancelChange(String name) implements MemberOperation {
 
     public CancelChange {

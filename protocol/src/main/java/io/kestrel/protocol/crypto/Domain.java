@@ -27,6 +27,7 @@ public enum Domain {
   ABSENCE_STATEMENT(0x40),
   CONFIGURATION_STATEMENT(0x41),
   PROGRESS_STATEMENT(0x42),
+  READINESS(0x28),
   TLS_BINDING(0x21);
 
   private final byte tag;

@@ -59,7 +59,8 @@ public enum ResultCode implements Encodable {
   TOO_FEW_EPOCH_KEYS(104),
   RATE_LIMITED(105),
   UNKNOWN_REGION(106),
-  WRONG_REGION_STATE(107);
+  WRONG_REGION_STATE(107),
+  INVALID_ADDRESS(112);
 
   private static final ResultCode[] ALL = values();
 

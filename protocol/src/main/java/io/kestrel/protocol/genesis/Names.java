@@ -2,6 +2,7 @@ package io.kestrel.protocol.genesis;
 
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.membership.Member;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Validates the names and addresses that the genesis and commands bring into the ledger. */
@@ -29,6 +30,25 @@ public final class Names {
     validateName("member name", member.name());
     validateAddress("peer address of " + member.name(), member.peerAddress());
     validateAddress("API address of " + member.name(), member.apiAddress());
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if nobody can connect to an address of a well-formed
+   * member. It applies to new members only: an existing history may have such an address.
+   */
+  public static void validateNewAddresses(Member member) {
+    for (String address : List.of(member.peerAddress(), member.apiAddress())) {
+      String defect = HostPort.parse(address).findConnectionDefect();
+      if (defect != null) {
+        throw new IllegalArgumentException(
+            "member %s has address=%s: %s".formatted(member.name(), address, defect));
+      }
+    }
+    if (member.peerAddress().equals(member.apiAddress())) {
+      throw new IllegalArgumentException(
+          "member %s has address=%s for both peers and clients, expected two addresses"
+              .formatted(member.name(), member.apiAddress()));
+    }
   }
 
   private static void validateAddress(String parameter, String address) {

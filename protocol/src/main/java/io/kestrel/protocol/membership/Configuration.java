@@ -75,6 +75,14 @@ public record Configuration(int clusterId, long epoch, List<Voter> voters, int f
     return index < 0 ? null : voters.get(index);
   }
 
+  /** Returns the voters that {@code other} does not list. */
+  public List<Member> listMembersNotIn(Configuration other) {
+    return voters.stream()
+        .map(Voter::member)
+        .filter(member -> other.findVoter(member.identityKey()) == null)
+        .toList();
+  }
+
   /** Returns this epoch's key of the voter with {@code identityKey}, or null if it lists none. */
   public @Nullable PublicKey findSigningKey(PublicKey identityKey) {
     Voter voter = findVoter(identityKey);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A member as one configuration lists it.
  *
- * @param signingKey the key for this epoch alone; without one the voter counts in n but cannot sign
+ * @param signingKey its key for this epoch; without one the voter counts in n but cannot sign
  * @param complete whether it held the whole history when the configuration was decided; only such a
  *     voter leads
  */

@@ -28,12 +28,13 @@ public record MemberFile(String region, Member member, List<PublicKey> signingKe
           "api_address",
           "signing_keys");
 
-  /** Throws {@link InputException} if a name or an address is malformed. */
+  /** Throws {@link InputException} if a name is malformed, or an address cannot work. */
   public MemberFile {
     signingKeys = List.copyOf(signingKeys);
     try {
       Names.validateName("region", region);
       Names.validateMember(member);
+      Names.validateNewAddresses(member);
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }

@@ -90,13 +90,23 @@ final class Connector {
       Consumer<Connection> onConnected,
       Consumer<String> onFailed) {
     Promise<Connection> result = createResult(onConnected, onFailed);
+    openChannel(
+        address,
+        result,
+        channel -> {
+          SslHandler tlsHandler = tls.createDialerHandler(trafficClass, channel.alloc());
+          channel.pipeline().addLast(tlsHandler, new Handshake(tls, expectedPeer, result));
+        });
+  }
+
+  /** Resolves {@code address} and connects to it. Fails {@code result} if either step fails. */
+  void openChannel(String address, Promise<?> result, Consumer<Channel> addHandlers) {
     resolver.execute(
         () -> {
           try {
             HostPort hostPort = HostPort.parse(address);
             InetAddress host = InetAddress.getByName(hostPort.host());
-            connect(
-                new InetSocketAddress(host, hostPort.port()), trafficClass, expectedPeer, result);
+            connect(new InetSocketAddress(host, hostPort.port()), result, addHandlers);
           } catch (UnknownHostException | IllegalArgumentException exception) {
             result.tryFailure(exception);
           }
@@ -104,10 +114,7 @@ final class Connector {
   }
 
   private void connect(
-      InetSocketAddress address,
-      TrafficClass trafficClass,
-      @Nullable PublicKey expectedPeer,
-      Promise<Connection> result) {
+      InetSocketAddress address, Promise<?> result, Consumer<Channel> addHandlers) {
     if (loop.isShuttingDown()) {
       return;
     }
@@ -117,12 +124,7 @@ final class Connector {
         .channelFactory(channelFactory)
         .disableResolver()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(
-            createInitializer(
-                channel -> {
-                  SslHandler tlsHandler = tls.createDialerHandler(trafficClass, channel.alloc());
-                  channel.pipeline().addLast(tlsHandler, new Handshake(tls, expectedPeer, result));
-                }))
+        .handler(createInitializer(addHandlers))
         .connect(address)
         .addListener(
             connecting -> {
@@ -158,7 +160,7 @@ final class Connector {
         _ -> {
           if (result.isSuccess()) {
             onConnected.accept(result.getNow());
-          } else {
+          } else if (!result.isCancelled()) {
             onFailed.accept(describeError(result.cause()));
           }
         });
@@ -178,7 +180,7 @@ final class Connector {
   }
 
   /** Returns the message of the root cause: TLS wraps the reason for rejecting a certificate. */
-  private static String describeError(Throwable error) {
+  static String describeError(Throwable error) {
     Throwable rootCause = error;
     while (rootCause.getCause() != null) {
       rootCause = rootCause.getCause();

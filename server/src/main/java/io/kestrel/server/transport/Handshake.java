@@ -35,6 +35,12 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       return;
     }
     Channel channel = context.channel();
+    if (TlsAddressProber.PEER_PROTOCOL_NAME.equals(
+        channel.pipeline().get(SslHandler.class).applicationProtocol())) {
+      result.cancel(false);
+      var _ = context.close();
+      return;
+    }
     try {
       Connection connection = authenticatePeer(channel);
       channel.config().setAutoRead(false);

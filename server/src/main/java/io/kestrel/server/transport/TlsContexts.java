@@ -37,7 +37,8 @@ public final class TlsContexts {
         buildContext(
             createServerBuilder().clientAuth(ClientAuth.REQUIRE),
             TrafficClass.ORDERING.getProtocolName(),
-            TrafficClass.BULK.getProtocolName());
+            TrafficClass.BULK.getProtocolName(),
+            TlsAddressProber.PEER_PROTOCOL_NAME);
     orderingDialerContext = createDialerContext(TrafficClass.ORDERING.getProtocolName());
     bulkDialerContext = createDialerContext(TrafficClass.BULK.getProtocolName());
   }
@@ -64,12 +65,12 @@ public final class TlsContexts {
         .newHandler(allocator);
   }
 
-  SslContext createDialerContext(String protocolName) throws SSLException {
+  SslContext createDialerContext(String... protocolNames) throws SSLException {
     return buildContext(
         SslContextBuilder.forClient()
             .keyManager(identity.privateKey(), identity.certificate())
             .endpointIdentificationAlgorithm(null),
-        protocolName);
+        protocolNames);
   }
 
   private SslContextBuilder createServerBuilder() {

@@ -8,6 +8,7 @@ import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
@@ -21,6 +22,7 @@ final class BatchEditor {
   final List<Complaint> complaints;
   final List<RestartNonce> nonces;
   final List<Hash> importHashes;
+  final List<ReadinessProof> readinessProofs;
   @Nullable Configuration nextConfiguration;
   long height;
   Hash parentHash;
@@ -38,6 +40,7 @@ final class BatchEditor {
     nonces = new ArrayList<>(payload.nonces());
     importHashes = new ArrayList<>(payload.importHashes());
     nextConfiguration = payload.nextConfiguration();
+    readinessProofs = new ArrayList<>(payload.readinessProofs());
     original = batch.getHeader();
     height = original.height();
     parentHash = original.parentHash();
@@ -48,7 +51,14 @@ final class BatchEditor {
 
   Batch createBatch() {
     return Batch.create(
-        new Payload(requests, commands, complaints, nonces, nextConfiguration, importHashes)
+        new Payload(
+                requests,
+                commands,
+                complaints,
+                nonces,
+                nextConfiguration,
+                importHashes,
+                readinessProofs)
             .toBytes(),
         payloadHash ->
             new BatchHeader(

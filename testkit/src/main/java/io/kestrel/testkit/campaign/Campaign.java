@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
-/** Runs consecutive seeds of {@link RandomScenario} on all cores. */
+/** Runs consecutive seeds of a {@link Scenario} on all cores. */
 public final class Campaign {
   private final NavigableMap<Long, String> failureBySeed = new TreeMap<>();
   private final NavigableMap<String, Long> seedCountByEvent = new TreeMap<>();
@@ -28,8 +28,14 @@ public final class Campaign {
 
   private Campaign() {}
 
-  /** Runs the seeds, and passes the number of completed ones to {@code onProgress}. */
+  /** Runs seeds of {@link ScenarioKind#FAULTS}. */
   public static Result runSeeds(long firstSeed, long seedCount, LongConsumer onProgress) {
+    return runSeeds(ScenarioKind.FAULTS, firstSeed, seedCount, onProgress);
+  }
+
+  /** Runs the seeds, and passes the number of completed ones to {@code onProgress}. */
+  public static Result runSeeds(
+      ScenarioKind kind, long firstSeed, long seedCount, LongConsumer onProgress) {
     Campaign campaign = new Campaign();
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
@@ -39,14 +45,14 @@ public final class Campaign {
               for (long seed = nextSeed.getAndIncrement();
                   seed < firstSeed + seedCount;
                   seed = nextSeed.getAndIncrement()) {
-                campaign.runSeed(seed, onProgress);
+                campaign.runSeed(kind, seed, onProgress);
               }
             });
     return new Result(seedCount, campaign.failureBySeed, campaign.seedCountByEvent);
   }
 
-  private void runSeed(long seed, LongConsumer onProgress) {
-    RandomScenario scenario = new RandomScenario(seed);
+  private void runSeed(ScenarioKind kind, long seed, LongConsumer onProgress) {
+    Scenario scenario = kind.createScenario(seed);
     String report = null;
     try {
       scenario.run();

@@ -6,7 +6,6 @@ import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
-import io.kestrel.testkit.simulator.SimulationFailure;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ import java.util.random.RandomGenerator;
  * After the faults end, and while colluding voters still lie, every region must commit again within
  * a bound and every change must complete. Then every member must catch up.
  */
-public final class RandomScenario {
+public final class RandomScenario implements Scenario {
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(14);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(40);
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(2);
@@ -46,13 +45,12 @@ public final class RandomScenario {
                     new SnapshotInterval(20L << random.nextInt(5), 1_000L << random.nextInt(4))));
   }
 
+  @Override
   public Simulation getSimulation() {
     return simulation;
   }
 
-  /**
-   * Runs the scenario, and throws {@link SimulationFailure} if a promise or a deadline is broken.
-   */
+  @Override
   public void run() {
     List<SimulatedReplica> faultyReplicas = selectFaultyReplicas();
     FaultTimeline timeline = new FaultTimeline(simulation);

@@ -40,6 +40,7 @@ final class SimulatedClientTransport implements FrameTransport {
         simulation.getReplicas().stream()
             .filter(
                 replica -> replica.isRunning() && replica.getMember().apiAddress().equals(address))
+            .filter(SimulatedReplica::isApiReachable)
             .toList();
     SimulatedReplica replica =
         candidates.isEmpty()

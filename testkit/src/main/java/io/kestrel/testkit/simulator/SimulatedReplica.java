@@ -49,6 +49,7 @@ public final class SimulatedReplica {
   private boolean repairAllowed;
   private int repairCount;
   private @Nullable Repair pendingRepair;
+  private boolean apiReachable = true;
   private @Nullable Running running;
 
   private record Running(
@@ -104,6 +105,15 @@ public final class SimulatedReplica {
     this.hooks = hooks;
   }
 
+  public boolean isApiReachable() {
+    return apiReachable;
+  }
+
+  /** With false, new connections to its advertised API address fail, as if that were mistyped. */
+  public void setApiReachable(boolean reachable) {
+    apiReachable = reachable;
+  }
+
   /** Sets the pin of the next start. */
   public void setPinnedConfiguration(PinnedConfiguration pin) {
     pinnedConfiguration = pin;
@@ -114,6 +124,13 @@ public final class SimulatedReplica {
     InvariantViolation.check(running == null, "%s is running", getName());
     durableState.recordDiskFault();
     disk = replacement;
+  }
+
+  /** Ends the process, and starts another on {@code replacement}. */
+  public void restartOnDisk(SimulatedDisk replacement) {
+    kill();
+    replaceDisk(replacement);
+    start();
   }
 
   /** While the disk is full, a failed write stops the process, as it stops a server. */
@@ -221,6 +238,7 @@ public final class SimulatedReplica {
     ReplicaStorage storage =
         SimulatedStorage.open(
             disk, tasks::add, tasks::add, FastSignatureScheme.INSTANCE, simulation.splitRandom());
+    simulation.getActivationChecker().recordDisk(this, storage.epochKeys());
     storage.epochKeys().add(epochKeys);
     if (firstVoter) {
       Replica.formatFirstVoter(storage, () -> {});
@@ -271,6 +289,7 @@ public final class SimulatedReplica {
             simulation.createReplicaSettings(clusterId, pinnedConfiguration),
             hooks.decorateEnvironment(environment, storage),
             storage,
+            new SimulatedAddressProber(simulation, host, process),
             hooks.getMergeProtocol());
     OrderChecker checker = simulation.getOrderChecker();
     replica.addChainListener((_, batch, _) -> checker.checkBatch(getName(), batch.batch()));
@@ -287,6 +306,8 @@ public final class SimulatedReplica {
             checkLedger(storage);
           }
         });
+    simulation.getActivationChecker().recordDisk(this, storage.epochKeys());
+    replica.addChainListener((chain, _, _) -> simulation.getActivationChecker().checkTip(chain));
     hooks.onReplicaCreated(replica);
     running = new Running(process, endpoint, storage, replica, hooks.decorateApi(replica.getApi()));
     if (pendingRepair != null) {
@@ -303,6 +324,7 @@ public final class SimulatedReplica {
 
   private void stop(boolean resetsConnections) {
     if (running != null) {
+      simulation.getActivationChecker().recordKeys(this);
       running.process().kill();
       running.endpoint().close(resetsConnections);
       running = null;

@@ -41,6 +41,7 @@ public final class Simulation {
   private final SimulationLog log = new SimulationLog(events);
   private final List<String> regions = new ArrayList<>();
   private final List<SimulatedReplica> replicas = new ArrayList<>();
+  private final ActivationChecker activationChecker = new ActivationChecker(this);
   private final LinkModel links;
   private final SimulatedNetwork network;
   private final SeededNetwork keys;
@@ -293,6 +294,10 @@ public final class Simulation {
 
   DurabilityChecker getDurabilityChecker() {
     return durabilityChecker;
+  }
+
+  ActivationChecker getActivationChecker() {
+    return activationChecker;
   }
 
   SimulatedNetwork getNetwork() {

@@ -13,7 +13,8 @@ public final class SimulationFailure extends AssertionError {
   }
 
   /** Throws unless {@code condition} holds. */
-  static void check(boolean condition, String promise, String detailFormat, Object... arguments) {
+  public static void check(
+      boolean condition, String promise, String detailFormat, Object... arguments) {
     if (!condition) {
       throw new SimulationFailure(promise + ": " + detailFormat.formatted(arguments));
     }

@@ -10,6 +10,7 @@ import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
+import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
@@ -28,8 +29,10 @@ import io.kestrel.testkit.simulator.SimulationSettings;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +51,9 @@ class InvalidProposalTest {
 
   /** The voters cannot tell that such a batch will never be valid, so they abstain. */
   private static final String NO_REJECTION = "";
+
+  private static final Set<Defect> EPOCH_END_DEFECTS =
+      EnumSet.range(Defect.ALTERED_CONFIGURATION, Defect.FORGED_READINESS_PROOFS);
 
   enum Defect {
     WRONG_PARENT("does not extend the tip"),
@@ -74,6 +80,9 @@ class InvalidProposalTest {
     PREVIOUS_NETWORK_EPOCH("is below the parent's"),
     UNDECIDED_CONFIGURATION(NO_REJECTION),
     ALTERED_CONFIGURATION("not the one that the ledger decided"),
+    MISSING_READINESS_PROOFS("a readiness proof is missing"),
+    EXPIRED_READINESS_PROOFS("a readiness proof is missing, expired"),
+    FORGED_READINESS_PROOFS("has an invalid signature"),
     CONFIGURATION_MISSING_FROM_HEADER("does not match the payload");
 
     private final String expectedReason;
@@ -94,7 +103,7 @@ class InvalidProposalTest {
     if (defect == Defect.PREVIOUS_NETWORK_EPOCH) {
       simulation.await("a retirement", simulation.getOperator().retireRegion(2, 1), TIMEOUT);
       simulation.runFor(Duration.ofSeconds(1));
-    } else if (defect == Defect.ALTERED_CONFIGURATION) {
+    } else if (EPOCH_END_DEFECTS.contains(defect)) {
       simulation.getOperator().addMember(0);
     } else if (defect == Defect.REVOKED_KEY) {
       var revocation = List.of(new RegistryOperation.RevokeBankKey(SECOND_HOME_BANK, 0));
@@ -156,6 +165,9 @@ class InvalidProposalTest {
   /** Returns null if the defect needs a later batch. */
   private @Nullable Batch addDefect(Defect defect, Batch batch) {
     BatchEditor editor = new BatchEditor(batch);
+    if (EPOCH_END_DEFECTS.contains(defect) && editor.nextConfiguration == null) {
+      return null;
+    }
     MergeFields merge = editor.merge;
     VoterKey key = liar.getObserver().findVoterKey();
     Configuration current = key.configuration();
@@ -191,13 +203,12 @@ class InvalidProposalTest {
       case PREMATURE_NETWORK_EPOCH ->
           editor.merge = new MergeFields(1, 0, 0, merge.parentCut(), CutId.GENESIS);
       case PREVIOUS_NETWORK_EPOCH -> editor.merge = MergeFields.INITIAL;
-      case UNDECIDED_CONFIGURATION -> editor.nextConfiguration = next;
-      case ALTERED_CONFIGURATION -> {
-        if (editor.nextConfiguration == null) {
-          return null;
-        }
-        editor.nextConfiguration = next;
-      }
+      case UNDECIDED_CONFIGURATION, ALTERED_CONFIGURATION -> editor.nextConfiguration = next;
+      case MISSING_READINESS_PROOFS -> editor.readinessProofs.clear();
+      case EXPIRED_READINESS_PROOFS ->
+          editor.readinessProofs.replaceAll(proof -> shiftTimestamp(proof, -6_000));
+      case FORGED_READINESS_PROOFS ->
+          editor.readinessProofs.replaceAll(proof -> shiftTimestamp(proof, 1));
       case CONFIGURATION_MISSING_FROM_HEADER -> {
         editor.nextConfiguration = next;
         return ScriptedLiar.replacePayload(
@@ -260,6 +271,14 @@ class InvalidProposalTest {
             List.of(transfer),
             message -> key.signing().sign(signingKey, Domain.REQUEST, message));
     return new MarkedRequest(request, new BitSet());
+  }
+
+  private static ReadinessProof shiftTimestamp(ReadinessProof proof, long offsetMillis) {
+    return new ReadinessProof(
+        proof.signingKey(),
+        proof.member(),
+        proof.timestampMillis() + offsetMillis,
+        proof.signature());
   }
 
   private static ChainHeights createImports(long height) {

@@ -18,6 +18,21 @@ class CampaignTest {
   }
 
   @Test
+  void clusterCommitsAgainAfterAccidentsOfMembership() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.ROTATION, 1, 24, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario rotation --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys(
+            "learner_dies_while_waiting",
+            "temporarily_empty_disks",
+            "unreachable_joiner",
+            "outage_through_changes");
+  }
+
+  @Test
   void seedReplaysExactly() {
     RandomScenario first = new RandomScenario(7);
     RandomScenario second = new RandomScenario(7);

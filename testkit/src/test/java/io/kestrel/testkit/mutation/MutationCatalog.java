@@ -26,6 +26,7 @@ final class MutationCatalog {
             listDeferralMutations(),
             listMergeMutations(),
             listNetworkEpochMutations(),
+            MembershipMutations.listMutations(),
             listRequestMutations(),
             listProofMutations())
         .flatMap(List::stream)

@@ -1,0 +1,143 @@
+package io.kestrel.core.membership;
+
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.ledger.ClusterState;
+import io.kestrel.core.ledger.ClusterStatus;
+import io.kestrel.core.ledger.Decision;
+import io.kestrel.core.ledger.MemberState;
+import io.kestrel.core.pool.ReadinessPool;
+import io.kestrel.core.pool.ReadinessPool.Claim;
+import io.kestrel.core.runtime.AddressProber;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.store.EpochKeyStore;
+import io.kestrel.protocol.batch.ReadinessProof;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs and repeats this replica's {@link ReadinessProof}s while its cluster has a decided
+ * configuration, or waits for its first one. Used on the replica thread.
+ */
+public final class ReadinessProver {
+  private static final long REPEAT_INTERVAL_NANOS = ReadinessPool.PROOF_LIFETIME_NANOS / 4;
+
+  private final SigningContext signing;
+  private final ChainStore chains;
+  private final EpochKeyStore keyStore;
+  private final ReadinessPool pool;
+  private final AddressMonitor addresses;
+  private final Scheduler scheduler;
+  private List<Member> reachedMembers = List.of();
+  private Set<Claim> publishedClaims = Set.of();
+  private long repeatAtNanos;
+
+  public ReadinessProver(
+      SigningContext signing,
+      ChainStore chains,
+      EpochKeyStore keyStore,
+      ReadinessPool pool,
+      AddressProber prober,
+      Environment environment) {
+    this.signing = signing;
+    this.chains = chains;
+    this.keyStore = keyStore;
+    this.pool = pool;
+    this.addresses = new AddressMonitor(prober, environment);
+    this.scheduler = environment.scheduler();
+  }
+
+  /**
+   * Publishes the proofs that are new or due again. {@code onProgress} asks for another call.
+   *
+   * @param mayVote whether this replica could vote in a next epoch that began now
+   */
+  void proveReadiness(
+      ClusterState cluster, MemberState self, boolean mayVote, Runnable onProgress) {
+    List<Member> addedMembers = new ArrayList<>();
+    Set<Claim> claims = new LinkedHashSet<>();
+    if (isAwaitingFirstEpoch(cluster)) {
+      cluster.getMembers().forEach(member -> addedMembers.add(member.getMember()));
+      claims.add(createFirstKeyClaim(self));
+    }
+    for (Decision decision : cluster.getDecisions()) {
+      addedMembers.addAll(decision.configuration().listMembersNotIn(cluster.getConfiguration()));
+      addClaim(claims, decision.configuration(), self, self.getMember());
+    }
+    if (!mayVote) {
+      claims.clear();
+    }
+    addedMembers.remove(self.getMember());
+    reachedMembers = addresses.probeMembers(addedMembers, onProgress);
+    reachedMembers.forEach(member -> addClaim(claims, cluster.findConfiguration(), self, member));
+    publishClaims(claims);
+  }
+
+  /**
+   * Returns whether every member of a pending cluster proves its first key, and this replica
+   * reaches all the others. Such a cluster has no current voters, so its first voters check each
+   * other.
+   */
+  boolean areFirstVotersReady(ClusterState cluster) {
+    return isAwaitingFirstEpoch(cluster)
+        && reachedMembers.size() == cluster.getMembers().size() - 1
+        && cluster.getMembers().stream()
+            .allMatch(member -> pool.findProof(createFirstKeyClaim(member)) != null);
+  }
+
+  private static boolean isAwaitingFirstEpoch(ClusterState cluster) {
+    return cluster.getStatus() == ClusterStatus.PENDING
+        && cluster.getMembers().stream()
+            .allMatch(member -> member.isComplete() && !member.getEpochKeys().isEmpty());
+  }
+
+  private static Claim createFirstKeyClaim(MemberState member) {
+    return new Claim(member.getEpochKeys().getFirst(), member.getMember());
+  }
+
+  private static void addClaim(
+      Set<Claim> claims,
+      @Nullable Configuration configuration,
+      MemberState signer,
+      Member subject) {
+    PublicKey key =
+        configuration == null ? null : configuration.findSigningKey(signer.getIdentityKey());
+    if (key != null) {
+      claims.add(new Claim(key, subject));
+    }
+  }
+
+  private void publishClaims(Set<Claim> claims) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (publishedClaims.containsAll(claims) && nowNanos < repeatAtNanos) {
+      return;
+    }
+    publishedClaims = claims;
+    repeatAtNanos = nowNanos + REPEAT_INTERVAL_NANOS;
+    long timestampMillis = chains.getChainTimeMillis();
+    List<ReadinessProof> proofs = new ArrayList<>();
+    for (Claim claim : claims) {
+      PrivateKey key = keyStore.findPrivateKey(claim.signingKey());
+      if (key != null) {
+        Encodable message = ReadinessProof.createSignedMessage(claim.member(), timestampMillis);
+        Signature signature = signing.sign(key, Domain.READINESS, message);
+        proofs.add(
+            new ReadinessProof(claim.signingKey(), claim.member(), timestampMillis, signature));
+      }
+    }
+    if (!proofs.isEmpty()) {
+      pool.publishProofs(proofs);
+    }
+  }
+}
