@@ -59,6 +59,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Tools
 
 - [Where a payment file's transfer IDs come from](payment-file-ids.md)
+- [Telling a repeated payment from another one](repeated-payments.md)
+- [Receipts of one transfer and of constant size](compact-receipts.md)
 - [The audit runs the replicas' state machine](audit.md)
 - [What a backup holds](backup.md)
 - [Where the web page runs](dashboard.md)

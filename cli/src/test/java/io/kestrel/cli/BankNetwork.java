@@ -9,10 +9,23 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.membership.SignatureSet;
+import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.membership.VoterSignature;
+import io.kestrel.protocol.merkle.MerkleHashes;
+import io.kestrel.protocol.merkle.MerkleNodeSource;
+import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.Receipt;
+import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.testkit.fixture.CommandSigner;
 import io.kestrel.testkit.network.LocalNetwork;
@@ -101,6 +114,35 @@ public final class BankNetwork implements AutoCloseable {
       assertThat(connection.openOperator(signer).submitCommand(command).join().getResult())
           .isEqualTo(ResultCode.OK);
     }
+  }
+
+  /** Signs, with a region's first keys, a ledger in which every position has {@code entry}. */
+  public ReceiptFile forgeReceipt(int clusterId, long position, byte[] entry) {
+    MerkleNodeSource tree =
+        (level, _) ->
+            Stream.iterate(
+                    MerkleHashes.hashLeaf(entry), node -> MerkleHashes.hashChildren(node, node))
+                .skip(level)
+                .findFirst()
+                .orElseThrow();
+    Checkpoint checkpoint =
+        new Checkpoint(clusterId, 0, position + 1, tree.computeRoot(position + 1));
+    SigningContext signing = new SigningContext(Ed25519.INSTANCE, plan.getGenesis().getNetworkId());
+    List<VoterSignature> signatures = new ArrayList<>();
+    for (Voter voter : plan.getGenesis().getConfigurations().get(clusterId).voters()) {
+      PrivateKey key = plan.getKeys().getEpochKeys(voter.member().name()).getFirst();
+      signatures.add(
+          new VoterSignature(signatures.size(), signing.sign(key, Domain.CHECKPOINT, checkpoint)));
+    }
+    ProvenRange range =
+        new ProvenRange(
+            position,
+            List.of(entry),
+            MerkleProof.createRangeProof(tree, position, 1, position + 1));
+    return new ReceiptFile(
+        signing.networkId(),
+        new Receipt(new Certified<>(checkpoint, new SignatureSet(signatures)), range),
+        List.of());
   }
 
   public Path getGenesisFile() {

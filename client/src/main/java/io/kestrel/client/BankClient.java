@@ -3,14 +3,21 @@ package io.kestrel.client;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.session.Principal;
+import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Submits one bank's transfers, and reads its accounts. */
 public final class BankClient extends AccountReader {
+  public static final int MAX_LOOKUP_COUNT = AbsenceStatement.MAX_ID_COUNT;
+
   private final BankQueue bank;
   private final long timeoutNanos;
 
@@ -57,6 +64,18 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Verified<Optional<TransferReceipt>>> findTransfer(UUID id) {
     return findBankTransfer(bank.getBankId(), id);
+  }
+
+  /**
+   * Looks up at most {@link #MAX_LOOKUP_COUNT} IDs in one call. For each ID that the result lacks,
+   * f + 1 voters have signed that it is absent.
+   */
+  public CompletableFuture<Map<UUID, TransferReceipt>> findTransfers(List<UUID> ids) {
+    ClientSettings.requireInRange("ids.size()", ids.size(), 0, MAX_LOOKUP_COUNT);
+    Set<UUID> openIds = new LinkedHashSet<>(ids);
+    return ids.isEmpty()
+        ? CompletableFuture.completedFuture(Map.of())
+        : runRead(callContext -> core.getReads().findTransfers(callContext, getBankId(), openIds));
   }
 
   /** Opens the bank's feed at {@code firstPosition}. Use one feed per bank and connection. */

@@ -2,11 +2,10 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.receipt.Receipt;
 
 /** The receipt of a recorded command. */
 public final class CommandReceipt extends EntryReceipt {
-  CommandReceipt(Receipt proof, int index) {
+  CommandReceipt(RangeReceipt proof, int index) {
     super(proof, index);
   }
 

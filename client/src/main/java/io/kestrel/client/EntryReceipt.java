@@ -9,17 +9,18 @@ import java.util.List;
 
 /** A ledger entry with the verified proof of its position. Immutable. */
 public sealed class EntryReceipt permits TransferReceipt, CommandReceipt {
-  private final Receipt proof;
+  private final RangeReceipt proof;
   private final int index;
 
-  EntryReceipt(Receipt proof, int index) {
+  EntryReceipt(RangeReceipt proof, int index) {
     this.proof = proof;
     this.index = index;
   }
 
-  /** Returns a receipt of the matching subclass for each entry that {@code proof} covers. */
-  public static List<EntryReceipt> listEntries(Receipt proof) {
-    List<byte[]> entries = proof.range().entries();
+  /** Returns a receipt of the matching subclass for each entry that {@code receipt} covers. */
+  public static List<EntryReceipt> listEntries(Receipt receipt) {
+    RangeReceipt proof = new RangeReceipt(receipt);
+    List<byte[]> entries = proof.getRange().entries();
     List<EntryReceipt> receipts = new ArrayList<>(entries.size());
     for (int index = 0; index < entries.size(); index++) {
       receipts.add(
@@ -34,7 +35,7 @@ public sealed class EntryReceipt permits TransferReceipt, CommandReceipt {
 
   /** Returns the entry's index in the global ledger. */
   public final long getPosition() {
-    return proof.range().firstPosition() + index;
+    return proof.getRange().firstPosition() + index;
   }
 
   /** Decodes the entry. */
@@ -44,19 +45,16 @@ public sealed class EntryReceipt permits TransferReceipt, CommandReceipt {
 
   /** Returns the entry as the ledger stores it. The caller must not change the array. */
   public final byte[] getEntryBytes() {
-    return proof.range().entries().get(index);
+    return proof.getRange().entries().get(index);
   }
 
   public final Checkpoint getCheckpoint() {
-    return proof.checkpoint().statement();
+    return proof.getCheckpoint();
   }
 
-  /**
-   * Returns the signed checkpoint and the inclusion proof. They may cover neighbouring entries too,
-   * such as the rest of the request; a client's {@code getEntry} proves one entry alone.
-   */
+  /** Returns the signed checkpoint and the inclusion proof, which disclose no other entry. */
   public final Receipt getProof() {
-    return proof;
+    return proof.selectEntry(index);
   }
 
   @Override

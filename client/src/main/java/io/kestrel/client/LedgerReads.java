@@ -28,8 +28,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -270,6 +273,47 @@ final class LedgerReads {
                         found.value().isPresent()
                             ? CompletableFuture.completedFuture(Optional.of(found))
                             : pollAbsence(callContext, bankId, id, found.checkpoint())));
+  }
+
+  /** Removes each ID from {@code openIds} once it is decided, and ends when none is left. */
+  CompletableFuture<Map<UUID, TransferReceipt>> findTransfers(
+      CallContext callContext, int bankId, Set<UUID> openIds) {
+    Map<UUID, TransferReceipt> receipts = new HashMap<>();
+    TransferLookup.Listener listener =
+        new TransferLookup.Listener() {
+          @Override
+          public void onRecorded(Verified<TransferReceipt> receipt) {
+            UUID id = receipt.value().getTransfer().id();
+            receipts.put(id, receipt.value());
+            openIds.remove(id);
+          }
+
+          @Override
+          public void onAbsent(UUID id) {
+            openIds.remove(id);
+          }
+        };
+    // The read of the checkpoint waits for a session, and sets the look-up's minimum size.
+    return repeatUntilPresent(
+        callContext,
+        () ->
+            readCheckpoint(callContext)
+                .thenCompose(
+                    head -> {
+                      ClusterSession session = router.findHomeSession();
+                      return session == null
+                          ? CompletableFuture.completedFuture(false)
+                          : new TransferLookup(
+                                  session,
+                                  new ReadBasis(trustedState),
+                                  bankId,
+                                  List.copyOf(openIds),
+                                  Math.max(1, session.getChainTimeMillis()),
+                                  listener)
+                              .start(scheduler, callContext);
+                    })
+                .thenApply(
+                    isDecided -> openIds.isEmpty() ? Optional.of(receipts) : Optional.empty()));
   }
 
   private static Optional<TransferReceipt> selectTransfer(

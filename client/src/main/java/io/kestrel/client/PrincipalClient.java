@@ -2,9 +2,12 @@ package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.Principal;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -48,6 +51,23 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
   public final CompletableFuture<ReceiptFile> exportReceipt(EntryReceipt receipt) {
     return runCall(
         callContext -> core.getExporter().exportReceipt(callContext, receipt.getProof()));
+  }
+
+  /**
+   * Exports {@code receipt} in a size that does not grow with the epochs. Once the configuration
+   * proofs no longer fit, it omits them, and the verifier needs a {@code MembershipArchive}.
+   */
+  public final CompletableFuture<ReceiptFile> exportCompactReceipt(EntryReceipt receipt) {
+    return runCall(
+        callContext -> core.getExporter().exportCompactReceipt(callContext, receipt.getProof()));
+  }
+
+  /** Reads and verifies the proofs that lead from {@code trusted} to {@code lastEpoch}. */
+  public final CompletableFuture<List<ConfigurationProof>> getConfigurationProofs(
+      Configuration trusted, long lastEpoch) {
+    ClientSettings.requireInRange("lastEpoch", lastEpoch, trusted.epoch(), Long.MAX_VALUE);
+    return runCall(
+        callContext -> core.getExporter().collectProofs(callContext, trusted, lastEpoch));
   }
 
   final <T> CompletableFuture<T> runCall(Function<CallContext, CompletableFuture<T>> body) {

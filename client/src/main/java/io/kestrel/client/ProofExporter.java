@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds to a receipt or an equivocation the verified configuration proofs from the genesis. */
 final class ProofExporter {
+  /** Leaves room within 8,000 bytes for any one transfer with its proof and signatures. */
+  private static final int MAX_COMPACT_PROOF_BYTES = 4096;
+
+  /** A proof of four voters is larger. */
+  private static final int MIN_PROOF_BYTES = 512;
+
   private final Scheduler scheduler;
   private final SigningContext signing;
   private final Genesis genesis;
@@ -60,6 +66,36 @@ final class ProofExporter {
         (proofs, addition) -> new ReceiptFile(signing.networkId(), receipt, proofs, addition));
   }
 
+  CompletableFuture<ReceiptFile> exportCompactReceipt(CallContext callContext, Receipt receipt) {
+    ReceiptFile compact = createCompactFile(receipt);
+    long epochCount = 0;
+    for (ReceiptFile file = compact; file != null; file = file.addition()) {
+      epochCount += file.receipt().checkpoint().statement().epoch();
+    }
+    if (epochCount > MAX_COMPACT_PROOF_BYTES / MIN_PROOF_BYTES) {
+      return CompletableFuture.completedFuture(compact);
+    }
+    int maxBytes = receipt.toBytes().length + MAX_COMPACT_PROOF_BYTES;
+    return exportReceipt(callContext, receipt)
+        .thenApply(file -> file.toBytes().length <= maxBytes ? file : compact);
+  }
+
+  private ReceiptFile createCompactFile(Receipt receipt) {
+    int clusterId = receipt.checkpoint().statement().clusterId();
+    return new ReceiptFile(
+        signing.networkId(),
+        receipt,
+        List.of(),
+        clusterId < genesis.getConfigurations().size()
+            ? null
+            : createCompactFile(getAdditionReceipt(clusterId)));
+  }
+
+  CompletableFuture<List<ConfigurationProof>> collectProofs(
+      CallContext callContext, Configuration trusted, long lastEpoch) {
+    return new ProofChain(trusted, lastEpoch).collectProofs(callContext);
+  }
+
   CompletableFuture<EquivocationProof> exportEvidence(
       CallContext callContext, Equivocation equivocation) {
     return proveConfiguration(
@@ -76,10 +112,18 @@ final class ProofExporter {
       long epoch,
       BiFunction<List<ConfigurationProof>, @Nullable ReceiptFile, T> createFile) {
     if (clusterId < genesis.getConfigurations().size()) {
-      return new ProofChain(genesis.getConfigurations().get(clusterId), epoch)
-          .collectProofs(callContext)
+      return collectProofs(callContext, genesis.getConfigurations().get(clusterId), epoch)
           .thenApply(proofs -> createFile.apply(proofs, null));
     }
+    Receipt additionReceipt = getAdditionReceipt(clusterId);
+    Configuration first = additionReceipt.findAddition(clusterId).orElseThrow().configuration();
+    return exportReceipt(callContext, additionReceipt)
+        .thenCombine(
+            collectProofs(callContext, first, epoch),
+            (addition, proofs) -> createFile.apply(proofs, addition));
+  }
+
+  private Receipt getAdditionReceipt(int clusterId) {
     ClusterRecord cluster = trustedState.getState().findCluster(clusterId);
     Receipt additionReceipt = cluster == null ? null : cluster.additionReceipt();
     if (additionReceipt == null) {
@@ -88,11 +132,7 @@ final class ProofExporter {
           "this connection has not verified the addition of clusterId=%d; export through a connection to that region without a pinned configuration"
               .formatted(clusterId));
     }
-    Configuration first = additionReceipt.findAddition(clusterId).orElseThrow().configuration();
-    return exportReceipt(callContext, additionReceipt)
-        .thenCombine(
-            new ProofChain(first, epoch).collectProofs(callContext),
-            (addition, proofs) -> createFile.apply(proofs, addition));
+    return additionReceipt;
   }
 
   private final class ProofChain implements FailoverCall.Exchange<Boolean> {

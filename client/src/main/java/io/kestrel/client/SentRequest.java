@@ -225,8 +225,9 @@ final class SentRequest {
 
   private void acceptReceipt(Receipt receipt) {
     if (isExactReceipt(receipt.range().entries())) {
+      RangeReceipt sharedProof = new RangeReceipt(receipt);
       for (int offset = 0; offset < submissions.size(); offset++) {
-        submissions.get(offset).finish(new Outcome.Saved(new TransferReceipt(receipt, offset)));
+        submissions.get(offset).finish(new Outcome.Saved(new TransferReceipt(sharedProof, offset)));
       }
       return;
     }

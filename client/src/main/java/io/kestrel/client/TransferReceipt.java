@@ -4,13 +4,12 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
-import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferLayout;
 
 /** The receipt of a recorded transfer. */
 public final class TransferReceipt extends EntryReceipt {
-  TransferReceipt(Receipt proof, int index) {
+  TransferReceipt(RangeReceipt proof, int index) {
     super(proof, index);
   }
 

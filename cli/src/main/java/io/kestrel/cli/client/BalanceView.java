@@ -1,13 +1,15 @@
 package io.kestrel.cli.client;
 
+import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.crypto.Hash;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** A certified balance as JSON shows it. */
 public record BalanceView(
-    long accountId,
+    @JsonSerialize(using = AccountNumberSerializer.class) long accountId,
     String balance,
     String currency,
     long endPosition,

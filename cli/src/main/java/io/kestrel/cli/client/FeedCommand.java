@@ -1,16 +1,13 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.FeedPages;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
-import io.kestrel.client.KestrelException;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.api.ErrorCode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +25,6 @@ import picocli.CommandLine.Option;
     },
     footer = "%nExample:%n  kestrel feed --from 1200 --follow --json")
 public final class FeedCommand implements Callable<Integer> {
-  /** After this long without entries, the feed says whether it is up to date. */
-  private static final Duration READ_TIMEOUT = Duration.ofMillis(250);
 
   @Option(
       names = "--from",
@@ -54,13 +49,13 @@ public final class FeedCommand implements Callable<Integer> {
       long endPosition = connection.await(connection.getReader().getCheckpoint()).size();
       try (Feed feed = openFeed(connection.getReader(), selectedBankId)) {
         while (true) {
-          List<TransferReceipt> entries = readEntries(connection, feed);
+          List<TransferReceipt> entries =
+              connection.await(FeedPages.readPage(feed, connection.getReader().getTimeout()));
           entries.stream()
               .map(TransferView::create)
               .forEach(view -> output.print(view, view.formatLine()));
           output.requireNoWriteError();
-          if (!follows
-              && (entries.isEmpty() || entries.getLast().getPosition() + 1 >= endPosition)) {
+          if (!follows && FeedPages.isLastPage(entries, endPosition)) {
             return ExitCode.OK;
           }
         }
@@ -70,26 +65,9 @@ public final class FeedCommand implements Callable<Integer> {
 
   private Feed openFeed(AccountReader reader, int selectedBankId) {
     return switch (reader) {
-      case BankClient bank -> bank.withTimeout(READ_TIMEOUT).openFeed(firstPosition);
+      case BankClient bank -> bank.withTimeout(FeedPages.READ_TIMEOUT).openFeed(firstPosition);
       case AuditorClient auditor ->
-          auditor.withTimeout(READ_TIMEOUT).openFeed(selectedBankId, firstPosition);
+          auditor.withTimeout(FeedPages.READ_TIMEOUT).openFeed(selectedBankId, firstPosition);
     };
-  }
-
-  /** Repeats the short read, while the feed is catching up, for the command's own timeout. */
-  private static List<TransferReceipt> readEntries(ProfileConnection connection, Feed feed) {
-    long remainingReadCount = connection.getReader().getTimeout().dividedBy(READ_TIMEOUT);
-    while (true) {
-      try {
-        return connection.await(feed.readNext());
-      } catch (CommandFailure failure) {
-        boolean isTimeout =
-            failure.getCause() instanceof KestrelException cause
-                && cause.getCode() == ErrorCode.DEADLINE_EXCEEDED;
-        if (!isTimeout || --remainingReadCount <= 0) {
-          throw failure;
-        }
-      }
-    }
   }
 }

@@ -14,6 +14,10 @@ public final class ProfileOptions {
       description = "The client profile. Default: the file that KESTREL_PROFILE names.")
   private @Nullable Path profileFile;
 
+  boolean hasProfile() {
+    return profileFile != null;
+  }
+
   public ClientProfile readProfile() {
     if (profileFile == null) {
       throw new InputException(

@@ -1,5 +1,6 @@
 package io.kestrel.cli.client;
 
+import io.kestrel.client.AccountReader;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
@@ -16,6 +17,16 @@ final class ReceiptFileOption {
       description = "Write a receipt that 'kestrel receipt verify' checks offline.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--self-contained",
+      description =
+          "Put every membership change in each receipt, so that the genesis alone verifies it.")
+  private boolean isSelfContained;
+
+  boolean isSelfContained() {
+    return isSelfContained;
+  }
+
   /** Finds the mistakes that it can before money moves. */
   void checkWritable() {
     Path directory = file == null ? null : file.toAbsolutePath().getParent();
@@ -23,15 +34,23 @@ final class ReceiptFileOption {
         && (directory == null
             || Files.isDirectory(file)
             || !Files.isDirectory(directory)
-            || !Files.isWritable(directory))) {
+            || !Files.isWritable(Files.exists(file) ? file : directory))) {
       throw new InputException(
-          "--receipt-file=" + file + ", expected a file in an existing, writable directory");
+          "--receipt-file=" + file + ", expected a writable file in an existing directory");
     }
   }
 
   void writeReceipt(ProfileConnection connection, TransferReceipt receipt) throws IOException {
     if (file != null) {
-      Files.write(file, connection.await(connection.getReader().exportReceipt(receipt)).toBytes());
+      AccountReader reader = connection.getReader();
+      Files.write(
+          file,
+          connection
+              .await(
+                  isSelfContained
+                      ? reader.exportReceipt(receipt)
+                      : reader.exportCompactReceipt(receipt))
+              .toBytes());
     }
   }
 }

@@ -1,12 +1,14 @@
 package io.kestrel.cli.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProofFiles;
+import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Issuer;
@@ -27,13 +29,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description = {
-      "Verify a receipt file against the genesis, with no network access.",
-      "The exit code is 0 if it is authentic, whatever the results of its transfers."
+      "Verify a receipt file against the genesis.",
+      "The exit code is 0 only if it is authentic and the money moved. With a profile, it connects"
+          + " if it needs new epochs or the signers' region is retired."
     },
     footer = "%nExample:%n  kestrel receipt verify payment.receipt --genesis genesis.toml")
 final class ReceiptVerifyCommand implements Callable<Integer> {
   /** {@code additionSigners} lists the regions that link an added {@code region} to the genesis. */
   record Result(
+      boolean isSettled,
       Hash networkId,
       String region,
       List<String> additionSigners,
@@ -52,21 +56,45 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
       description = "The network's genesis file. Default: that of the profile.")
   private @Nullable Path genesisFile;
 
+  @Option(
+      names = "--membership-directory",
+      paramLabel = "DIR",
+      description =
+          "Keeps verified epochs for later receipts. Default: the profile's state file with"
+              + " .membership appended.")
+  private @Nullable Path membershipDirectory;
+
+  @Mixin private TimeoutOption timeout;
   @Mixin private ProfileOptions profileOptions;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
+    ClientProfile profile =
+        genesisFile == null || profileOptions.hasProfile() ? profileOptions.readProfile() : null;
     Genesis genesis =
-        GenesisFile.read(
-            genesisFile != null ? genesisFile : profileOptions.readProfile().genesisFile());
-    Result result =
-        ProofFiles.verifyFile(
-            file, "a valid receipt", ReceiptFile::decode, proof -> verifyReceipt(genesis, proof));
+        GenesisFile.read(genesisFile != null ? genesisFile : requireNonNull(profile).genesisFile());
+    // KESTREL_PROFILE may name a profile of another network than --genesis.
+    if (genesisFile != null
+        && profile != null
+        && !GenesisFile.read(profile.genesisFile()).getNetworkId().equals(genesis.getNetworkId())) {
+      profile = null;
+    }
+    Result result;
+    try (ReceiptVerifier verifier =
+        new ReceiptVerifier(genesis, profile, membershipDirectory, timeout)) {
+      result =
+          ProofFiles.verifyFile(
+              file,
+              "a valid receipt",
+              ReceiptFile::decode,
+              proof -> createResult(proof, verifier.verifyFile(proof)));
+    }
     StringBuilder text =
         new StringBuilder(
-            "Valid: %d voters of %s (epoch %d) signed the ledger of %d entries with root %s"
+            "%s: %d voters of %s (epoch %d) signed the ledger of %d entries with root %s"
                 .formatted(
+                    result.isSettled ? "Valid" : "Not paid, although the receipt is authentic",
                     result.signatureCount,
                     result.region,
                     result.epoch,
@@ -75,25 +103,27 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
     text.append(ProofFiles.formatAdditionSigners(result.additionSigners));
     result.transfers.forEach(view -> text.append("\n  ").append(view.formatLine()));
     output.print(result, text.toString());
-    return ExitCode.OK;
+    return result.isSettled ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private static Result verifyReceipt(Genesis genesis, ReceiptFile receiptFile) {
+  private static Result createResult(ReceiptFile receiptFile, Issuer issuer) {
     Receipt receipt = receiptFile.receipt();
     Checkpoint checkpoint = receipt.checkpoint().statement();
-    SigningContext signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
-    Issuer issuer = receiptFile.verify(signing, genesis);
+    List<TransferReceipt> transfers =
+        EntryReceipt.listEntries(receipt).stream()
+            .filter(TransferReceipt.class::isInstance)
+            .map(TransferReceipt.class::cast)
+            .toList();
     return new Result(
-        genesis.getNetworkId(),
+        !transfers.isEmpty()
+            && transfers.stream().allMatch(transfer -> transfer.getResult() == ResultCode.OK),
+        receiptFile.networkId(),
         issuer.regionName(),
         issuer.listAdditionSigners(),
         checkpoint.epoch(),
         receipt.checkpoint().signatures().signatures().size(),
         checkpoint.size(),
         checkpoint.root(),
-        EntryReceipt.listEntries(receipt).stream()
-            .filter(TransferReceipt.class::isInstance)
-            .map(entry -> TransferView.create((TransferReceipt) entry))
-            .toList());
+        transfers.stream().map(TransferView::create).toList());
   }
 }

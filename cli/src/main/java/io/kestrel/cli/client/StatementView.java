@@ -1,12 +1,14 @@
 package io.kestrel.cli.client;
 
+import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.client.AccountStatement;
 import java.util.List;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** An account statement as JSON shows it. */
 public record StatementView(
-    long accountId,
+    @JsonSerialize(using = AccountNumberSerializer.class) long accountId,
     String currency,
     long firstPosition,
     long endPosition,

@@ -1,6 +1,7 @@
 package io.kestrel.cli.client;
 
 import io.kestrel.cli.common.Amounts;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.cli.file.FileOptions;
@@ -105,7 +106,9 @@ final class TransferSubmitCommand implements Callable<Integer> {
         return ExitCode.OK;
       }
       try (ProfileConnection connection = connectionOptions.openConnection()) {
-        return file.submit(connection.getBank(), output) ? ExitCode.OK : ExitCode.SOFTWARE;
+        return file.submit(connection.getBank(), receiptFile.isSelfContained(), output)
+            ? ExitCode.OK
+            : ExitCode.SOFTWARE;
       }
     }
   }
@@ -132,10 +135,21 @@ final class TransferSubmitCommand implements Callable<Integer> {
       output.print(
           OutcomeView.create(transfer.id(), outcome), formatOutcome(transfer.id(), outcome));
       if (outcome instanceof Outcome.Saved(TransferReceipt receipt)) {
-        receiptFile.writeReceipt(connection, receipt);
+        writeReceipt(connection, receipt);
         return receipt.getResult() == ResultCode.OK ? ExitCode.OK : ExitCode.SOFTWARE;
       }
       return ExitCode.SOFTWARE;
+    }
+  }
+
+  /** The outcome is final, so an error here must not change the exit code. */
+  private void writeReceipt(ProfileConnection connection, TransferReceipt receipt) {
+    try {
+      receiptFile.writeReceipt(connection, receipt);
+    } catch (IOException | CommandFailure exception) {
+      output.printProgress(
+          "warning: the transfer is saved, but its receipt file is not: %s; export it with 'kestrel transfer get --id %s --receipt-file FILE'"
+              .formatted(exception.getMessage(), receipt.getTransfer().id()));
     }
   }
 
@@ -167,8 +181,8 @@ final class TransferSubmitCommand implements Callable<Integer> {
           "Conflict: another transfer has this ID, at %s%nUse a new --id for a new transfer."
               .formatted(TransferView.create(receipt).formatLine());
       case Outcome.Refused(ErrorCode code, String detail) ->
-          "Refused, and not recorded (%s): %s"
-              .formatted(code.name().toLowerCase(Locale.ROOT), detail);
+          "Refused (%s): %s%nThis submission will never be recorded. To try again, repeat the command with --id %s"
+              .formatted(code.name().toLowerCase(Locale.ROOT), detail, transferId);
       case Outcome.Unknown(String detail) ->
           "Unknown: %s%nRepeat the command with --id %s".formatted(detail, transferId);
     };

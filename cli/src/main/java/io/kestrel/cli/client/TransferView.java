@@ -1,5 +1,6 @@
 package io.kestrel.cli.client;
 
+import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * A recorded transfer as commands print it.
@@ -22,14 +24,14 @@ public record TransferView(
     String time,
     int bankId,
     UUID transferId,
-    long payerAccount,
-    long payeeAccount,
+    @JsonSerialize(using = AccountNumberSerializer.class) long payerAccount,
+    @JsonSerialize(using = AccountNumberSerializer.class) long payeeAccount,
     String amount,
     String currency,
     String reference,
     String referenceHex,
     String result) {
-  private static final Pattern UNPRINTABLE = Pattern.compile("\\p{C}");
+  private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
 
   public static TransferView create(TransferReceipt receipt) {
     TransferEntry entry = receipt.getEntry();

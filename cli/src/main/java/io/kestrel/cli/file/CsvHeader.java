@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header row of a CSV file, which also decides the delimiter.
@@ -115,9 +117,26 @@ record CsvHeader(
   }
 
   /** Returns a cell without the space around it, or "" if the file or the row lacks it. */
-  String getCell(CSVRecord record, Column column) {
+  String getCell(List<String> cells, Column column) {
     Integer index = indexes.get(column);
-    return index == null || index >= record.size() ? "" : stripSpace(record.get(index));
+    return index == null || index >= cells.size() ? "" : stripSpace(cells.get(index));
+  }
+
+  /** Returns the column at {@code index}, or null if it has details such as a name. */
+  @Nullable Column findColumn(int index) {
+    return indexes.entrySet().stream()
+        .filter(entry -> entry.getValue() == index)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the cells that are not part of the transfer. */
+  List<String> listDetails(List<String> cells) {
+    return IntStream.range(0, cells.size())
+        .filter(index -> !indexes.containsValue(index))
+        .mapToObj(index -> stripSpace(cells.get(index)))
+        .toList();
   }
 
   /** Strips no-break spaces too, which arrive with text that is pasted into a cell. */

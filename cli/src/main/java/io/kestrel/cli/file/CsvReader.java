@@ -8,12 +8,14 @@ import io.kestrel.cli.file.CsvHeader.Column;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.config.InputException;
 import java.io.BufferedReader;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
@@ -25,48 +27,98 @@ import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the instructions of a CSV file. Columns that it does not know are never read. */
+/** Reads the instructions of a CSV file. Columns that it does not know are only hashed. */
 final class CsvReader {
   private static final int HEADER_SEARCH_CHARACTERS = 1 << 16;
   private static final Pattern REFERENCE =
       Pattern.compile("[ -~]{0," + Transfer.MAX_REFERENCE_BYTES + "}");
-  private static final long SPREADSHEET_NUMBER_LIMIT =
-      Math.powExact(10L, TransferIds.MAX_SPREADSHEET_DIGITS);
+  private static final UUID NO_ID = new UUID(0, 0);
 
-  private final @Nullable String batchName;
+  /** Remembers how the text ends, which the parser does not report. */
+  private static final class LastCharacterReader extends FilterReader {
+    private char lastCharacter;
+
+    LastCharacterReader(Reader input) {
+      super(input);
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int count = super.read(buffer, offset, length);
+      if (count > 0) {
+        lastCharacter = buffer[offset + count - 1];
+      }
+      return count;
+    }
+
+    boolean isLastCellTerminated() {
+      return lastCharacter == '\n' || lastCharacter == '\r' || lastCharacter == '"';
+    }
+  }
+
+  private final @Nullable NamedBatch batch;
   private final SpreadsheetAmounts.@Nullable Separator decimalSeparator;
+  private final boolean hasControlTotal;
 
-  /** With a batch name: how many rows had the content of the row with each first ID. */
-  private final TransferIdMap occurrenceCounts = new TransferIdMap();
-
-  CsvReader(@Nullable String batchName, SpreadsheetAmounts.@Nullable Separator decimalSeparator) {
-    this.batchName = batchName;
+  CsvReader(
+      @Nullable NamedBatch batch,
+      SpreadsheetAmounts.@Nullable Separator decimalSeparator,
+      boolean hasControlTotal) {
+    this.batch = batch;
     this.decimalSeparator = decimalSeparator;
+    this.hasControlTotal = hasControlTotal;
   }
 
   ResultWriter.Factory readInstructions(RecordLimitInputStream input, InstructionSpool spool)
       throws IOException {
-    Reader text = decodeText(input);
+    LastCharacterReader characters = new LastCharacterReader(decodeText(input));
+    Reader text = new BufferedReader(characters);
     CsvHeader header = readHeader(text);
+    CsvRowValidator validator = new CsvRowValidator(header, decimalSeparator);
     CSVParser parser = header.format().parse(text);
     Iterator<CSVRecord> records = parser.iterator();
+    CSVRecord lastRow = null;
+    int lastLine = 0;
     while (true) {
       input.startRecord();
       int line = Math.toIntExact(parser.getCurrentLineNumber() + 1);
-      try {
-        if (!records.hasNext()) {
-          return output -> new CsvResultWriter(output, header.format().getDelimiterString());
-        }
-      } catch (UncheckedIOException exception) {
-        throw spool.createFailure(
-            line,
-            "invalid CSV; check the row's quotes: "
-                + requireNonNull(exception.getCause()).getMessage());
+      if (!hasNextRecord(records, spool, line)) {
+        break;
       }
       CSVRecord record = records.next();
-      if (record.getRecordNumber() > header.recordNumber() && !isBlank(record)) {
-        spool.addInstruction(line, () -> parseRow(header, record, line));
+      List<String> cells = Arrays.asList(record.values());
+      if (record.getRecordNumber() <= header.recordNumber()) {
+        spool.runCheck(line, () -> validator.validateTitle(cells));
+      } else if (!isBlank(record)) {
+        spool.addInstruction(
+            line,
+            () -> {
+              validator.validateRow(cells);
+              return parseRow(header, cells, line);
+            });
+        lastRow = record;
+        lastLine = line;
       }
+    }
+    if (lastRow != null) {
+      List<String> cells = lastRow.toList();
+      boolean isTerminated =
+          lastRow.getRecordNumber() < parser.getRecordNumber() || characters.isLastCellTerminated();
+      spool.runCheck(
+          lastLine, () -> validator.validateLastRow(cells, isTerminated, hasControlTotal));
+    }
+    return output -> new CsvResultWriter(output, header.format().getDelimiterString());
+  }
+
+  private static boolean hasNextRecord(
+      Iterator<CSVRecord> records, InstructionSpool spool, int line) {
+    try {
+      return records.hasNext();
+    } catch (UncheckedIOException exception) {
+      throw spool.createFailure(
+          line,
+          "invalid CSV; check the row's quotes: "
+              + requireNonNull(exception.getCause()).getMessage());
     }
   }
 
@@ -77,9 +129,8 @@ final class CsvReader {
             .setInputStream(input)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
-    return new BufferedReader(
-        new InputStreamReader(
-            bytes, bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : UTF_8));
+    return new InputStreamReader(
+        bytes, bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : UTF_8);
   }
 
   private CsvHeader readHeader(Reader text) throws IOException {
@@ -87,11 +138,11 @@ final class CsvReader {
     text.mark(prefix.length + 1);
     CsvHeader header = CsvHeader.findHeader(new String(prefix, 0, IOUtils.read(text, prefix)));
     text.reset();
-    if (header.hasColumn(Column.ID) && batchName != null) {
+    if (header.hasColumn(Column.ID) && batch != null) {
       throw new InputException(
           "the file has an id column, which identifies its rows; omit --batch");
     }
-    if (!header.hasColumn(Column.ID) && batchName == null) {
+    if (!header.hasColumn(Column.ID) && batch == null) {
       throw new InputException(
           "the header has no id column, which keeps a repeated run from paying twice; add one with"
               + " a value that is unique for the bank, or name this payment run with --batch, such"
@@ -109,54 +160,40 @@ final class CsvReader {
     return true;
   }
 
-  private Instruction parseRow(CsvHeader header, CSVRecord record, int line) {
-    // Even an empty extra cell may mean that an unquoted 1,000.00 has shifted the row.
-    if (record.size() > header.names().size()) {
-      throw new IllegalArgumentException(
-          "the row has %d cells, expected the header's %d; quote a value that contains the delimiter, or remove the extra cell"
-              .formatted(record.size(), header.names().size()));
-    }
-    long payerAccount = FieldParser.parseAccount("from", header.getCell(record, Column.FROM));
-    long payeeAccount = FieldParser.parseAccount("to", header.getCell(record, Column.TO));
-    String currency =
-        FieldParser.parseCurrency("currency", header.getCell(record, Column.CURRENCY));
+  private Instruction parseRow(CsvHeader header, List<String> cells, int line) {
+    long payerAccount = FieldParser.parseAccount("from", header.getCell(cells, Column.FROM));
+    long payeeAccount = FieldParser.parseAccount("to", header.getCell(cells, Column.TO));
+    String currency = FieldParser.parseCurrency("currency", header.getCell(cells, Column.CURRENCY));
     long amount =
         SpreadsheetAmounts.parseAmount(
-            header.getCell(record, Column.AMOUNT), currency, decimalSeparator);
-    String reference = header.getCell(record, Column.LEDGER_REFERENCE);
+            header.getCell(cells, Column.AMOUNT), currency, decimalSeparator);
+    String reference = header.getCell(cells, Column.LEDGER_REFERENCE);
     if (!REFERENCE.matcher(reference).matches()) {
       throw FieldParser.createError(
           "ledger_reference",
           reference,
           "at most %d printable ASCII characters".formatted(Transfer.MAX_REFERENCE_BYTES));
     }
-    String idText = header.getCell(record, Column.ID);
-    UUID id =
-        batchName == null
-            ? TransferIds.deriveFromColumn(idText)
-            : deriveBatchId(batchName, payerAccount, payeeAccount, amount, currency);
+    String idText = header.getCell(cells, Column.ID);
+    Transfer content =
+        new Transfer(
+            NO_ID, payerAccount, payeeAccount, amount, currency, reference.getBytes(US_ASCII));
+    if (batch != null) {
+      return batch.addRow(line, content, header.listDetails(cells));
+    }
+    UUID id = TransferIds.deriveFromColumn(idText);
+    UUID aliasId = TransferIds.findAlias(idText);
     return new Instruction(
         line,
-        new Transfer(
-            id, payerAccount, payeeAccount, amount, currency, reference.getBytes(US_ASCII)),
-        List.of(idText));
+        TransferIds.replaceId(content, id),
+        List.of(idText),
+        FileTag.hashDetails(selectSalt(id, aliasId), header.listDetails(cells)),
+        0,
+        aliasId == null ? null : TransferIds.replaceId(content, aliasId));
   }
 
-  /** Numbers identical rows, so each is paid once and their order in the file does not matter. */
-  private UUID deriveBatchId(
-      String name, long payerAccount, long payeeAccount, long amount, String currency) {
-    if (Math.max(amount, Math.max(payerAccount, payeeAccount)) >= SPREADSHEET_NUMBER_LIMIT) {
-      throw new IllegalArgumentException(
-          "an account or the amount has over %d digits, which a spreadsheet would round into a new payment; use an id column instead of --batch"
-              .formatted(TransferIds.MAX_SPREADSHEET_DIGITS));
-    }
-    UUID firstId =
-        TransferIds.deriveFromBatch(name, payerAccount, payeeAccount, amount, currency, 1);
-    int occurrence = occurrenceCounts.getValue(firstId) + 1;
-    occurrenceCounts.putValue(firstId, occurrence);
-    return occurrence == 1
-        ? firstId
-        : TransferIds.deriveFromBatch(
-            name, payerAccount, payeeAccount, amount, currency, occurrence);
+  /** Both spellings of a UUID must give the same details hash. */
+  private static UUID selectSalt(UUID id, @Nullable UUID aliasId) {
+    return aliasId != null && aliasId.compareTo(id) < 0 ? aliasId : id;
   }
 }

@@ -5,13 +5,13 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Parses the fields that both file formats have. Errors are IllegalArgumentExceptions. */
-final class FieldParser {
+public final class FieldParser {
   private static final Pattern ACCOUNT = Pattern.compile("0*[0-9]{1,19}");
   private static final int MAX_QUOTED_LENGTH = 70;
 
   private FieldParser() {}
 
-  static long parseAccount(String name, String text) {
+  public static long parseAccount(String name, String text) {
     if (!ACCOUNT.matcher(text).matches() || Long.parseUnsignedLong(text) < 0) {
       throw createError(name, text, "a ledger account number in plain digits");
     }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.file;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -42,6 +43,12 @@ public final class FileOptions {
       paramLabel = "point|comma",
       description = "For CSV with amounts that can be read in two ways, such as 1,000.")
   SpreadsheetAmounts.@Nullable Separator decimalSeparator;
+
+  @Option(
+      names = "--control-total",
+      paramLabel = "DECIMAL",
+      description = "The expected sum of all amounts, whatever their currency, such as 1362.45.")
+  @Nullable BigDecimal controlTotal;
 
   @Option(
       names = "--dry-run",

@@ -5,23 +5,52 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One row or transaction of a payment file.
  *
  * @param line where it starts in the file, from 1
+ * @param transfer as the file states it, without a {@link FileTag}
  * @param identifiers the file's own names for it, which the result repeats and the ledger never
  *     sees
+ * @param detailsHash from {@link FileTag#hashDetails}
+ * @param earliestMillis an entry with an earlier chain time cannot be this payment
+ * @param alias the same payment under the ID that another form of the file would give it
  */
-record Instruction(int line, Transfer transfer, List<String> identifiers) implements Encodable {
-  private static final int MAX_IDENTIFIER_COUNT = 4;
+record Instruction(
+    int line,
+    Transfer transfer,
+    List<String> identifiers,
+    long detailsHash,
+    long earliestMillis,
+    @Nullable Transfer alias)
+    implements Encodable {
+  private static final int PACS_IDENTIFIER_COUNT = 4;
   private static final int MAX_IDENTIFIER_BYTES = 256;
+
+  /** Creates an instruction without details, settlement date or alias. */
+  Instruction(int line, Transfer transfer, List<String> identifiers) {
+    this(line, transfer, identifiers, FileTag.NO_DETAILS, 0, null);
+  }
 
   static Instruction decode(ByteReader reader) {
     return new Instruction(
         reader.readInt(),
         Transfer.decode(reader),
-        reader.readList(MAX_IDENTIFIER_COUNT, element -> element.readString(MAX_IDENTIFIER_BYTES)));
+        reader.readList(PACS_IDENTIFIER_COUNT, element -> element.readString(MAX_IDENTIFIER_BYTES)),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readBoolean() ? Transfer.decode(reader) : null);
+  }
+
+  boolean isCsvRow() {
+    return identifiers.size() != PACS_IDENTIFIER_COUNT;
+  }
+
+  /** Returns false for a row with a {@code ledger_reference}, which is recorded unchanged. */
+  boolean acceptsTag() {
+    return !isCsvRow() || transfer.reference().length == 0;
   }
 
   @Override
@@ -29,5 +58,6 @@ record Instruction(int line, Transfer transfer, List<String> identifiers) implem
     writer.writeInt(line).write(transfer);
     writer.writeList(
         identifiers.stream().<Encodable>map(text -> element -> element.writeString(text)).toList());
+    writer.writeLong(detailsHash).writeLong(earliestMillis).writeOptional(alias);
   }
 }

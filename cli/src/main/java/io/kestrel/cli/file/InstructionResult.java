@@ -2,7 +2,6 @@ package io.kestrel.cli.file;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import java.time.Instant;
 import java.util.Locale;
@@ -13,16 +12,20 @@ import org.jspecify.annotations.Nullable;
  * What became of an instruction.
  *
  * @param receipt the entry that has the transfer ID; for a conflict that is the other transfer's
+ * @param match what that entry is to the instruction
  * @param receiptFileName empty unless a receipt file was written
  */
 record InstructionResult(
     Instruction instruction,
     Status status,
     @Nullable TransferReceipt receipt,
+    PaymentMatcher.@Nullable Match match,
     String receiptFileName,
     String detail) {
   enum Status {
     SETTLED,
+    /** The money moved before this run. */
+    ALREADY_SETTLED,
     FAILED,
     CONFLICT,
     /**
@@ -37,33 +40,65 @@ record InstructionResult(
     }
   }
 
-  /** Returns the result for {@code outcome}, which is null if the instruction was not sent. */
-  static InstructionResult create(
-      Instruction instruction, @Nullable Outcome outcome, String receiptFileName) {
-    return switch (outcome) {
-      case Outcome.Saved(TransferReceipt receipt) when receipt.getResult() == ResultCode.OK ->
-          new InstructionResult(instruction, Status.SETTLED, receipt, receiptFileName, "");
-      case Outcome.Saved(TransferReceipt receipt) ->
-          new InstructionResult(
-              instruction, Status.FAILED, receipt, receiptFileName, receipt.getResult().getName());
-      case Outcome.Conflict(TransferReceipt receipt) ->
-          new InstructionResult(
-              instruction,
-              Status.CONFLICT,
-              receipt,
-              "",
-              "the ID is recorded with other content at position " + receipt.getPosition());
-      case Outcome.Refused(ErrorCode code, String detail) ->
-          createPending(
-              instruction,
-              "refused (%s): %s".formatted(code.name().toLowerCase(Locale.ROOT), detail));
-      case Outcome.Unknown(String detail) -> createPending(instruction, "unknown: " + detail);
-      case null -> createPending(instruction, "not sent");
-    };
+  /** {@code isEarlier} says that {@code receipt} was not recorded by this run. */
+  static InstructionResult createRecorded(
+      Instruction instruction,
+      TransferReceipt receipt,
+      PaymentMatcher.Match match,
+      boolean isEarlier) {
+    if (match == PaymentMatcher.Match.OTHER_PAYMENT) {
+      return new InstructionResult(
+          instruction,
+          Status.CONFLICT,
+          receipt,
+          match,
+          "",
+          "the ID is recorded with other content at position %d, on %s"
+              .formatted(receipt.getPosition(), getChainTime(receipt)));
+    }
+    if (receipt.getResult() != ResultCode.OK) {
+      return new InstructionResult(
+          instruction, Status.FAILED, receipt, match, "", receipt.getResult().getName());
+    }
+    if (!isEarlier) {
+      return new InstructionResult(instruction, Status.SETTLED, receipt, match, "", "");
+    }
+    String source = match == PaymentMatcher.Match.OTHER_FILE ? "another file" : "an earlier run";
+    return new InstructionResult(
+        instruction,
+        Status.ALREADY_SETTLED,
+        receipt,
+        match,
+        "",
+        "paid on " + getChainTime(receipt) + " by " + source);
   }
 
-  private static InstructionResult createPending(Instruction instruction, String detail) {
-    return new InstructionResult(instruction, Status.PENDING, null, "", detail);
+  static InstructionResult createBatchConflict(Instruction instruction) {
+    return new InstructionResult(
+        instruction,
+        Status.CONFLICT,
+        null,
+        null,
+        "",
+        "not sent: the --batch name has a row that this file lacks or that is still pending, so"
+            + " this row may be an edited copy");
+  }
+
+  /** {@code outcome} is null if the instruction was not sent. */
+  static InstructionResult createPending(Instruction instruction, @Nullable Outcome outcome) {
+    String detail =
+        switch (outcome) {
+          case Outcome.Refused refused ->
+              "refused (%s): %s"
+                  .formatted(refused.code().name().toLowerCase(Locale.ROOT), refused.detail());
+          case Outcome.Unknown unknown -> "unknown: " + unknown.detail();
+          case null, default -> "not sent";
+        };
+    return new InstructionResult(instruction, Status.PENDING, null, null, "", detail);
+  }
+
+  InstructionResult withReceiptFileName(String name) {
+    return new InstructionResult(instruction, status, receipt, match, name, detail);
   }
 
   /** Returns the receipt if it is that of the instruction's own transfer. */

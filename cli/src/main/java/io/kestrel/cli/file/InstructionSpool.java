@@ -1,5 +1,7 @@
 package io.kestrel.cli.file;
 
+import io.kestrel.cli.common.Amounts;
+import io.kestrel.client.BankClient;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.transfer.Transfer;
@@ -10,12 +12,16 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +43,15 @@ final class InstructionSpool implements Closeable {
   private final DataOutputStream output =
       new DataOutputStream(
           new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
-  private final DataInputStream input =
-      new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
+  private DataInputStream input = new DataInputStream(InputStream.nullInputStream());
   private final ByteWriter encoder = new ByteWriter();
   private final TransferIdMap linesById = new TransferIdMap();
   private final List<String> errors = new ArrayList<>();
+  private final TransferIdMap linesByAlias = new TransferIdMap();
+  private final SortedMap<String, BigDecimal> totals = new TreeMap<>();
   private int instructionCount;
+  private int readCount;
+  private long fileHash;
 
   InstructionSpool() throws IOException {}
 
@@ -55,29 +64,50 @@ final class InstructionSpool implements Closeable {
       throw createFailure(
           line, "the file has over %d transfers; split it".formatted(MAX_INSTRUCTION_COUNT));
     }
+    if (runCheck(line, () -> encodeInstruction(parser.get()))) {
+      output.writeShort(encoder.getSize());
+      output.write(encoder.getBuffer(), 0, encoder.getSize());
+      instructionCount++;
+    }
+  }
+
+  /** Returns whether {@code check} passed, and notes its IllegalArgumentException as an error. */
+  boolean runCheck(int line, Runnable check) {
     try {
-      Instruction instruction = parser.get();
-      validateTransfer(line, instruction.transfer());
-      encoder.reset().write(instruction);
+      check.run();
+      return true;
     } catch (IllegalArgumentException exception) {
       if (errors.size() == MAX_ERROR_COUNT) {
         throw createFailure(line, "more errors follow");
       }
       addError(line, exception.getMessage());
-      return;
+      return false;
     }
-    output.writeShort(encoder.getSize());
-    output.write(encoder.getBuffer(), 0, encoder.getSize());
-    instructionCount++;
   }
 
-  private void validateTransfer(int line, Transfer transfer) {
+  private void encodeInstruction(Instruction instruction) {
+    Transfer transfer = instruction.transfer();
+    validateTransfer(instruction.line(), transfer, instruction.alias());
+    encoder.reset().write(instruction);
+    fileHash = FileTag.addToFileHash(fileHash, transfer.id());
+    totals.merge(
+        transfer.currency(),
+        BigDecimal.valueOf(transfer.amount(), Amounts.getDecimalCount(transfer.currency())),
+        BigDecimal::add);
+  }
+
+  private void validateTransfer(int line, Transfer transfer, @Nullable Transfer alias) {
     if (transfer.payerAccount() == transfer.payeeAccount()) {
       throw new IllegalArgumentException(
           "payer and payee are both account %d, expected two accounts"
               .formatted(transfer.payerAccount()));
     }
-    int earlierLine = linesById.putValue(transfer.id(), line);
+    int earlierLine =
+        Math.max(linesById.putValue(transfer.id(), line), linesByAlias.getValue(transfer.id()));
+    if (alias != null) {
+      earlierLine = Math.max(earlierLine, linesById.getValue(alias.id()));
+      linesByAlias.putValue(alias.id(), line);
+    }
     if (earlierLine != TransferIdMap.ABSENT) {
       throw new IllegalArgumentException(
           "the ID is that of line %d; remove the copy, or give it its own ID to pay both"
@@ -92,7 +122,9 @@ final class InstructionSpool implements Closeable {
   }
 
   private void addError(int line, @Nullable String message) {
-    errors.add("line %d: %s".formatted(line, String.valueOf(message).replaceAll("\\p{C}", "?")));
+    errors.add(
+        "line %d: %s"
+            .formatted(line, String.valueOf(message).replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?")));
   }
 
   /** Throws {@link InputException} with the errors so far, if there are any. */
@@ -106,7 +138,21 @@ final class InstructionSpool implements Closeable {
     return instructionCount;
   }
 
-  /** Ends the writing, and goes to the first instruction. */
+  long getFileHash() {
+    return fileHash;
+  }
+
+  /** Returns the sum of the amounts in each currency. */
+  SortedMap<String, BigDecimal> getTotals() {
+    return totals;
+  }
+
+  /** Returns the sum of all amounts, whatever their currency. */
+  BigDecimal computeControlTotal() {
+    return totals.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+
+  /** Ends the writing, and goes to the first instruction. It may be called again. */
   void startReading() throws IOException {
     requireNoErrors();
     if (instructionCount == 0) {
@@ -114,9 +160,27 @@ final class InstructionSpool implements Closeable {
     }
     output.flush();
     channel.position(0);
+    input =
+        new DataInputStream(
+            new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
+    readCount = 0;
+  }
+
+  boolean hasUnreadInstructions() {
+    return readCount < instructionCount;
+  }
+
+  /** Reads as many instructions as one look-up takes. */
+  List<Instruction> readPage() throws IOException {
+    List<Instruction> page = new ArrayList<>();
+    while (hasUnreadInstructions() && page.size() < BankClient.MAX_LOOKUP_COUNT) {
+      page.add(readInstruction());
+    }
+    return page;
   }
 
   Instruction readInstruction() throws IOException {
+    readCount++;
     return ByteReader.decode(input.readNBytes(input.readUnsignedShort()), Instruction::decode);
   }
 

@@ -16,11 +16,39 @@ import javax.xml.stream.util.StreamReaderDelegate;
 final class MessageStreamReader extends StreamReaderDelegate {
   /** JAXB keeps the last of repeated elements, where another system may have checked the first. */
   private static final Set<String> UNREPEATABLE_SUBTREES =
-      Set.of("PmtId", "IntrBkSttlmAmt", "IntrBkSttlmDt", "DbtrAgtAcct", "CdtrAgtAcct");
+      Set.of(
+          "PmtId",
+          "IntrBkSttlmAmt",
+          "IntrBkSttlmDt",
+          "DbtrAgtAcct",
+          "CdtrAgtAcct",
+          "SttlmInf",
+          "NbOfTxs",
+          "CtrlSum",
+          "TtlIntrBkSttlmAmt");
+
+  /** What tells two payments apart, and stays the same in a resend. */
+  private static final Set<String> DETAIL_SUBTREES =
+      Set.of(
+          "UltmtDbtr",
+          "InitgPty",
+          "Dbtr",
+          "DbtrAcct",
+          "DbtrAgt",
+          "CdtrAgt",
+          "Cdtr",
+          "CdtrAcct",
+          "UltmtCdtr",
+          "InstdAmt",
+          "Purp",
+          "RltdRmtInf",
+          "RmtInf");
 
   private final String namespace;
   private final List<String> path = new ArrayList<>();
   private final Set<List<String>> seenPaths = new HashSet<>();
+  private final StringBuilder elementText = new StringBuilder();
+  private final List<String> details = new ArrayList<>();
 
   MessageStreamReader(InputStream input, String namespace) throws XMLStreamException {
     super(createFactory().createXMLStreamReader(input));
@@ -38,7 +66,13 @@ final class MessageStreamReader extends StreamReaderDelegate {
   void startRecord() {
     path.clear();
     seenPaths.clear();
+    details.clear();
     path.add(getLocalName());
+  }
+
+  /** Returns the last record's parties and remittance data, each value after its subtree's name. */
+  List<String> getDetails() {
+    return details;
   }
 
   /** Moves to the next start tag from the current event on, and returns false if there is none. */
@@ -60,12 +94,21 @@ final class MessageStreamReader extends StreamReaderDelegate {
       throw new XMLStreamException("the file has a DOCTYPE, which ISO 20022 forbids; remove it");
     }
     if (event == START_ELEMENT && !path.isEmpty()) {
+      elementText.setLength(0);
       path.add(getLocalName());
       if (UNREPEATABLE_SUBTREES.contains(path.get(1)) && !seenPaths.add(List.copyOf(path))) {
         throw new XMLStreamException(String.join("/", path) + " occurs twice, expected once");
       }
     } else if (event == END_ELEMENT && !path.isEmpty()) {
+      if (path.size() > 1
+          && DETAIL_SUBTREES.contains(path.get(1))
+          && !elementText.toString().isBlank()) {
+        details.add(path.get(1) + elementText);
+      }
+      elementText.setLength(0);
       path.removeLast();
+    } else if ((event == CHARACTERS || event == CDATA) && !path.isEmpty()) {
+      elementText.append(getText());
     }
     return event;
   }

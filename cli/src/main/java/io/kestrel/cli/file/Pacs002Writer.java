@@ -71,7 +71,7 @@ final class Pacs002Writer implements ResultWriter {
             .setOrgnlUETR(omitIfEmpty(identifiers.get(3)))
             .setTxSts(
                 switch (result.status()) {
-                  case SETTLED -> "ACSC";
+                  case SETTLED, ALREADY_SETTLED -> "ACSC";
                   case FAILED, CONFLICT -> "RJCT";
                   case PENDING -> "PDNG";
                 });
@@ -98,6 +98,9 @@ final class Pacs002Writer implements ResultWriter {
       reason.setRsn(
           new StatusReason6Choice()
               .setCd(getReasonCode(requireNonNull(result.receipt()).getResult())));
+    }
+    if (result.status() == InstructionResult.Status.ALREADY_SETTLED) {
+      reason.addAddtlInf(result.status().getName());
     }
     if (!result.detail().isEmpty()) {
       // A refusal quotes a replica, whose text may hold characters that XML forbids.

@@ -7,6 +7,7 @@ import com.prowidesoftware.swift.model.mx.dic.CashAccount38;
 import com.prowidesoftware.swift.model.mx.dic.CreditTransferTransaction39;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader93;
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
+import com.prowidesoftware.swift.model.mx.dic.SettlementMethod1Code;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.protocol.transfer.Transfer;
@@ -15,18 +16,22 @@ import jakarta.xml.bind.JAXBException;
 import jakarta.xml.bind.Unmarshaller;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Clock;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an FI-to-FI customer credit transfer, one transaction at a time. The ledger settles between
- * the agents' accounts, so the customers, their accounts and the remittance text are not used.
+ * the agents' accounts, so the customers, their accounts and the remittance text are only hashed.
  */
 final class Pacs008Reader {
   static final String MESSAGE_NAME = "pacs.008.001.08";
@@ -34,14 +39,20 @@ final class Pacs008Reader {
   private static final String NAMESPACE = NAMESPACE_PREFIX + MESSAGE_NAME;
   private static final int MAX_IDENTIFIER_LENGTH = 35;
   private static final ZoneOffset EARLIEST_TIME_ZONE = ZoneOffset.ofHours(14);
+  private static final int UETR_VERSION = 4;
+  private static final int UETR_VARIANT = 2;
+
+  /** With COVE and INGA the money moves outside the receiver of the message. */
+  private static final Set<SettlementMethod1Code> SETTLEMENT_METHODS =
+      Set.of(SettlementMethod1Code.CLRG, SettlementMethod1Code.INDA);
 
   private final RecordLimitInputStream input;
   private final InstructionSpool spool;
-  private final LocalDate currentDate = LocalDate.now(EARLIEST_TIME_ZONE);
-  private BigDecimal amountSum = BigDecimal.ZERO;
+  private final Clock clock;
   private int line = 1;
 
-  Pacs008Reader(RecordLimitInputStream input, InstructionSpool spool) {
+  Pacs008Reader(RecordLimitInputStream input, InstructionSpool spool, Clock clock) {
+    this.clock = clock;
     this.input = input;
     this.spool = spool;
   }
@@ -71,26 +82,24 @@ final class Pacs008Reader {
     int headerLine = line;
     GroupHeader93 header = readRecord(reader, unmarshaller, GroupHeader93.class);
     String messageId = parseIdentifier("MsgId", header.getMsgId(), true);
-    validateDate(header.getIntrBkSttlmDt());
+    spool.runCheck(headerLine, () -> validateDate(header.getIntrBkSttlmDt()));
+    spool.runCheck(headerLine, () -> validateSettlementMethod(header));
     while (findElement(reader)) {
-      if (reader.getLocalName().equals("Document")) {
+      if (Set.of("Document", "GrpHdr").contains(reader.getLocalName())) {
         throw new IllegalArgumentException(
-            "a second Document starts, expected one message in a file");
+            "a second %s starts, expected one message in a file".formatted(reader.getLocalName()));
       }
       if (reader.getLocalName().equals("CdtTrfTxInf")) {
         CreditTransferTransaction39 transaction =
             readRecord(reader, unmarshaller, CreditTransferTransaction39.class);
-        spool.addInstruction(line, () -> parseTransaction(transaction));
+        spool.addInstruction(
+            line, () -> parseTransaction(header, transaction, reader.getDetails()));
       } else {
         reader.next();
       }
     }
     spool.requireNoErrors();
-    try {
-      validateTotals(header);
-    } catch (IllegalArgumentException exception) {
-      throw spool.createFailure(headerLine, exception.getMessage());
-    }
+    spool.runCheck(headerLine, () -> validateTotals(header));
     return messageId;
   }
 
@@ -129,7 +138,8 @@ final class Pacs008Reader {
     return unmarshaller.unmarshal(reader, type).getValue();
   }
 
-  private Instruction parseTransaction(CreditTransferTransaction39 transaction) {
+  private Instruction parseTransaction(
+      GroupHeader93 header, CreditTransferTransaction39 transaction, List<String> partyDetails) {
     PaymentIdentification7 identification =
         requireNonNullElse(transaction.getPmtId(), new PaymentIdentification7());
     String instructionId = parseIdentifier("PmtId/InstrId", identification.getInstrId(), false);
@@ -142,7 +152,18 @@ final class Pacs008Reader {
     }
     UUID id =
         uetr.isEmpty() ? TransferIds.deriveFromTransactionId(transactionId) : UUID.fromString(uetr);
+    if (!uetr.isEmpty() && (id.version() != UETR_VERSION || id.variant() != UETR_VARIANT)) {
+      throw FieldParser.createError(
+          "PmtId/UETR",
+          uetr,
+          "a version 4 UUID; before you replace it, check with 'transfer get --id' that it is not"
+              + " paid");
+    }
     validateDate(transaction.getIntrBkSttlmDt());
+    LocalDate date =
+        transaction.getIntrBkSttlmDt() != null
+            ? transaction.getIntrBkSttlmDt()
+            : header.getIntrBkSttlmDt();
     ActiveCurrencyAndAmount amount = transaction.getIntrBkSttlmAmt();
     if (amount == null || amount.getValue() == null) {
       throw FieldParser.createError("IntrBkSttlmAmt", "", "an amount such as 12.50");
@@ -156,11 +177,38 @@ final class Pacs008Reader {
             Amounts.parse(amount.getValue().toString(), currency),
             currency,
             TransferIds.deriveReference(id, endToEndId));
-    amountSum = amountSum.add(amount.getValue());
+    // The salt is the same with and without the UETR.
+    UUID salt = transactionId.isEmpty() ? id : TransferIds.deriveFromTransactionId(transactionId);
+    List<String> details = new ArrayList<>(partyDetails);
+    details.add(Objects.toString(date, ""));
     return new Instruction(
         line,
         transfer,
-        List.of(instructionId, endToEndId, transactionId, uetr.toLowerCase(Locale.ROOT)));
+        List.of(instructionId, endToEndId, transactionId, uetr.toLowerCase(Locale.ROOT)),
+        FileTag.hashDetails(salt, details),
+        date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli(),
+        salt.equals(id)
+            ? null
+            : new Transfer(
+                salt,
+                transfer.payerAccount(),
+                transfer.payeeAccount(),
+                transfer.amount(),
+                currency,
+                TransferIds.deriveReference(salt, endToEndId)));
+  }
+
+  private static void validateSettlementMethod(GroupHeader93 header) {
+    if (header.getSttlmInf() == null) {
+      return;
+    }
+    SettlementMethod1Code method = header.getSttlmInf().getSttlmMtd();
+    if (method == null || !SETTLEMENT_METHODS.contains(method)) {
+      throw FieldParser.createError(
+          "SttlmInf/SttlmMtd",
+          Objects.toString(method, ""),
+          "CLRG or INDA, since another method settles the payment outside this ledger too");
+    }
   }
 
   private static long parseAccount(String name, @Nullable CashAccount38 account) {
@@ -183,11 +231,12 @@ final class Pacs008Reader {
   }
 
   private void validateDate(@Nullable LocalDate settlementDate) {
-    if (settlementDate != null && settlementDate.isAfter(currentDate)) {
+    if (settlementDate != null && settlementDate.isAfter(LocalDate.now(clock))) {
       throw FieldParser.createError(
           "IntrBkSttlmDt",
           settlementDate.toString(),
-          "no future date, since the ledger settles at once; submit the file on that date");
+          "no future date, since the ledger settles at once; submit the file on that date (today is %s in the time zone %s, which TZ sets)"
+              .formatted(LocalDate.now(clock), clock.getZone()));
     }
   }
 
@@ -201,11 +250,19 @@ final class Pacs008Reader {
     }
     validateSum("CtrlSum", header.getCtrlSum());
     if (header.getTtlIntrBkSttlmAmt() != null) {
+      String currency = stripText(header.getTtlIntrBkSttlmAmt().getCcy());
+      if (!spool.getTotals().keySet().stream().allMatch(currency::equalsIgnoreCase)) {
+        throw FieldParser.createError(
+            "TtlIntrBkSttlmAmt/@Ccy",
+            currency,
+            "the currency of every transaction; they have " + spool.getTotals().keySet());
+      }
       validateSum("TtlIntrBkSttlmAmt", header.getTtlIntrBkSttlmAmt().getValue());
     }
   }
 
   private void validateSum(String name, @Nullable BigDecimal statedSum) {
+    BigDecimal amountSum = spool.computeControlTotal();
     if (statedSum != null && statedSum.compareTo(amountSum) != 0) {
       throw FieldParser.createError(
           name, statedSum.toString(), "the sum of the amounts, " + amountSum.toPlainString());

@@ -1,31 +1,27 @@
 package io.kestrel.cli.file;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.cli.common.Amounts;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.client.BankClient;
-import io.kestrel.client.Outcome;
-import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.config.InputException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Clock;
+import java.time.ZoneId;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FilenameUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A payment file that has been validated to its end, and may be submitted once. */
 public final class PaymentFile implements Closeable {
@@ -37,16 +33,19 @@ public final class PaymentFile implements Closeable {
   private final FileOptions options;
   private final Path resultFile;
   private final InstructionSpool spool;
+  private final @Nullable NamedBatch batch;
   private final ResultWriter.Factory writerFactory;
 
   private PaymentFile(
       FileOptions options,
       Path resultFile,
       InstructionSpool spool,
+      @Nullable NamedBatch batch,
       ResultWriter.Factory writerFactory) {
     this.options = options;
     this.resultFile = resultFile;
     this.spool = spool;
+    this.batch = batch;
     this.writerFactory = writerFactory;
   }
 
@@ -67,20 +66,32 @@ public final class PaymentFile implements Closeable {
           "--batch=\"%s\", expected a name of printable ASCII characters, such as payroll-2027-01"
               .formatted(options.batchName));
     }
+    NamedBatch batch = options.batchName == null ? null : new NamedBatch(options.batchName);
     InstructionSpool spool = new InstructionSpool();
     try (RecordLimitInputStream input = new RecordLimitInputStream(Files.newInputStream(file))) {
       ResultWriter.Factory writerFactory =
           isXml
-              ? new Pacs008Reader(input, spool).readInstructions()
-              : new CsvReader(options.batchName, options.decimalSeparator)
+              ? new Pacs008Reader(input, spool, Clock.system(ZoneId.systemDefault()))
+                  .readInstructions()
+              : new CsvReader(batch, options.decimalSeparator, options.controlTotal != null)
                   .readInstructions(input, spool);
       spool.startReading();
+      if (options.controlTotal != null
+          && options.controlTotal.compareTo(spool.computeControlTotal()) != 0) {
+        throw new InputException(
+            "the amounts sum to %s, expected --control-total=%s"
+                .formatted(spool.computeControlTotal().toPlainString(), options.controlTotal));
+      }
       Path defaultResultFile =
           Path.of(
               FilenameUtils.removeExtension(file.toString())
                   + (isXml ? ".result.xml" : ".result.csv"));
       return new PaymentFile(
-          options, requireNonNullElse(options.resultFile, defaultResultFile), spool, writerFactory);
+          options,
+          requireNonNullElse(options.resultFile, defaultResultFile),
+          spool,
+          batch,
+          writerFactory);
     } catch (InputException exception) {
       spool.close();
       throw new InputException(
@@ -94,17 +105,9 @@ public final class PaymentFile implements Closeable {
   }
 
   /** Prints the number of transfers and each currency's sum. */
-  public void printTotals(OutputOptions output) throws IOException {
-    Map<String, BigDecimal> sums = new TreeMap<>();
-    for (int index = 0; index < spool.getInstructionCount(); index++) {
-      Transfer transfer = spool.readInstruction().transfer();
-      sums.merge(
-          transfer.currency(),
-          BigDecimal.valueOf(transfer.amount(), Amounts.getDecimalCount(transfer.currency())),
-          BigDecimal::add);
-    }
+  public void printTotals(OutputOptions output) {
     Map<String, String> totals = new TreeMap<>();
-    sums.forEach((currency, sum) -> totals.put(currency, sum.toPlainString()));
+    spool.getTotals().forEach((currency, sum) -> totals.put(currency, sum.toPlainString()));
     output.print(
         new Totals(spool.getInstructionCount(), totals),
         "Valid, and not sent: %d transfers of %s"
@@ -115,42 +118,68 @@ public final class PaymentFile implements Closeable {
                     .collect(Collectors.joining(", "))));
   }
 
-  /** Submits every transfer, writes the result file, and returns whether all money moved. */
-  public boolean submit(BankClient bank, OutputOptions output)
+  /**
+   * Submits every transfer, writes the result file, and returns whether this file paid every row.
+   */
+  public boolean submit(BankClient bank, boolean hasSelfContainedReceipts, OutputOptions output)
       throws IOException, InterruptedException {
     validateResultFile();
     ReceiptDirectory receipts =
         options.receiptDirectory == null
             ? null
-            : new ReceiptDirectory(options.receiptDirectory, bank);
-    SubmissionSummary summary = new SubmissionSummary(readLedgerSize(bank));
+            : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
+    FileSubmission submission = new FileSubmission(bank, spool, batch);
+    SubmissionSummary summary = new SubmissionSummary(submission.getInitialLedgerSize());
     // The result file appears whole or not at all, so a crash cannot leave one that looks complete.
     Path partialFile = Path.of(resultFile + ".partial");
-    try (Writer text = Files.newBufferedWriter(partialFile);
-        ProgressBar progress = output.startProgressBar("Submitting")) {
-      ResultWriter writer = writerFactory.createWriter(text);
-      SubmissionWindow window = new SubmissionWindow(spool, bank::submit, bank.getTimeout());
-      for (int index = 0; index < spool.getInstructionCount(); index++) {
-        SubmissionWindow.Answer answer = window.awaitNextAnswer();
-        String receiptFileName =
-            receipts != null && answer.outcome() instanceof Outcome.Saved(TransferReceipt receipt)
-                ? receipts.writeReceipt(receipt)
-                : "";
-        InstructionResult result =
-            InstructionResult.create(answer.instruction(), answer.outcome(), receiptFileName);
-        writer.writeResult(result);
-        summary.addResult(result);
-        progress.update(index + 1, spool.getInstructionCount());
+    Writer text = Files.newBufferedWriter(partialFile);
+    Path writtenFile = resultFile;
+    try {
+      try (text;
+          ProgressBar progress = output.startProgressBar("Submitting")) {
+        writeResults(submission, writerFactory.createWriter(text), receipts, summary, progress);
       }
-      writer.finish();
-    }
-    Files.move(partialFile, resultFile, StandardCopyOption.ATOMIC_MOVE);
-    output.print(summary.getCounts(resultFile), summary.formatText(resultFile));
-    if (receipts != null && receipts.findFailure() != null) {
+      if (submission.hasLookupFailed() && Files.exists(resultFile)) {
+        writtenFile = Path.of(resultFile + ".pending");
+        output.printProgress(
+            "warning: the ledger could not be read, so %s keeps the results of the earlier run"
+                .formatted(resultFile));
+      }
+      Files.deleteIfExists(Path.of(resultFile + ".pending"));
+      Files.move(partialFile, writtenFile, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
       throw new CommandFailure(
-          "the results are complete, but receipts are missing: " + receipts.findFailure());
+          "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
+              .formatted(resultFile, exception.getMessage()),
+          exception);
     }
-    return summary.isAllSettled();
+    output.print(summary.getCounts(writtenFile), summary.formatText(writtenFile));
+    if (receipts != null && receipts.findFailure() != null) {
+      output.printProgress(
+          "warning: the results are complete, but receipts are missing: %s; run the same command again to write them"
+              .formatted(receipts.findFailure()));
+    }
+    return summary.isFullyPaid();
+  }
+
+  private void writeResults(
+      FileSubmission submission,
+      ResultWriter writer,
+      @Nullable ReceiptDirectory receipts,
+      SubmissionSummary summary,
+      ProgressBar progress)
+      throws IOException, InterruptedException {
+    int resultCount = 0;
+    while (submission.hasMoreResults()) {
+      for (InstructionResult result : submission.awaitNextResults()) {
+        String receiptFileName =
+            receipts == null ? "" : result.findOwnReceipt().map(receipts::writeReceipt).orElse("");
+        writer.writeResult(result.withReceiptFileName(receiptFileName));
+        summary.addResult(result);
+        progress.update(++resultCount, spool.getInstructionCount());
+      }
+    }
+    writer.finish();
   }
 
   private void validateResultFile() throws IOException {
@@ -159,15 +188,6 @@ public final class PaymentFile implements Closeable {
             || Files.isSameFile(resultFile, options.file))) {
       throw new InputException(
           "--result-file=%s, expected a regular file other than --file".formatted(resultFile));
-    }
-  }
-
-  private static long readLedgerSize(BankClient bank) {
-    try {
-      return bank.getCheckpoint().join().size();
-    } catch (CompletionException exception) {
-      throw new CommandFailure(
-          "nothing was sent: " + requireNonNull(exception.getCause()).getMessage(), exception);
     }
   }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.receipt.Checkpoint;
-import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,21 +12,19 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes receipt files. One covers a range of the bank's consecutive entries, and is named after
- * it.
- */
+/** Writes one receipt file for each transfer, named after its position. */
 final class ReceiptDirectory {
   private final Path directory;
   private final BankClient bank;
+  private final boolean isSelfContained;
 
   /** Its configuration proofs serve the next receipt too, unless the epoch has changed. */
   private @Nullable ReceiptFile lastFile;
 
-  private String lastFileName = "";
   private @Nullable String failure;
 
-  ReceiptDirectory(Path directory, BankClient bank) throws IOException {
+  ReceiptDirectory(Path directory, BankClient bank, boolean isSelfContained) throws IOException {
+    this.isSelfContained = isSelfContained;
     this.directory = Files.createDirectories(directory);
     this.bank = bank;
   }
@@ -39,17 +36,11 @@ final class ReceiptDirectory {
     if (failure != null) {
       return "";
     }
-    Receipt proof = receipt.getProof();
-    if (lastFile != null && lastFile.receipt().equals(proof)) {
-      return lastFileName;
-    }
     try {
       lastFile = exportReceipt(receipt);
-      long firstPosition = proof.range().firstPosition();
-      lastFileName =
-          firstPosition + "-" + (firstPosition + proof.range().entries().size() - 1) + ".receipt";
-      Files.write(directory.resolve(lastFileName), lastFile.toBytes());
-      return lastFileName;
+      String fileName = receipt.getPosition() + ".receipt";
+      Files.write(directory.resolve(fileName), lastFile.toBytes());
+      return fileName;
     } catch (IOException | CompletionException exception) {
       failure = String.valueOf(requireNonNullElse(exception.getCause(), exception).getMessage());
       return "";
@@ -64,7 +55,8 @@ final class ReceiptDirectory {
         return lastFile.withReceipt(receipt.getProof());
       }
     }
-    return bank.exportReceipt(receipt).join();
+    return (isSelfContained ? bank.exportReceipt(receipt) : bank.exportCompactReceipt(receipt))
+        .join();
   }
 
   @Nullable String findFailure() {

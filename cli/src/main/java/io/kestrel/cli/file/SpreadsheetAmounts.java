@@ -6,6 +6,7 @@ import io.kestrel.cli.common.Amounts;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses amounts with a decimal point or comma and optional digit groups, and never guesses. */
@@ -39,7 +40,23 @@ final class SpreadsheetAmounts {
     }
   }
 
+  /** The last mark may separate a group of three digits or, as in China and Japan, of four. */
+  private static final Pattern POSSIBLE_GROUP =
+      Pattern.compile("[1-9][0-9]*[.,](?<three>[0-9]{3})|[1-9][0-9]{0,3},[0-9]{4}");
+
+  private static final Pattern LONG_FRACTION = Pattern.compile(".*,[0-9]{4,}");
+
   private SpreadsheetAmounts() {}
+
+  /** Returns whether {@code text} is an amount as people write one, in any currency. */
+  static boolean isNumber(String text, @Nullable Separator separator) {
+    return Stream.of(Separator.values())
+            .anyMatch(
+                candidate ->
+                    (separator == null || separator == candidate)
+                        && candidate.parseNumber(text) != null)
+        && !LONG_FRACTION.matcher(text).matches();
+  }
 
   /**
    * Returns {@code text} in minor units of {@code currency}.
@@ -57,7 +74,7 @@ final class SpreadsheetAmounts {
                   text, withPoint.toPlainString(), currency, withComma.toPlainString(), currency));
     }
     BigDecimal amount = withPoint != null ? withPoint : withComma;
-    int decimalCount = Amounts.getDecimalCount(currency);
+    int decimalCount = Amounts.requireDecimalCount(currency);
     if (amount == null || amount.scale() > decimalCount) {
       String example = Amounts.format(123_450, currency);
       throw FieldParser.createError(
@@ -68,6 +85,15 @@ final class SpreadsheetAmounts {
                   decimalCount,
                   currency,
                   separator == Separator.COMMA ? example.replace('.', ',') : example));
+    }
+    Matcher group = POSSIBLE_GROUP.matcher(text);
+    if (separator == null
+        && group.matches()
+        && (group.group("three") != null ? 3 : 4) > decimalCount) {
+      throw new IllegalArgumentException(
+          "amount=\"%s\" is ambiguous: remove the mark if it separates digit groups, or pass --decimal-separator %s if it means %s %s"
+              .formatted(
+                  text, withPoint != null ? "point" : "comma", amount.toPlainString(), currency));
     }
     return Amounts.parse(amount.toPlainString(), currency);
   }

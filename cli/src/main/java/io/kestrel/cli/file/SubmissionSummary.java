@@ -9,15 +9,19 @@ final class SubmissionSummary {
   /**
    * The JSON form.
    *
+   * @param settledCount includes {@code alreadySettledCount}
+   * @param isMixed whether some rows were paid by another file, whose IDs this one may have reused
    * @param earlierCount the settled and failed transfers that were recorded before this run
    */
   record Counts(
       int transferCount,
       int settledCount,
+      int alreadySettledCount,
       int failedCount,
       int conflictCount,
       int pendingCount,
       int earlierCount,
+      boolean isMixed,
       Path resultFile) {}
 
   private final long initialLedgerSize;
@@ -26,6 +30,14 @@ final class SubmissionSummary {
       new EnumMap<>(InstructionResult.Status.class);
   private int transferCount;
   private int earlierCount;
+  private boolean hasRowOfThisFile;
+  private boolean hasRowOfOtherFile;
+
+  /** An earlier payment lacks the tag that this file would have given it. */
+  private boolean hasRowWithMissingTag;
+
+  /** An earlier payment has a {@code ledger_reference}, so its file is unknown. */
+  private boolean hasUntaggableRow;
 
   SubmissionSummary(long initialLedgerSize) {
     this.initialLedgerSize = initialLedgerSize;
@@ -41,32 +53,64 @@ final class SubmissionSummary {
         .isPresent()) {
       earlierCount++;
     }
+    hasRowOfThisFile |= result.match() == PaymentMatcher.Match.SAME_FILE;
+    if (result.status() == InstructionResult.Status.ALREADY_SETTLED) {
+      boolean isUntagged = result.match() == PaymentMatcher.Match.UNTAGGED;
+      hasRowOfOtherFile |= result.match() == PaymentMatcher.Match.OTHER_FILE;
+      hasRowWithMissingTag |= isUntagged && result.instruction().acceptsTag();
+      hasUntaggableRow |= isUntagged && !result.instruction().acceptsTag();
+    }
   }
 
-  boolean isAllSettled() {
-    return getCount(InstructionResult.Status.SETTLED) == transferCount;
+  /** Returns whether every row is paid, and by runs of one file. */
+  boolean isFullyPaid() {
+    return getPaidCount() == transferCount && !isMixed();
+  }
+
+  private boolean isMixed() {
+    boolean hasNewRow = getCount(InstructionResult.Status.SETTLED) > 0;
+    return hasRowOfOtherFile
+        || (hasRowWithMissingTag && (hasNewRow || hasRowOfThisFile))
+        || (hasUntaggableRow && hasNewRow);
+  }
+
+  private int getPaidCount() {
+    return getCount(InstructionResult.Status.SETTLED)
+        + getCount(InstructionResult.Status.ALREADY_SETTLED);
   }
 
   Counts getCounts(Path resultFile) {
     return new Counts(
         transferCount,
-        getCount(InstructionResult.Status.SETTLED),
+        getPaidCount(),
+        getCount(InstructionResult.Status.ALREADY_SETTLED),
         getCount(InstructionResult.Status.FAILED),
         getCount(InstructionResult.Status.CONFLICT),
         getCount(InstructionResult.Status.PENDING),
         earlierCount,
+        isMixed(),
         resultFile);
   }
 
   String formatText(Path resultFile) {
     StringBuilder text =
         new StringBuilder(
-            "%d of %d transfers are settled. Results: %s\n"
-                .formatted(getCount(InstructionResult.Status.SETTLED), transferCount, resultFile));
+            "%d of %d transfers are settled%s. Results: %s\n"
+                .formatted(
+                    isMixed() ? getCount(InstructionResult.Status.SETTLED) : getPaidCount(),
+                    transferCount,
+                    isMixed() ? " by this run" : "",
+                    resultFile));
     if (earlierCount > 0) {
       text.append(
           "%d were recorded before this run, and were not paid again.\n".formatted(earlierCount));
     }
+    appendProblem(
+        text,
+        InstructionResult.Status.ALREADY_SETTLED,
+        (isMixed() ? "The ledger does not show that this file paid them. " : "")
+            + "If they are new payments, they are unpaid: submit only them, with new IDs or a new"
+            + " --batch.");
     appendProblem(
         text,
         InstructionResult.Status.FAILED,
@@ -74,7 +118,7 @@ final class SubmissionSummary {
     appendProblem(
         text,
         InstructionResult.Status.CONFLICT,
-        "Check the recorded transfer before you give one a new ID.");
+        "Check the recorded transfer before you give one a new ID or a new --batch.");
     appendProblem(
         text,
         InstructionResult.Status.PENDING,

@@ -1,7 +1,9 @@
 package io.kestrel.cli.file;
 
 import io.kestrel.cli.common.ErrorCodes;
+import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
@@ -24,12 +26,20 @@ final class SubmissionWindow {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
   /** {@code outcome} is null for an instruction that was not sent. */
-  record Answer(Instruction instruction, @Nullable Outcome outcome) {}
+  record Answer(Instruction instruction, @Nullable Outcome outcome) {
+    @Nullable TransferReceipt findReceipt() {
+      return switch (outcome) {
+        case Outcome.Saved saved -> saved.receipt();
+        case Outcome.Conflict conflict -> conflict.receipt();
+        case null, default -> null;
+      };
+    }
+  }
 
   private record Submission(Instruction instruction, CompletableFuture<Outcome> outcome) {}
 
   private final InstructionSpool spool;
-  private final Function<Transfer, CompletableFuture<Outcome>> submitter;
+  private final Function<Instruction, CompletableFuture<Outcome>> submitter;
   private final Duration retryTimeout;
   private final Deque<Submission> openSubmissions = new ArrayDeque<>();
   private int sentCount;
@@ -41,11 +51,26 @@ final class SubmissionWindow {
    */
   SubmissionWindow(
       InstructionSpool spool,
-      Function<Transfer, CompletableFuture<Outcome>> submitter,
+      Function<Instruction, CompletableFuture<Outcome>> submitter,
       Duration retryTimeout) {
     this.spool = spool;
     this.submitter = submitter;
     this.retryTimeout = retryTimeout;
+  }
+
+  /** Submits one transfer, and repeats it as the window does. */
+  static Outcome submitWithRetries(BankClient bank, Transfer transfer) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + bank.getTimeout().toNanos();
+    Outcome outcome = bank.submit(transfer).join();
+    while (isTransientRefusal(outcome) && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(RETRY_INTERVAL);
+      outcome = bank.submit(transfer).join();
+    }
+    return outcome;
+  }
+
+  void stopSending() {
+    isStopped = true;
   }
 
   /** Waits for the next instruction's outcome. Call it once for each instruction of the spool. */
@@ -82,7 +107,7 @@ final class SubmissionWindow {
   }
 
   private Submission submitInstruction(Instruction instruction) {
-    return new Submission(instruction, submitter.apply(instruction.transfer()));
+    return new Submission(instruction, submitter.apply(instruction));
   }
 
   private static boolean isTransientRefusal(Outcome outcome) {

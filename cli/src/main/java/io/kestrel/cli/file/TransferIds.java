@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.protocol.crypto.Sha256;
+import io.kestrel.protocol.transfer.Transfer;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives transfer IDs from a file's content. They depend on no file name, row number, key or local
@@ -25,6 +27,7 @@ final class TransferIds {
   private static final Pattern NUMBER =
       Pattern.compile("0*([0-9]{1," + MAX_SPREADSHEET_DIGITS + "})");
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9._/-]{0,63}");
+  private static final Pattern UUID_LIKE_NAME = Pattern.compile("[A-Fa-f]\\p{XDigit}{31}");
 
   /** A month and a number, in English, German, French, Spanish or Portuguese, become a date. */
   private static final Pattern DATE_LIKE =
@@ -60,26 +63,55 @@ final class TransferIds {
   /**
    * Returns the ID of the {@code occurrence}-th row, from 1, with this content in a named batch.
    */
-  static UUID deriveFromBatch(
-      String batchName,
-      long payerAccount,
-      long payeeAccount,
-      long amount,
-      String currency,
-      int occurrence) {
+  static UUID deriveFromBatch(String batchName, Transfer content, int occurrence) {
     return deriveId(
         "batch",
-        payerAccount
+        content.payerAccount()
             + ","
-            + payeeAccount
+            + content.payeeAccount()
             + ","
-            + amount
+            + content.amount()
             + ","
-            + currency
+            + content.currency()
             + ","
             + occurrence
             + ","
-            + batchName.strip().toUpperCase(Locale.ROOT));
+            + normalizeName(batchName));
+  }
+
+  static UUID deriveForClaim(String batchName, int revision) {
+    return deriveId("claim", revision + "," + normalizeName(batchName));
+  }
+
+  private static String normalizeName(String batchName) {
+    return batchName.strip().toUpperCase(Locale.ROOT);
+  }
+
+  /**
+   * Returns the ID of the other spelling of a UUID in the {@code id} column, or null. Without its
+   * hyphens, a UUID that starts with a letter is a name, and any other is rejected.
+   */
+  static @Nullable UUID findAlias(String text) {
+    boolean isUuid = TransferIdConverter.isUuid(text);
+    String digits = isUuid ? text.replace("-", "") : text;
+    if (!UUID_LIKE_NAME.matcher(digits).matches()) {
+      return null;
+    }
+    return isUuid
+        ? deriveFromColumn(digits)
+        : new UUID(
+            HexFormat.fromHexDigitsToLong(digits, 0, 16),
+            HexFormat.fromHexDigitsToLong(digits, 16, 32));
+  }
+
+  static Transfer replaceId(Transfer transfer, UUID id) {
+    return new Transfer(
+        id,
+        transfer.payerAccount(),
+        transfer.payeeAccount(),
+        transfer.amount(),
+        transfer.currency(),
+        transfer.reference());
   }
 
   static UUID deriveFromTransactionId(String transactionId) {
@@ -93,7 +125,7 @@ final class TransferIds {
         .getBytes(US_ASCII);
   }
 
-  private static UUID deriveId(String kind, String text) {
+  static UUID deriveId(String kind, String text) {
     ByteBuffer hash = ByteBuffer.wrap(computeHash(kind, text));
     return new UUID(hash.getLong(), hash.getLong());
   }

@@ -41,9 +41,15 @@ final class ReadRoutes {
   List<Route> listRoutes() {
     return List.of(
         createRoute("/v1/transfers/{id}", call -> describeLookup(findById(call))),
-        createRoute("/v1/transfers/{id}/receipt", call -> exportReceipt(findById(call))),
+        createRoute(
+            "/v1/transfers/{id}/receipt",
+            call -> exportReceipt(call, findById(call)),
+            "self_contained"),
         createRoute("/v1/entries/{position}", call -> describeLookup(findByPosition(call))),
-        createRoute("/v1/entries/{position}/receipt", call -> exportReceipt(findByPosition(call))),
+        createRoute(
+            "/v1/entries/{position}/receipt",
+            call -> exportReceipt(call, findByPosition(call)),
+            "self_contained"),
         createRoute("/v1/accounts/{account}/balance", this::readBalance, "before"),
         createRoute("/v1/accounts/{account}/statement", this::readStatement, "before", "count"),
         createRoute("/v1/feed", this::readFeed, "from", "count", "wait_seconds"),
@@ -83,7 +89,8 @@ final class ReadRoutes {
         found.value().isPresent() ? HTTP_OK : HTTP_NOT_FOUND, LookupView.create(found));
   }
 
-  private Response exportReceipt(Verified<Optional<TransferReceipt>> found) {
+  private Response exportReceipt(HttpCall call, Verified<Optional<TransferReceipt>> found) {
+    boolean isSelfContained = call.getNumber("self_contained", 0, 1, 0) == 1;
     return found
         .value()
         .map(
@@ -91,7 +98,11 @@ final class ReadRoutes {
                 new Response(
                     HTTP_OK,
                     "application/octet-stream",
-                    awaitAnswer(bank.exportReceipt(receipt)).toBytes()))
+                    awaitAnswer(
+                            isSelfContained
+                                ? bank.exportReceipt(receipt)
+                                : bank.exportCompactReceipt(receipt))
+                        .toBytes()))
         .orElseGet(() -> describeLookup(found));
   }
 

@@ -2,8 +2,10 @@ package io.kestrel.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.cli.common.TransferIdConverter;
+import io.kestrel.cli.file.FieldParser;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -95,21 +97,36 @@ final class TransferParser {
                   "a string such as \"12.50\", since JSON libraries round numbers"),
               currency),
           currency,
-          object.hasNonNull("reference")
-              ? getString(object, "reference", "a string").getBytes(UTF_8)
-              : new byte[0]);
+          object.hasNonNull("reference") ? getReference(object) : new byte[0]);
     } catch (IllegalArgumentException exception) {
       throw HttpError.createMalformed(errorPrefix + exception.getMessage());
     }
   }
 
+  private static byte[] getReference(JsonNode object) {
+    String reference = getString(object, "reference", "a string");
+    requireValue(
+        UTF_8.newEncoder().canEncode(reference),
+        object,
+        "reference",
+        "text without an unpaired surrogate");
+    return reference.getBytes(UTF_8);
+  }
+
   private static long getAccount(JsonNode object, String key) {
     JsonNode value = object.path(key);
+    if (value.isString()) {
+      return FieldParser.parseAccount(key, value.stringValue());
+    }
     requireValue(
-        value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0,
+        value.isIntegralNumber()
+            && value.canConvertToLong()
+            && value.longValue() >= 0
+            && value.longValue() <= AccountNumberSerializer.MAX_EXACT_INTEGER,
         object,
         key,
-        "an account number as an integer");
+        "an account number as a string, or as an integer below 2^53, since JSON libraries round"
+            + " larger numbers");
     return value.longValue();
   }
 

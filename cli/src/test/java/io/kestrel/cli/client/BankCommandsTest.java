@@ -27,7 +27,7 @@ class BankCommandsTest {
   @BeforeAll
   void startNetwork(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
     directory = temporaryDirectory;
-    network = new BankNetwork(directory, Collections.nCopies(4, BankNetwork.FIRST_REGION));
+    network = new BankNetwork(directory, Collections.nCopies(5, BankNetwork.FIRST_REGION));
   }
 
   @AfterAll
@@ -74,11 +74,34 @@ class BankCommandsTest {
 
   @Test
   void failsWhenNoMoneyMoves() {
-    CommandResult result = submit(3, 400, "1000.01");
+    Path receipt = directory.resolve("failed.receipt");
+    CommandResult result = submit(3, 400, "1000.01", "--receipt-file", receipt);
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).contains("no money moved", "insufficient_funds");
     assertThat(result.errorOutput()).contains("Submitting with --id");
+    CommandResult verified = verifyReceipt(receipt);
+    assertThat(verified.exitCode()).isEqualTo(1);
+    assertThat(verified.output()).startsWith("Not paid").contains("insufficient_funds");
+  }
+
+  @Test
+  void printsReferenceOnOneLineAndLargeAccountAsString() {
+    assertThat(
+            submit(5, 370400440532013042L, "1", "--reference", "a\u2028b\u2029c", "--json")
+                .output())
+        .contains(
+            "\"payer_account\":500,\"payee_account\":\"370400440532013042\"",
+            "\"reference\":\"a?b?c\"");
+  }
+
+  @Test
+  void succeedsIfOnlyTheReceiptFileFails() throws IOException {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("link.receipt"), directory.resolve("missing/file"));
+    CommandResult result = submit(5, 400, "1", "--receipt-file", link);
+    assertError(result, 0, "the transfer is saved, but its receipt file is not");
   }
 
   @Test

@@ -3,11 +3,17 @@ package io.kestrel.cli.common;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AmountsTest {
+  @Test
+  void rejectsCurrencyWithUnknownDecimals() {
+    assertThatThrownBy(() -> Amounts.parse("5", "CNH")).hasMessageContaining("unknown decimals");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "12.50, EUR, 1250, 12.50",
@@ -16,6 +22,7 @@ class AmountsTest {
     "1000, JPY, 1000, 1000",
     "1.005, BHD, 1005, 1.005",
     "7, QQQ, 7, 7",
+    "1.5, UYW, 15000, 1.5000",
     "92233720368547758.07, USD, 9223372036854775807, 92233720368547758.07"
   })
   void convertsWithTheDecimalsOfTheCurrency(

@@ -163,6 +163,56 @@ class CsvReaderTest {
     assertError(HEADER + "x\n".repeat(1000), null, "line 22: more errors follow");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          A1,1,3,5,EUR/A2,1,3,5,EUR/id,from,to,amount,currency/Z1,1,3,5,EUR/ | line 2: a payment is above
+          A1,1,3,n.a.,EUR/id,from,to,amount,currency/Z1,1,3,5,EUR/ | line 1: a payment is above
+          id,from,to,amount,currency,"/A1,1,3,5,EUR,"/A2,1,3,5,EUR,/ | line 1: a payment is above
+          from,to,amount,currency,id,note/1,3,700.00,EUR,PAY-1/ | line 2: the last row has 5 cells
+          id,from,to,amount,currency,note/A1,1,3,700.00,EUR | line 2: the last row has 5 cells
+          id,from,to,currency,amount/A1,1,3,EUR,12 | --control-total
+          id,from,currency,amount,to/A1,1,EUR,12.00,3 | line 2: the file ends in to="3"
+          from,to,amount,currency,id/1,3,5,EUR,A1 | line 2: the file ends in id="A1"
+          id,from,to,currency,amount,note/U-1,1,3,EUR,1,250.00/U-2,1,3,EUR,80.00/ | line 2: amount="1" and
+          id,from,to,currency,amount,note/U-1,1,3,EUR,12,50/ | line 2: amount="12" and
+          id,currency,amount,from,to,note/U-1,EUR,1,250,1,3/ | line 2: amount="1" and
+          id,from,to,amount,currency,note/A1,1,3,5,EUR,"/A2,1,3,6,EUR,"/A3,1,3,7,EUR,/ | line 2: a quote
+          id;note;from;to;amount;currency/A1;";1;3;5;EUR/A2;";1;3;6;EUR/ | line 2: a quote
+          """)
+  void rejectsRowThatMayBeDroppedOrMisread(String lines, String expectedText) {
+    assertError(lines.replace('/', '\n'), null, expectedText);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,from,to,amount,currency/A1,1,3,5,EUR",
+        "id,from,to,currency,amount/A1,1,3,EUR,\"5\"",
+        "id,from,to,currency,amount,note/A1,1,3,EUR,5,rent",
+        "id,from,to,currency,amount,invoice/A1,1,3,EUR,5,4711/",
+        "id,from,to,currency,amount,unit/A1,1,3,EUR,5.00,250/",
+        "id,currency,amount,from,to,note/A1,EUR,5,100,300,rent/",
+        "from,to,currency,amount,id/1,3,EUR,5,250/",
+        "from,to,amount,currency,id/1,3,5,EUR,7c9e6679-7425-40de-944b-e07fc1f90ae7",
+        "Total,,,5.00,EUR/id,from,to,amount,currency,address/A1,1,3,5,EUR,\"Flat 1, 2, High"
+            + " St/Leeds, LS1, West, North, GBR\"/"
+      })
+  void acceptsRowWithOnlyOneReading(String lines) throws IOException {
+    assertThat(readTransfers(lines.replace('/', '\n'), null))
+        .extracting(Transfer::amount)
+        .containsExactly(500L);
+  }
+
+  @Test
+  void rejectsBothSpellingsOfOneUuid() {
+    String row = "ac9e6679-7425-40de-944b-e07fc1f90ae7,1,3,5,EUR\n";
+    assertError(HEADER + row + row.replace("-", ""), null, "line 3: the ID is that of line 2");
+    assertError(HEADER + row.replace("-", "") + row, null, "line 3: the ID is that of line 2");
+  }
+
   @Test
   void findsRepeatedIdAmongMany() {
     String rows =
@@ -184,6 +234,8 @@ class CsvReaderTest {
         "1,234,567|JPY||1234567",
         "12,34,567.8|INR||123456780",
         "0,125|BHD||125",
+        "1000,125|BHD||1000125",
+        "1000,000|JPY|COMMA|1000",
         "1,000|EUR|POINT|100000",
         "1,000|EUR|COMMA|100",
         "1.005|BHD|POINT|1005"
@@ -200,6 +252,11 @@ class CsvReaderTest {
         "1.000|EUR|",
         "1.005|BHD|",
         "1,500|JPY|",
+        "1000,000|JPY|",
+        "1000.000|JPY|",
+        "10,0000|JPY|",
+        "10,0000|CNY|",
+        "1000,500|EUR|",
         "12.5|JPY|",
         "1.005|EUR|POINT",
         "12,50|EUR|POINT",
@@ -243,7 +300,7 @@ class CsvReaderTest {
 
   private static List<Transfer> readTransfers(byte[] bytes, String batchName) throws IOException {
     try (InstructionSpool spool = new InstructionSpool()) {
-      new CsvReader(batchName, null)
+      new CsvReader(batchName == null ? null : new NamedBatch(batchName), null, false)
           .readInstructions(new RecordLimitInputStream(new ByteArrayInputStream(bytes)), spool);
       return Spools.readTransfers(spool);
     }

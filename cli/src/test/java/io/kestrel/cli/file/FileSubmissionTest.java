@@ -67,7 +67,8 @@ class FileSubmissionTest {
                     "--genesis",
                     network.getGenesisFile())
                 .output())
-        .contains("result ok, id " + row.get(8));
+        .contains("result ok, id " + row.get(8))
+        .containsOnlyOnce("position ");
 
     Files.writeString(
         file, "ID;From;To;Amount;Currency\r\na2;100;500;11,00;EUR\r\na1;100;500;10,00;EUR\r\n");
@@ -76,7 +77,9 @@ class FileSubmissionTest {
         .contains("\"settled_count\":1", "\"conflict_count\":1");
     assertThat(Files.readString(resultFile))
         .contains(
-            "2;a2;conflict;", "3;a1;settled;;100;500;10.00;EUR;" + row.get(8) + ";" + row.get(9));
+            "2;a2;conflict;",
+            "3;a1;already_settled;paid on " + row.get(10),
+            ";100;500;10.00;EUR;" + row.get(8) + ";" + row.get(9));
     assertBalance(1, "-20.00");
   }
 
@@ -145,7 +148,9 @@ class FileSubmissionTest {
       process.destroyForcibly().waitFor();
     }
 
-    assertThat(submitFile(4, file, "--batch", "crash").output())
+    CommandResult resumed = submitFile(4, file, "--batch", "crash");
+    assertThat(resumed.exitCode()).isZero();
+    assertThat(resumed.output())
         .contains("40000 of 40000 transfers are settled", "were not paid again");
     assertThat(partialFile).doesNotExist();
     assertBalance(4, "-400.00");

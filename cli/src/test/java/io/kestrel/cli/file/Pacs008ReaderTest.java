@@ -13,6 +13,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -22,6 +25,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class Pacs008ReaderTest {
+  /** The local date is 2025-01-07. */
+  private static final Clock CLOCK =
+      Clock.fixed(Instant.parse("2025-01-08T01:00:00Z"), ZoneId.of("America/Sao_Paulo"));
+
   private final String sample =
       Files.readString(KestrelProcess.CHECKOUT.resolve("examples/payments.xml"));
 
@@ -87,6 +94,15 @@ class Pacs008ReaderTest {
         "<ChrgBr>|<IntrBkSttlmAmt Ccy=\"EUR\">1</IntrBkSttlmAmt><ChrgBr>|IntrBkSttlmAmt occurs"
             + " twice",
         "UETR>|Uetr>|Uetr",
+        "CLRG|COVE|line 4: SttlmInf/SttlmMtd=\"COVE\"",
+        "CLRG|INGA|SttlmMtd=\"INGA\"",
+        "CLRG|cove|SttlmMtd",
+        "<SttlmMtd>|<SttlmMtd>COVE</SttlmMtd><SttlmMtd>|SttlmMtd occurs twice",
+        "Dt>2025-01-07|Dt>2025-01-08|line 4: IntrBkSttlmDt=\"2025-01-08\"",
+        "EUR\">262|USD\">262|line 4: TtlIntrBkSttlmAmt/@Ccy=\"USD\"",
+        "-4b6f-|-1b6f-|a version 4 UUID",
+        "-9a7c-|-1a7c-|a version 4 UUID",
+        "</GrpHdr>|</GrpHdr><GrpHdr/>|a second GrpHdr",
         "</Document>|''|invalid XML"
       })
   void namesTheCauseOfInvalidMessage(String original, String replacement, String expectedText) {
@@ -133,7 +149,9 @@ class Pacs008ReaderTest {
   private static List<Transfer> readTransfers(String text) throws IOException {
     try (InstructionSpool spool = new InstructionSpool()) {
       new Pacs008Reader(
-              new RecordLimitInputStream(new ByteArrayInputStream(text.getBytes(UTF_8))), spool)
+              new RecordLimitInputStream(new ByteArrayInputStream(text.getBytes(UTF_8))),
+              spool,
+              CLOCK)
           .readInstructions();
       return Spools.readTransfers(spool);
     }

@@ -23,13 +23,13 @@ class PendingResultTest {
 
   @Test
   void stopsSendingAfterTheFirstOne() throws IOException, InterruptedException {
-    List<Transfer> sent = new ArrayList<>();
+    List<Instruction> sent = new ArrayList<>();
     try (InstructionSpool spool = createSpool(SubmissionWindow.MAX_OPEN_COUNT + 1)) {
       SubmissionWindow window =
           new SubmissionWindow(
               spool,
-              transfer -> {
-                sent.add(transfer);
+              instruction -> {
+                sent.add(instruction);
                 return CompletableFuture.completedFuture(UNKNOWN);
               },
               RETRY_TIMEOUT);
@@ -76,7 +76,7 @@ class PendingResultTest {
   }
 
   private static InstructionResult createResult(Outcome outcome) {
-    return InstructionResult.create(createInstruction(1), outcome, "");
+    return InstructionResult.createPending(createInstruction(1), outcome);
   }
 
   private static InstructionSpool createSpool(int instructionCount) throws IOException {

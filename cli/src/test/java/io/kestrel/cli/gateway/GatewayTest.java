@@ -14,8 +14,10 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.monitoring.Json;
 import io.kestrel.testkit.network.Polling;
 import java.io.IOException;
@@ -265,13 +267,40 @@ class GatewayTest {
       Reply first = submitUntilSaved(moved, formatTransfer(ids.get(0), 400, "1"));
       assertThat(readFeed(moved, 0, 1)).containsExactly(ids.get(0));
 
+      Path oldReceipt =
+          moved.downloadFile(
+              "/v1/transfers/" + ids.get(0) + "/receipt?self_contained=1",
+              directory.resolve("lagos.receipt"));
       network.executeCommand(List.of(new RegionOperation.RetireRegion(1, 0)));
 
-      submitUntilSaved(moved, formatTransfer(ids.get(1), 400, "2"));
+      Reply second = submitUntilSaved(moved, formatTransfer(ids.get(1), 400, "2"));
+      assertOnlyGenuineReceiptVerifies(
+          oldReceipt, second.getJson().at("/transfer/position").longValue());
       assertThat(submitUntilSaved(moved, formatTransfer(ids.get(0), 400, "1"))).isEqualTo(first);
       assertThat(readFeed(moved, 0, 2)).isEqualTo(ids);
       assertReply(moved.sendGet("/v1/accounts/400/balance"), 200, "\"balance\":\"-3.00\"");
     }
+  }
+
+  private void assertOnlyGenuineReceiptVerifies(Path genuine, long laterPosition)
+      throws IOException {
+    byte[] entry =
+        ByteReader.decode(Files.readAllBytes(genuine), ReceiptFile::decode)
+            .receipt()
+            .range()
+            .entries()
+            .getFirst();
+    Path forged =
+        Files.write(
+            directory.resolve("forged.receipt"),
+            network.forgeReceipt(1, laterPosition, entry).toBytes());
+
+    assertThat(network.runAsBank(4, "receipt", "verify", genuine).output())
+        .startsWith("Valid")
+        .contains("lagos");
+    CommandResult result = network.runAsBank(4, "receipt", "verify", forged);
+    assertThat(result.errorOutput()).contains("region=lagos, which is retired", "another entry");
+    assertThat(result.exitCode()).isEqualTo(1);
   }
 
   /** Reads bank 2's account and entry with {@code profileFile} through each interface. */

@@ -1,8 +1,10 @@
 package io.kestrel.cli.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.fixture.ByteMutator;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
@@ -14,6 +16,25 @@ class TransferParserTest {
 {"transfer_id": "3f2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59", "payer_account": 1, "payee_account": 2,
  "amount": "12.50", "currency": "EUR", "reference": "invoice-7"}
 """;
+
+  @Test
+  void takesLargeAccountNumberOnlyAsString() {
+    assertThat(parseText(SAMPLE.replace(": 2,", ": \"370400440532013042\",")).payeeAccount())
+        .isEqualTo(370400440532013042L);
+    assertThatThrownBy(() -> parseText(SAMPLE.replace(": 2,", ": 370400440532013060,")))
+        .hasMessageContaining(
+            "payee_account=370400440532013060, expected an account number as a string");
+  }
+
+  @Test
+  void rejectsReferenceThatUtf8CannotEncode() {
+    assertThatThrownBy(() -> parseText(SAMPLE.replace("invoice", "\\ud83d")))
+        .hasMessageContaining("unpaired surrogate");
+  }
+
+  private static Transfer parseText(String text) {
+    return TransferParser.parseTransfer(text.getBytes(StandardCharsets.UTF_8));
+  }
 
   @Test
   void refusesMutatedInputOnlyWithHttpError() {

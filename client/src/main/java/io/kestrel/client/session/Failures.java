@@ -12,7 +12,7 @@ public final class Failures {
       create(ErrorCode.CONNECTION_CLOSED, "the connection is closed");
 
   private static final int MAX_MESSAGE_LENGTH = 500;
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{C}");
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
 
   private static final Set<ErrorCode> PERMANENT_CODES =
       EnumSet.range(ErrorCode.MALFORMED, ErrorCode.COMMAND_REJECTED);

@@ -8,6 +8,7 @@ import io.kestrel.protocol.membership.Configuration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ public record Issuer(String regionName, Configuration configuration, @Nullable I
       int clusterId,
       @Nullable ReceiptFile addition,
       List<ConfigurationProof> proofs) {
-    Issuer first = verifyFirstConfiguration(signing, genesis, clusterId, addition);
+    Issuer first =
+        verifyFirstConfiguration(
+            genesis, clusterId, addition, file -> file.verify(signing, genesis));
     Configuration last = ConfigurationProof.verifyChainSuffix(signing, first.configuration, proofs);
     return new Issuer(first.regionName, last, first.addedBy);
   }
@@ -41,15 +44,18 @@ public record Issuer(String regionName, Configuration configuration, @Nullable I
         .toList();
   }
 
-  private static Issuer verifyFirstConfiguration(
-      SigningContext signing, Genesis genesis, int clusterId, @Nullable ReceiptFile addition) {
+  static Issuer verifyFirstConfiguration(
+      Genesis genesis,
+      int clusterId,
+      @Nullable ReceiptFile addition,
+      Function<ReceiptFile, Issuer> additionVerifier) {
     if (clusterId < genesis.getClusters().size()) {
       return new Issuer(
           genesis.getClusters().get(clusterId).name(),
           genesis.getConfigurations().get(clusterId),
           null);
     }
-    Issuer addedBy = addition == null ? null : addition.verify(signing, genesis);
+    Issuer addedBy = addition == null ? null : additionVerifier.apply(addition);
     return Optional.ofNullable(addition)
         .flatMap(file -> file.receipt().findAddition(clusterId))
         .map(added -> new Issuer(added.name(), added.configuration(), addedBy))

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A receipt with what a third party needs to verify it offline.
  *
- * @param configurationProofs consecutive proofs of the receipt's cluster that lead to its epoch
+ * @param configurationProofs consecutive proofs of the receipt's cluster that lead to its epoch;
+ *     none in a compact file, whose verifier has followed the membership
  * @param addition if that cluster is not in the genesis: the file that proves the entry which added
  *     it, signed by an older cluster
  */
@@ -84,11 +85,27 @@ public record ReceiptFile(
    *     invalid
    */
   public Issuer verify(SigningContext signing, Genesis genesis) {
+    return verify(
+        signing,
+        genesis,
+        (first, epoch, proofs) -> ConfigurationProof.verifyChainSuffix(signing, first, proofs));
+  }
+
+  /** Does the same for a file that may be compact. */
+  public Issuer verify(SigningContext signing, Genesis genesis, ConfigurationResolver resolver) {
     checkNetworkId(signing);
-    int clusterId = receipt.checkpoint().statement().clusterId();
-    Issuer issuer = Issuer.verify(signing, genesis, clusterId, addition, configurationProofs);
-    receipt.verify(signing, issuer.configuration());
-    return issuer;
+    Checkpoint checkpoint = receipt.checkpoint().statement();
+    Issuer first =
+        Issuer.verifyFirstConfiguration(
+            genesis,
+            checkpoint.clusterId(),
+            addition,
+            file -> file.verify(signing, genesis, resolver));
+    Configuration configuration =
+        resolver.resolveConfiguration(
+            first.configuration(), checkpoint.epoch(), configurationProofs);
+    receipt.verify(signing, configuration);
+    return new Issuer(first.regionName(), configuration, first.addedBy());
   }
 
   /**

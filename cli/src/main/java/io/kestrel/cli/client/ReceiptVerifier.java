@@ -1,0 +1,168 @@
+package io.kestrel.cli.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.TimeoutOption;
+import io.kestrel.client.AccountReader;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.EntryReceipt;
+import io.kestrel.client.state.ClientState;
+import io.kestrel.client.state.ClusterRecord;
+import io.kestrel.client.state.MembershipArchive;
+import io.kestrel.client.state.StateFile;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.Issuer;
+import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.Receipt;
+import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.server.config.InputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies a receipt file with all that the verifier knows. It connects only if it has a profile,
+ * and needs epochs that it has not followed or the ledger's word on a retired region's receipt.
+ */
+final class ReceiptVerifier implements AutoCloseable {
+  private final Genesis genesis;
+  private final SigningContext signing;
+  private final @Nullable ClientProfile profile;
+  private final @Nullable Path membershipDirectory;
+  private final TimeoutOption timeout;
+  private @Nullable ProfileConnection connection;
+
+  ReceiptVerifier(
+      Genesis genesis,
+      @Nullable ClientProfile profile,
+      @Nullable Path membershipDirectory,
+      TimeoutOption timeout) {
+    this.genesis = genesis;
+    this.signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    this.profile = profile;
+    this.membershipDirectory = membershipDirectory;
+    this.timeout = timeout;
+  }
+
+  Issuer verifyFile(ReceiptFile file) {
+    Issuer issuer = file.verify(signing, genesis, this::resolveConfiguration);
+    ClusterRecord retired = findRetiredSigner(file, readClientState());
+    if (retired != null) {
+      confirmEntries(file.receipt().range(), retired.name());
+    }
+    return issuer;
+  }
+
+  private Configuration resolveConfiguration(
+      Configuration first, long epoch, List<ConfigurationProof> proofs) {
+    Path directory = membershipDirectory;
+    if (directory == null) {
+      if (!proofs.isEmpty() || epoch <= first.epoch()) {
+        return ConfigurationProof.verifyChainSuffix(signing, first, proofs);
+      }
+      directory = Path.of(requireProfile(first).stateFile() + ".membership");
+    }
+    return new MembershipArchive(
+            directory,
+            signing,
+            (trusted, lastEpoch) ->
+                timeout.await(
+                    openReader(requireProfile(trusted)).getConfigurationProofs(trusted, lastEpoch)))
+        .resolveConfiguration(first, epoch, proofs);
+  }
+
+  private ClientProfile requireProfile(Configuration lastKnown) {
+    if (profile == null) {
+      throw new VerificationException(
+          "it omits the membership after epoch=%d; pass --profile, or a --membership-directory that has followed it, or ask for a receipt exported with --self-contained"
+              .formatted(lastKnown.epoch()));
+    }
+    return profile;
+  }
+
+  private ClientState readClientState() {
+    ClientState initial = ClientState.createInitial(genesis);
+    try {
+      ClientState stored = profile == null ? null : new StateFile(profile.stateFile()).load();
+      return stored == null ? initial : initial.merge(stored);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } catch (IllegalArgumentException exception) {
+      throw new InputException(exception);
+    }
+  }
+
+  /** Returns a retired cluster on whose keys the verified {@code file} depends, or null. */
+  private @Nullable ClusterRecord findRetiredSigner(ReceiptFile file, ClientState state) {
+    int clusterId = file.receipt().checkpoint().statement().clusterId();
+    ClusterRecord cluster = state.findCluster(clusterId);
+    if (cluster != null && cluster.isRetired()) {
+      return cluster;
+    }
+    if (clusterId < genesis.getClusters().size()) {
+      return null;
+    }
+    ReceiptFile addition = requireNonNull(file.addition());
+    Receipt knownAddition = cluster == null ? null : cluster.additionReceipt();
+    boolean isKnown =
+        knownAddition != null
+            && knownAddition
+                .findAddition(clusterId)
+                .equals(addition.receipt().findAddition(clusterId));
+    return isKnown ? null : findRetiredSigner(addition, state);
+  }
+
+  private void confirmEntries(ProvenRange range, String retiredRegion) {
+    String problem =
+        "it depends on the keys of region=%s, which is retired, and ".formatted(retiredRegion);
+    for (int index = 0; index < range.entries().size(); ) {
+      List<EntryReceipt> page;
+      try {
+        page =
+            timeout
+                .await(
+                    openReader(requireNonNull(profile))
+                        .getEntries(range.firstPosition() + index, range.entries().size() - index))
+                .value();
+      } catch (CommandFailure failure) {
+        throw new VerificationException(
+            problem
+                + "no live region confirmed it (%s); ask for a receipt exported through a live region"
+                    .formatted(failure.getMessage()));
+      }
+      for (EntryReceipt entry : page) {
+        if (!Arrays.equals(entry.getEntryBytes(), range.entries().get(index++))) {
+          throw new VerificationException(
+              problem + "the ledger has another entry at position=" + entry.getPosition());
+        }
+      }
+    }
+  }
+
+  private AccountReader openReader(ClientProfile clientProfile) {
+    if (connection == null) {
+      try {
+        connection = new ProfileConnection(clientProfile, ClientSettings.DEFAULT, timeout);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return connection.getReader();
+  }
+
+  @Override
+  public void close() {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+}

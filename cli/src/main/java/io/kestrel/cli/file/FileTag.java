@@ -1,0 +1,98 @@
+package io.kestrel.cli.file;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.kestrel.protocol.transfer.Transfer;
+import java.math.BigDecimal;
+import java.text.Normalizer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The suffix of a file payment's reference. With it, a later run on any machine can tell a repeated
+ * payment from another one under a reused ID, and a resumed file from an overlapping one.
+ *
+ * @param detailsHash of what the file says about the payment beyond the transfer, such as names
+ * @param fileHash of the set of the file's transfer IDs
+ */
+record FileTag(long detailsHash, long fileHash) {
+  static final long NO_DETAILS = 0;
+
+  /** 48 bits suffice, since only the bank's own files can collide. */
+  private static final long HASH_MASK = (1L << 48) - 1;
+
+  private static final int HASH_DIGIT_COUNT = 12;
+  private static final Pattern FORM = Pattern.compile("file:([0-9a-f]{12}):([0-9a-f]{12})");
+
+  /** Punctuation, space, and what a change between UTF-8 and a Western code page alters. */
+  private static final Pattern UNSTABLE_CHARACTERS =
+      Pattern.compile("[^\\p{L}\\p{Nd}]|[\\p{IsLatin}&&[^A-Za-z]]");
+
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,40}([.,][0-9]{1,40})?");
+
+  /** Returns a hash of {@code values} that ignores their order, letter case and punctuation. */
+  static long hashDetails(UUID salt, List<String> values) {
+    String text =
+        values.stream()
+            .map(FileTag::normalizeValue)
+            .filter(value -> !value.isEmpty())
+            .sorted()
+            .collect(Collectors.joining(","));
+    return text.isEmpty() ? NO_DETAILS : computeHash("details", salt + "," + text);
+  }
+
+  private static String normalizeValue(String value) {
+    if (NUMBER.matcher(value).matches()) {
+      return new BigDecimal(value.replace(',', '.')).stripTrailingZeros().toPlainString();
+    }
+    return UNSTABLE_CHARACTERS
+        .matcher(Normalizer.normalize(value, Normalizer.Form.NFC))
+        .replaceAll("")
+        .toUpperCase(Locale.ROOT);
+  }
+
+  /** Adds {@code id} to the hash of a set of IDs, which starts at 0 and ignores their order. */
+  static long addToFileHash(long fileHash, UUID id) {
+    return (fileHash + computeHash("member", id.toString())) & HASH_MASK;
+  }
+
+  private static long computeHash(String kind, String text) {
+    return TransferIds.deriveId(kind, text).getLeastSignificantBits() & HASH_MASK;
+  }
+
+  /** Returns the tag that gives {@code recorded} from {@code untagged}, or null if none does. */
+  static @Nullable FileTag findTag(Transfer recorded, Transfer untagged) {
+    Matcher matcher = FORM.matcher(new String(recorded.reference(), US_ASCII));
+    if (!matcher.find()) {
+      return null;
+    }
+    FileTag tag =
+        new FileTag(
+            HexFormat.fromHexDigitsToLong(matcher.group(1)),
+            HexFormat.fromHexDigitsToLong(matcher.group(2)));
+    return tag.appendTo(untagged).equals(recorded) ? tag : null;
+  }
+
+  Transfer appendTo(Transfer transfer) {
+    String prefix = new String(transfer.reference(), US_ASCII);
+    String reference =
+        (prefix.isEmpty() ? "" : prefix + "/")
+            + "file:"
+            + HexFormat.of().toHexDigits(detailsHash, HASH_DIGIT_COUNT)
+            + ":"
+            + HexFormat.of().toHexDigits(fileHash, HASH_DIGIT_COUNT);
+    return new Transfer(
+        transfer.id(),
+        transfer.payerAccount(),
+        transfer.payeeAccount(),
+        transfer.amount(),
+        transfer.currency(),
+        reference.getBytes(US_ASCII));
+  }
+}

@@ -1,0 +1,58 @@
+package io.kestrel.cli.file;
+
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.List;
+import java.util.UUID;
+
+/** Derives the IDs of a CSV file that has {@code --batch} instead of an id column. */
+final class NamedBatch {
+  private static final long SPREADSHEET_NUMBER_LIMIT =
+      Math.powExact(10L, TransferIds.MAX_SPREADSHEET_DIGITS);
+
+  private final String name;
+
+  /** How many rows had the content of the row with each first ID. */
+  private final TransferIdMap occurrenceCounts = new TransferIdMap();
+
+  private final TransferIdMap detailsHashes = new TransferIdMap();
+
+  NamedBatch(String name) {
+    this.name = name;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Numbers identical rows, so each is paid once and their order in the file does not matter. */
+  Instruction addRow(int line, Transfer content, List<String> details) {
+    if (Math.max(content.amount(), Math.max(content.payerAccount(), content.payeeAccount()))
+        >= SPREADSHEET_NUMBER_LIMIT) {
+      throw new IllegalArgumentException(
+          "an account or the amount has over %d digits, which a spreadsheet would round into a new payment; use an id column instead of --batch"
+              .formatted(TransferIds.MAX_SPREADSHEET_DIGITS));
+    }
+    UUID firstId = TransferIds.deriveFromBatch(name, content, 1);
+    int occurrence = occurrenceCounts.getValue(firstId) + 1;
+    occurrenceCounts.putValue(firstId, occurrence);
+    long detailsHash = FileTag.hashDetails(firstId, details);
+    detailsHashes.putValue(new UUID(0, detailsHash), line);
+    UUID id = occurrence == 1 ? firstId : TransferIds.deriveFromBatch(name, content, occurrence);
+    return new Instruction(
+        line, TransferIds.replaceId(content, id), List.of(""), detailsHash, 0, null);
+  }
+
+  /**
+   * Returns whether any row has {@code detailsHash}, which is salted with the row's content.
+   * Sorting the file exchanges the IDs of rows that differ only in their details.
+   */
+  boolean hasDetails(long detailsHash) {
+    return detailsHashes.getValue(new UUID(0, detailsHash)) != TransferIdMap.ABSENT;
+  }
+
+  /** Returns whether {@code recorded} is a row of this batch name that the file lacks. */
+  boolean isRemovedRow(Transfer recorded) {
+    int rowCount = occurrenceCounts.getValue(TransferIds.deriveFromBatch(name, recorded, 1));
+    return recorded.id().equals(TransferIds.deriveFromBatch(name, recorded, rowCount + 1));
+  }
+}

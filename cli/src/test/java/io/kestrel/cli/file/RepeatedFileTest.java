@@ -1,0 +1,265 @@
+package io.kestrel.cli.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.BankNetwork;
+import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.client.ClientProfile;
+import io.kestrel.cli.common.Amounts;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.server.monitoring.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Files that overlap earlier ones, against real processes. Each test has its own bank. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RepeatedFileTest {
+  /** Files that version 0.1.0 paid, with the transfers that it recorded for them. */
+  private static final Path RELEASED_DIRECTORY = Path.of("src/test/payment-files/0.1.0");
+
+  private static final int BANK_COUNT = 12;
+  private static final long PAYEE_ACCOUNT = 100 * BANK_COUNT;
+  private static final String HEADER = "id,from,to,amount,currency,note\n";
+  private static final String BATCH_HEADER = "from,to,amount,currency,name\n";
+  private static final String BATCH = "--batch=payroll-2027-01";
+  private static final Pattern STATUS =
+      Pattern.compile(
+          "(?<=[,;>])(settled|already_settled|failed|conflict|pending|ACSC|RJCT|PDNG)(?=[,;<])");
+
+  private Path directory;
+  private BankNetwork network;
+  private int bankId = 1;
+
+  @BeforeAll
+  void startNetwork(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
+    directory = temporaryDirectory;
+    network = new BankNetwork(directory, Collections.nCopies(BANK_COUNT, BankNetwork.FIRST_REGION));
+  }
+
+  @BeforeEach
+  void selectNextBank() {
+    bankId++;
+  }
+
+  @AfterAll
+  void stopNetwork() {
+    network.close();
+  }
+
+  @Test
+  void neverPaysFilesOfTheReleasedVersionAgain() throws IOException {
+    network.executeCommand(
+        List.of(
+            new RegistryOperation.OpenAccounts(bankId, 1, 1, "EUR", 1000_00),
+            new RegistryOperation.OpenAccounts(BANK_COUNT, 3, 1, "EUR", 0)));
+    List<TransferReceipt> receipts =
+        submitTransfers(
+            Files.readAllLines(RELEASED_DIRECTORY.resolve("feed.jsonl")).stream()
+                .map(RepeatedFileTest::parseTransfer)
+                .toList());
+    String ids = Files.readString(RELEASED_DIRECTORY.resolve("ids.csv"));
+    String batch = Files.readString(RELEASED_DIRECTORY.resolve("batch.csv"));
+    String message = Files.readString(RELEASED_DIRECTORY.resolve("message.xml"));
+
+    assertThat(submitFile(ids)).isEqualTo("0" + " already_settled".repeat(4));
+    assertThat(submitFile(ids.replace("ac9e6679742540de944b", "ac9e6679-7425-40de-944b-")))
+        .isEqualTo("0" + " already_settled".repeat(4));
+    assertThat(submitFile(batch, BATCH)).isEqualTo("0" + " already_settled".repeat(3));
+    assertThat(submitFile(batch.replace("6.00", "6.50"), BATCH))
+        .isEqualTo("1 already_settled already_settled conflict");
+    assertThat(submitFile(batch.replace(".00", ".50"), BATCH))
+        .isEqualTo("1" + " conflict".repeat(3));
+    assertThat(submitFile(message)).isEqualTo("0" + " ACSC already_settled".repeat(2));
+    assertThat(network.runAsBank(bankId, "account", "balance", 1).output()).contains("-288.50");
+
+    TransferReceipt untagged = receipts.getLast();
+    Instruction dueLater =
+        new Instruction(
+            1,
+            untagged.getTransfer(),
+            List.of(),
+            0,
+            InstructionResult.getChainTime(untagged).toEpochMilli() + 1,
+            null);
+    assertThat(new PaymentMatcher(0, null).matchReceipt(dueLater, untagged))
+        .isEqualTo(PaymentMatcher.Match.OTHER_PAYMENT);
+
+    String extended = batch + "1,3,7.00,EUR,Mei Tan\n";
+    assertThat(submitFile(extended, BATCH))
+        .isEqualTo("1" + " already_settled".repeat(3) + " settled");
+    assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " already_settled".repeat(4));
+  }
+
+  @Test
+  void distinguishesResavedRowFromAnotherPayment() throws IOException {
+    String january = HEADER + "1,FROM,TO,7.00,EUR,Müller January\n";
+    assertThat(submitFile(january)).isEqualTo("0 settled");
+    assertThat(
+            submitFile("note;id;from;to;amount;currency\r\nM\uFFFDLLER  january;01;FROM;TO;7;eur"))
+        .isEqualTo("0 already_settled");
+    assertThat(submitFile(january.replace("January", "February"))).isEqualTo("1 conflict");
+    assertThat(submitFile(HEADER + "2,FROM,TO,7.00,EUR,一月\n")).isEqualTo("0 settled");
+    assertThat(submitFile(HEADER + "2,FROM,TO,7.00,EUR,二月\n")).isEqualTo("1 conflict");
+    assertBalance("-14.00");
+  }
+
+  @Test
+  void neverPassesFileThatOverlapsAnother() throws IOException {
+    String first = HEADER + "1,FROM,TO,7.00,EUR,\n";
+    String second = first + "2,FROM,TO,1.00,EUR,\n";
+    assertThat(submitFile(first)).isEqualTo("0 settled");
+    assertThat(submitFile(second)).isEqualTo("1 already_settled settled");
+    assertThat(submitFile(second)).isEqualTo("1 already_settled already_settled");
+    assertBalance("-8.00");
+  }
+
+  @Test
+  void recordsLedgerReferenceUnchanged() throws IOException {
+    String first = HEADER.replace("note", "ledger_reference") + "1,FROM,TO,7.00,EUR,RENT-1\n";
+    assertThat(submitFile(first)).isEqualTo("0 settled");
+    assertThat(submitFile(first)).isEqualTo("0 already_settled");
+    assertThat(submitFile(first.replace("RENT-1", "RENT-2"))).isEqualTo("1 conflict");
+    assertThat(submitFile(first + "2,FROM,TO,1.00,EUR,\n")).isEqualTo("1 already_settled settled");
+    assertThat(network.runAsBank(bankId, "feed").output()).contains("reference RENT-1\n");
+  }
+
+  @Test
+  void paysOneUuidOnceInBothSpellings() throws IOException {
+    String file = HEADER + "ac9e6679-7425-40de-944b-e07fc1f90ae7,FROM,TO,7.00,EUR,rent\n";
+    assertThat(submitFile(file)).isEqualTo("0 settled");
+    assertThat(submitFile(file.replace("-", ""))).isEqualTo("1 already_settled");
+    assertThat(submitFile(file.replace("-", "").replace("7.00", "8.00"))).isEqualTo("1 conflict");
+    assertBalance("-7.00");
+  }
+
+  @Test
+  void paysAddedRowsOfBatchButNoEditedOnes() throws IOException {
+    String anna = "FROM,TO,5.00,EUR,Anna\n";
+    String chidi = "FROM,TO,5.00,EUR,Chidi\n";
+    String mei = "FROM,TO,6.00,EUR,Mei\n";
+    assertThat(submitFile(BATCH_HEADER + anna + chidi, BATCH)).isEqualTo("0 settled settled");
+    assertThat(submitFile(BATCH_HEADER + chidi + anna, BATCH))
+        .isEqualTo("0 already_settled already_settled");
+    assertThat(submitFile(BATCH_HEADER + anna + chidi.replace("Chidi", "Mei"), BATCH))
+        .isEqualTo("1 already_settled conflict");
+    assertThat(submitFile(BATCH_HEADER + anna + chidi.replace("5.00", "5.50"), BATCH))
+        .isEqualTo("1 already_settled conflict");
+    assertThat(submitFile(BATCH_HEADER + mei, BATCH)).isEqualTo("1 conflict");
+    assertThat(submitFile(BATCH_HEADER + anna + chidi + mei, BATCH))
+        .isEqualTo("1 already_settled already_settled settled");
+    assertThat(submitFile(BATCH_HEADER + anna + chidi + mei.replace("6.00", "6.50"), BATCH))
+        .isEqualTo("1 already_settled already_settled conflict");
+    assertBalance("-16.00");
+  }
+
+  @Test
+  void distinguishesResentMessageFromAnotherPayment() throws IOException {
+    String message = readMessage();
+    assertThat(submitFile(message)).isEqualTo("0 ACSC ACSC");
+    assertThat(submitFile(message.replace("MSG-0001", "MSG-0002").replace("T09:30", "T10:30")))
+        .isEqualTo("0" + " ACSC already_settled".repeat(2));
+    assertThat(submitFile(message.replace("João Araújo", "Mei Tan")))
+        .isEqualTo("1 ACSC already_settled RJCT");
+    assertThat(submitFile(message.replace("Dt>2025", "Dt>2024"))).isEqualTo("1 RJCT RJCT");
+    String withUetr = message.replace("</TxId>", "</TxId><UETR>" + UUID.randomUUID() + "</UETR>");
+    assertThat(submitFile(withUetr)).isEqualTo("1" + " ACSC already_settled".repeat(2));
+    assertBalance("-262.50");
+    assertThat(submitFile(withUetr.replace("João Araújo", "Mei Tan")))
+        .isEqualTo("1 ACSC already_settled ACSC");
+  }
+
+  @Test
+  void paysUnterminatedAmountOnlyWithMatchingControlTotal() throws IOException {
+    String truncated = "id,from,to,currency,amount\nA1,FROM,TO,EUR,12";
+    assertThat(submitFile(truncated)).isEqualTo("2");
+    assertThat(submitFile(truncated, "--control-total=125")).isEqualTo("2");
+    assertThat(submitFile(truncated + "5.00", "--control-total=125")).isEqualTo("0 settled");
+    assertBalance("-125.00");
+  }
+
+  @Test
+  void reportsSettledRowsDuringSuspension() throws IOException {
+    String file = HEADER + "1,FROM,TO,7.00,EUR,\n";
+    assertThat(submitFile(file)).isEqualTo("0 settled");
+    network.executeCommand(List.of(new RegistryOperation.SuspendBank(bankId)));
+    assertThat(submitFile(file)).isEqualTo("0 already_settled");
+  }
+
+  private void assertBalance(String expected) {
+    assertThat(network.runAsBank(bankId, "account", "balance", 100 * bankId).output())
+        .contains("has " + expected + " EUR");
+  }
+
+  private static String readMessage() throws IOException {
+    return Files.readString(RELEASED_DIRECTORY.resolve("message.xml"))
+        .replace("<Id>1<", "<Id>FROM<")
+        .replace("<Id>3<", "<Id>TO<");
+  }
+
+  private static Transfer parseTransfer(String line) {
+    JsonNode entry = Json.parseLeniently(line);
+    return new Transfer(
+        UUID.fromString(entry.path("transfer_id").stringValue()),
+        entry.path("payer_account").longValue(),
+        entry.path("payee_account").longValue(),
+        Amounts.parse(entry.path("amount").stringValue(), "EUR"),
+        "EUR",
+        HexFormat.of().parseHex(entry.path("reference_hex").stringValue()));
+  }
+
+  private List<TransferReceipt> submitTransfers(List<Transfer> transfers) throws IOException {
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      BankClient bank = connection.openBank(bankId, 0, profile.readSigner());
+      return transfers.stream()
+          .map(transfer -> ((Outcome.Saved) bank.submit(transfer).join()).receipt())
+          .toList();
+    }
+  }
+
+  /** Returns the exit code, and then the statuses in the result file. */
+  private String submitFile(String text, Object... options) throws IOException {
+    Path runDirectory = Files.createTempDirectory(directory, "run");
+    Path file = runDirectory.resolve(text.startsWith("<") ? "payments.xml" : "payments.csv");
+    Path resultFile = Files.createFile(runDirectory.resolve("result"));
+    Files.writeString(
+        file,
+        text.replace("FROM", Integer.toString(100 * bankId))
+            .replace("TO", Long.toString(PAYEE_ACCOUNT)));
+    CommandResult result =
+        network.runAsBank(
+            bankId,
+            Stream.concat(
+                    Stream.of("transfer", "submit", "--file", file, "--result-file", resultFile),
+                    Stream.of(options))
+                .toArray());
+    assertThat(result.errorOutput()).doesNotContain("\tat ");
+    return result.exitCode()
+        + STATUS
+            .matcher(Files.readString(resultFile))
+            .results()
+            .map(status -> " " + status.group())
+            .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,114 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.state.MembershipArchive;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.ReceiptFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReceiptExportTest extends ScriptedTestBase {
+  private static final MembershipArchive.ProofSource OFFLINE = (trusted, lastEpoch) -> List.of();
+
+  @TempDir private Path directory;
+
+  @Test
+  void exportsEachTransferOfARequestAlone() {
+    BankClient bank = openActiveBank();
+    for (int transferCount : List.of(2, 3, 11, 20)) {
+      List<CompletableFuture<Outcome>> outcomes =
+          Stream.generate(() -> bank.submit(createTransfer(1))).limit(transferCount).toList();
+      for (CompletableFuture<Outcome> outcome : outcomes) {
+        TransferReceipt receipt = assertSaved(outcome, Duration.ofSeconds(2));
+        ReceiptFile file = await(bank.exportReceipt(receipt));
+        file.verify(network.getSigningContext(), network.getGenesis());
+        assertThat(file.receipt().range().entries()).containsExactly(receipt.getEntryBytes());
+      }
+    }
+  }
+
+  @Test
+  void keepsProofsInCompactFileOnlyWhileTheyFit() {
+    BankClient bank = openActiveBank();
+    for (int epoch = 1; epoch <= 12; epoch++) {
+      ReceiptFile file = await(bank.exportCompactReceipt(advanceEpochs(bank, 1)));
+      assertThat(file.toBytes()).hasSizeLessThan(8000);
+      assertThat(verifyFile(file, epoch <= 3 ? OFFLINE : createSource(bank)).epoch())
+          .isEqualTo(epoch);
+    }
+  }
+
+  @Test
+  void verifiesCompactFilesOfAnyEpochOfflineAfterFollowingOnce() throws IOException {
+    BankClient bank = openActiveBank();
+    List<ReceiptFile> files =
+        Stream.of(20, 234, 1, 1, 10)
+            .map(epochCount -> await(bank.exportCompactReceipt(advanceEpochs(bank, epochCount))))
+            .toList();
+    assertThatThrownBy(() -> verifyFile(files.get(0), OFFLINE))
+        .isInstanceOf(VerificationException.class);
+
+    verifyFile(files.get(0), createSource(bank));
+    verifyFile(await(bank.exportReceipt(advanceEpochs(bank, 1))), OFFLINE);
+
+    for (ReceiptFile file : files) {
+      assertThat(verifyFile(file, OFFLINE).epoch())
+          .isEqualTo(file.receipt().checkpoint().statement().epoch());
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      Path segment = paths.filter(path -> path.endsWith("0")).findAny().orElseThrow();
+      byte[] bytes = Files.readAllBytes(segment);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(segment, bytes);
+      assertThatThrownBy(() -> verifyFile(files.get(0), OFFLINE)).hasMessageContaining("delete it");
+    }
+  }
+
+  @Test
+  void archivesNoConfigurationWithoutValidProof() {
+    ReceiptFile file = await(openActiveBank().exportReceipt(advanceEpochs(openActiveBank(), 1)));
+    ConfigurationProof genuine = file.configurationProofs().get(0);
+    ConfigurationProof forged =
+        getHome()
+            .generateKeys(0)
+            .createProof(network.getSigningContext(), genuine.nextConfiguration());
+
+    for (List<ConfigurationProof> proofs :
+        List.of(List.of(forged), List.<ConfigurationProof>of())) {
+      assertThatThrownBy(
+              () -> verifyFile(new ReceiptFile(file.networkId(), file.receipt(), proofs), OFFLINE))
+          .isInstanceOf(VerificationException.class);
+    }
+  }
+
+  /** Returns a receipt of the new epoch. */
+  private TransferReceipt advanceEpochs(BankClient bank, int epochCount) {
+    for (int count = 0; count < epochCount; count++) {
+      getHome().changeVoters(List.copyOf(getHome().getVoters()));
+    }
+    return assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(20));
+  }
+
+  private MembershipArchive.ProofSource createSource(BankClient bank) {
+    return (trusted, lastEpoch) -> await(bank.getConfigurationProofs(trusted, lastEpoch));
+  }
+
+  private Configuration verifyFile(ReceiptFile file, MembershipArchive.ProofSource source) {
+    SigningContext signing = network.getSigningContext();
+    return file.verify(
+            signing, network.getGenesis(), new MembershipArchive(directory, signing, source))
+        .configuration();
+  }
+}
