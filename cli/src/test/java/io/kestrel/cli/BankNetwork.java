@@ -29,6 +29,7 @@ import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.testkit.fixture.CommandSigner;
 import io.kestrel.testkit.network.LocalNetwork;
+import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.network.PortReservations;
 import java.io.IOException;
@@ -143,6 +144,10 @@ public final class BankNetwork implements AutoCloseable {
         signing.networkId(),
         new Receipt(new Certified<>(checkpoint, new SignatureSet(signatures)), range),
         List.of());
+  }
+
+  public List<LocalReplica> getReplicas() {
+    return network.getReplicas();
   }
 
   public Path getGenesisFile() {

@@ -2,7 +2,11 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.session.CallFailedException;
+import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Principal;
+import io.kestrel.client.session.Router;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
@@ -70,12 +74,31 @@ public final class BankClient extends AccountReader {
    * Looks up at most {@link #MAX_LOOKUP_COUNT} IDs in one call. For each ID that the result lacks,
    * f + 1 voters have signed that it is absent.
    */
-  public CompletableFuture<Map<UUID, TransferReceipt>> findTransfers(List<UUID> ids) {
-    ClientSettings.requireInRange("ids.size()", ids.size(), 0, MAX_LOOKUP_COUNT);
+  public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids) {
+    ClientSettings.requireInRange("ids.size()", ids.size(), 1, MAX_LOOKUP_COUNT);
     Set<UUID> openIds = new LinkedHashSet<>(ids);
-    return ids.isEmpty()
-        ? CompletableFuture.completedFuture(Map.of())
-        : runRead(callContext -> core.getReads().findTransfers(callContext, getBankId(), openIds));
+    return runRead(
+        (callContext, head) ->
+            core.getReads()
+                .findTransfers(callContext, getBankId(), openIds)
+                .thenApply(receipts -> new Verified<>(receipts, head)));
+  }
+
+  /**
+   * Fails with the reason unless the home region takes transfers now. It uses the voters' latest
+   * reports, and sends nothing.
+   */
+  public CompletableFuture<Void> checkWritable() {
+    return runCall(
+            callContext -> {
+              Router router = core.getRouter();
+              ClusterSession home = router.findHomeSession();
+              if (home == null || !home.isWritable()) {
+                throw new CallFailedException(ErrorCode.NO_QUORUM, router.describeProblem());
+              }
+              return CompletableFuture.completedFuture(home);
+            })
+        .thenAccept(home -> {});
   }
 
   /** Opens the bank's feed at {@code firstPosition}. Use one feed per bank and connection. */

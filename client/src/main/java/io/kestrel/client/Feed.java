@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,10 +27,16 @@ public final class Feed implements AutoCloseable {
    * be open at a time.
    */
   public CompletableFuture<List<TransferReceipt>> readNext() {
+    return readNext(client.getTimeout());
+  }
+
+  /** Does the same with another {@code timeout}. */
+  public CompletableFuture<List<TransferReceipt>> readNext(Duration timeout) {
+    ClientSettings.validateTimeout(timeout);
     return core.runCall(
         new CallContext(client::getPrincipal),
-        client.getTimeout(),
-        callContext -> reader.readNext(callContext, client.getTimeout().toNanos()),
+        timeout,
+        callContext -> reader.readNext(callContext, timeout.toNanos()),
         () -> reader.isUpToDate() ? Optional.of(List.of()) : Optional.empty());
   }
 

@@ -117,7 +117,7 @@ final class FeedReader {
           Checkpoint checkpoint =
               last == null || last.getPosition() < answer.checkpoint().size()
                   ? answer.checkpoint()
-                  : last.getProof().checkpoint().statement();
+                  : last.getCheckpoint();
           return new Verified<>(entries, checkpoint, answer.freshness());
         });
   }

@@ -293,27 +293,23 @@ final class LedgerReads {
             openIds.remove(id);
           }
         };
-    // The read of the checkpoint waits for a session, and sets the look-up's minimum size.
     return repeatUntilPresent(
         callContext,
-        () ->
-            readCheckpoint(callContext)
-                .thenCompose(
-                    head -> {
-                      ClusterSession session = router.findHomeSession();
-                      return session == null
-                          ? CompletableFuture.completedFuture(false)
-                          : new TransferLookup(
-                                  session,
-                                  new ReadBasis(trustedState),
-                                  bankId,
-                                  List.copyOf(openIds),
-                                  Math.max(1, session.getChainTimeMillis()),
-                                  listener)
-                              .start(scheduler, callContext);
-                    })
-                .thenApply(
-                    isDecided -> openIds.isEmpty() ? Optional.of(receipts) : Optional.empty()));
+        () -> {
+          ClusterSession session = router.findSettledHomeSession();
+          if (session == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          return new TransferLookup(
+                  session,
+                  new ReadBasis(trustedState),
+                  bankId,
+                  List.copyOf(openIds),
+                  /* beforeMillis= */ 1,
+                  listener)
+              .start(scheduler, callContext)
+              .thenApply(isDecided -> openIds.isEmpty() ? Optional.of(receipts) : Optional.empty());
+        });
   }
 
   private static Optional<TransferReceipt> selectTransfer(

@@ -8,18 +8,26 @@ import io.kestrel.client.scripted.LoopbackNetwork;
 import io.kestrel.client.scripted.ScriptedCluster;
 import io.kestrel.client.scripted.ScriptedNetwork;
 import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.client.state.MembershipArchive;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Times a new client that verifies a year of epochs over gRPC. It is not part of the test suite:
+ * Times a new client that verifies a year of epochs over gRPC, and then its receipts. It is not
+ * part of the test suite:
  *
  * <pre>mvn -pl client -am test -Dtest=EpochCatchUpBenchmark -Dsurefire.failIfNoSpecifiedTests=false
  * </pre>
@@ -47,7 +55,7 @@ class EpochCatchUpBenchmark {
       long startNanos = System.nanoTime();
       try (RegionConnection connection =
           RegionConnection.builder(network.getGenesis(), "region-0").settings(settings).open()) {
-        connection.openBank(1, 0, network.getBankSigner(1, 0));
+        BankClient bank = connection.openBank(1, 0, network.getBankSigner(1, 0));
 
         assertThat(connection.awaitReady().join().epoch()).isEqualTo(EPOCH_COUNT);
         System.out.printf(
@@ -57,7 +65,34 @@ class EpochCatchUpBenchmark {
             proofs.stream().mapToLong(ByteString::size).sum(),
             Runtime.getRuntime().availableProcessors(),
             (System.nanoTime() - startNanos) / 1e9);
+        measureReceipt(bank, network);
       }
+    }
+  }
+
+  /**
+   * Leaves the receipt and the membership in target/, for timing {@code kestrel receipt verify}.
+   */
+  private static void measureReceipt(BankClient bank, ScriptedNetwork network) throws IOException {
+    Path directory = Files.createTempDirectory(Path.of("target"), "epochs");
+    Transfer transfer = new Transfer(UUID.randomUUID(), 100, 200, 1, "EUR", new byte[140]);
+    ReceiptFile file =
+        bank.exportCompactReceipt(((Outcome.Saved) bank.submit(transfer).join()).receipt()).join();
+    Files.write(directory.resolve("payment.receipt"), file.toBytes());
+    Files.write(directory.resolve("genesis.bin"), network.getGenesis().toBytes());
+    SigningContext signing = network.getSigningContext();
+    for (String step : List.of("first", "second")) {
+      long startNanos = System.nanoTime();
+      file.verify(
+          signing,
+          network.getGenesis(),
+          new MembershipArchive(
+              directory.resolve("membership"),
+              signing,
+              (trusted, lastEpoch) -> bank.getConfigurationProofs(trusted, lastEpoch).join()));
+      System.out.printf(
+          "receiptBytes=%d verification=%s seconds=%.3f%n",
+          file.toBytes().length, step, (System.nanoTime() - startNanos) / 1e9);
     }
   }
 

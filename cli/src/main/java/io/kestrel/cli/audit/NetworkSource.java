@@ -3,6 +3,7 @@ package io.kestrel.cli.audit;
 import io.kestrel.cli.client.ConnectionOptions;
 import io.kestrel.cli.client.ProfileConnection;
 import io.kestrel.cli.common.ProgressBar;
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.protocol.genesis.Genesis;
@@ -25,7 +26,7 @@ final class NetworkSource implements LedgerSource {
     }
     this.connection = connection;
     this.genesis = GenesisFile.read(connection.getProfile().genesisFile());
-    this.head = connection.await(auditor.getCheckpoint()).getTreeHead();
+    this.head = Staleness.requireCurrent(connection.await(auditor.getLedgerHead())).getTreeHead();
   }
 
   static NetworkSource open(ConnectionOptions options) throws IOException {

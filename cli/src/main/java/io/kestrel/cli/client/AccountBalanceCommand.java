@@ -1,6 +1,9 @@
 package io.kestrel.cli.client;
 
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.cli.common.Staleness;
+import io.kestrel.client.AccountStatement;
+import io.kestrel.client.Verified;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,12 +22,14 @@ final class AccountBalanceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ProfileConnection connection = connectionOptions.openConnection()) {
-      BalanceView result = BalanceView.create(account.readStatement(connection, 0));
+      Verified<AccountStatement> answer = account.readStatement(connection, 0);
+      BalanceView result = BalanceView.create(answer);
       output.print(
           result,
           "Account %d has %s %s after the first %d entries"
-              .formatted(
-                  result.accountId(), result.balance(), result.currency(), result.endPosition()));
+                  .formatted(
+                      result.accountId(), result.balance(), result.currency(), result.endPosition())
+              + Staleness.formatWarning(answer));
       return ExitCode.OK;
     }
   }

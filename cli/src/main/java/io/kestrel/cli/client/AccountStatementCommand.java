@@ -2,8 +2,10 @@ package io.kestrel.cli.client;
 
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.cli.common.Table;
 import io.kestrel.client.AccountStatement;
+import io.kestrel.client.Verified;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -31,9 +33,11 @@ final class AccountStatementCommand implements Callable<Integer> {
           "--count=%d, expected 1 to %d".formatted(maxCount, AccountStatement.MAX_ENTRY_COUNT));
     }
     try (ProfileConnection connection = connectionOptions.openConnection()) {
-      AccountStatement statement = account.readStatement(connection, maxCount).value();
-      StatementView result = StatementView.create(statement);
-      output.print(result, formatText(statement, result));
+      Verified<AccountStatement> answer = account.readStatement(connection, maxCount);
+      StatementView result = StatementView.create(answer);
+      output.print(
+          result,
+          formatText(answer.value(), result).stripTrailing() + Staleness.formatWarning(answer));
       return ExitCode.OK;
     }
   }

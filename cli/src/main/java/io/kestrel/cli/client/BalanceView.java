@@ -14,7 +14,9 @@ public record BalanceView(
     String currency,
     long endPosition,
     long ledgerSize,
-    Hash ledgerRoot) {
+    Hash ledgerRoot,
+    boolean stale,
+    long ageMs) {
   public static BalanceView create(Verified<AccountStatement> answer) {
     AccountStatement statement = answer.value();
     return new BalanceView(
@@ -23,6 +25,8 @@ public record BalanceView(
         statement.currency(),
         statement.endPosition(),
         answer.checkpoint().size(),
-        answer.checkpoint().root());
+        answer.checkpoint().root(),
+        answer.freshness().isStale(),
+        answer.freshness().age().toMillis());
   }
 }

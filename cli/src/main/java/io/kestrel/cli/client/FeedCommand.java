@@ -1,12 +1,15 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.cli.common.FeedPages;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.protocol.receipt.Checkpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -46,28 +49,43 @@ public final class FeedCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ProfileConnection connection = connectionOptions.openConnection()) {
       int selectedBankId = connection.selectBankId(bankId);
-      long endPosition = connection.await(connection.getReader().getCheckpoint()).size();
+      Verified<Checkpoint> head = connection.await(connection.getReader().getLedgerHead());
       try (Feed feed = openFeed(connection.getReader(), selectedBankId)) {
-        while (true) {
-          List<TransferReceipt> entries =
-              connection.await(FeedPages.readPage(feed, connection.getReader().getTimeout()));
+        List<TransferReceipt> entries;
+        do {
+          entries =
+              follows
+                  ? waitForEntries(connection, feed)
+                  : connection.await(feed.readAvailable()).value();
           entries.stream()
               .map(TransferView::create)
               .forEach(view -> output.print(view, view.formatLine()));
           output.requireNoWriteError();
-          if (!follows && FeedPages.isLastPage(entries, endPosition)) {
-            return ExitCode.OK;
-          }
-        }
+        } while (follows
+            || (!entries.isEmpty() && entries.getLast().getPosition() + 1 < head.value().size()));
       }
+      Staleness.requireCurrent(head);
+      return ExitCode.OK;
+    }
+  }
+
+  /** Goes on through an outage for as long as a replica answers. */
+  private List<TransferReceipt> waitForEntries(ProfileConnection connection, Feed feed) {
+    try {
+      return connection.await(feed.readNext());
+    } catch (CommandFailure _) {
+      Verified<List<TransferReceipt>> page = connection.await(feed.readAvailable());
+      if (page.freshness().isStale()) {
+        output.printProgress("warning: " + Staleness.describeStaleAnswer(page));
+      }
+      return page.value();
     }
   }
 
   private Feed openFeed(AccountReader reader, int selectedBankId) {
     return switch (reader) {
-      case BankClient bank -> bank.withTimeout(FeedPages.READ_TIMEOUT).openFeed(firstPosition);
-      case AuditorClient auditor ->
-          auditor.withTimeout(FeedPages.READ_TIMEOUT).openFeed(selectedBankId, firstPosition);
+      case BankClient bank -> bank.openFeed(firstPosition);
+      case AuditorClient auditor -> auditor.openFeed(selectedBankId, firstPosition);
     };
   }
 }

@@ -3,6 +3,7 @@ package io.kestrel.cli.client;
 import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.client.AccountStatement;
+import io.kestrel.client.Verified;
 import java.util.List;
 import tools.jackson.databind.annotation.JsonSerialize;
 
@@ -15,8 +16,11 @@ public record StatementView(
     boolean hasEarlierEntries,
     String openingBalance,
     String closingBalance,
-    List<TransferView> entries) {
-  public static StatementView create(AccountStatement statement) {
+    List<TransferView> entries,
+    boolean stale,
+    long ageMs) {
+  public static StatementView create(Verified<AccountStatement> answer) {
+    AccountStatement statement = answer.value();
     return new StatementView(
         statement.accountId(),
         statement.currency(),
@@ -25,6 +29,8 @@ public record StatementView(
         statement.hasEarlierEntries(),
         Amounts.format(statement.openingBalance(), statement.currency()),
         Amounts.format(statement.closingBalance(), statement.currency()),
-        statement.entries().stream().map(TransferView::create).toList());
+        statement.entries().stream().map(TransferView::create).toList(),
+        answer.freshness().isStale(),
+        answer.freshness().age().toMillis());
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.cli.client;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.BankClient;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "get",
     description = {
       "Look up a transfer, and verify it under the current checkpoint.",
-      "The exit code is 1 if the ID is certified as not recorded."
+      "The exit code is 1 if the ID is not found."
     },
     footer = "%nExample:%n  kestrel transfer get --id 7c9e6679-7425-40de-944b-e07fc1f90ae7")
 final class TransferGetCommand implements Callable<Integer> {
@@ -63,7 +64,10 @@ final class TransferGetCommand implements Callable<Integer> {
       if (result.transfer() == null) {
         output.print(
             result,
-            "Not recorded: certified for the first %d entries".formatted(result.ledgerSize()));
+            result.stale()
+                ? "Unknown: the ID was not found, but " + Staleness.describeStaleAnswer(found)
+                : "Not recorded: certified for the first %d entries"
+                    .formatted(result.ledgerSize()));
         return ExitCode.SOFTWARE;
       }
       output.print(result, "Saved at " + result.transfer().formatLine());
@@ -85,7 +89,7 @@ final class TransferGetCommand implements Callable<Integer> {
     Verified<EntryReceipt> entry =
         connection.await(connection.getReader().getEntry(selector.position));
     if (entry.value() instanceof TransferReceipt receipt) {
-      return new Verified<>(Optional.of(receipt), entry.checkpoint());
+      return entry.withValue(Optional.of(receipt));
     }
     throw new CommandFailure(
         "the entry at position=%d has kind=%s, expected a transfer"

@@ -12,6 +12,7 @@ public final class ErrorCodes {
    * Returns whether repeating the call cannot help until its arguments or the bank's state change.
    */
   public static boolean isCallerError(ErrorCode code) {
-    return Failures.isPermanent(Failure.newBuilder().setCode(code).build());
+    return code != ErrorCode.EXPIRED
+        && Failures.isPermanent(Failure.newBuilder().setCode(code).build());
   }
 }

@@ -3,7 +3,7 @@ package io.kestrel.cli.file;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.FeedPages;
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
 import io.kestrel.client.Outcome;
@@ -46,7 +46,8 @@ final class BatchClaim {
     int revision = 1;
     for (; ; revision++) {
       Transfer claim = createClaim(revision, spool.getFileHash());
-      TransferReceipt recorded = bank.findTransfers(List.of(claim.id())).join().get(claim.id());
+      TransferReceipt recorded =
+          Staleness.requireCurrent(bank.findTransfers(List.of(claim.id())).join()).get(claim.id());
       if (recorded == null) {
         break;
       }
@@ -84,7 +85,7 @@ final class BatchClaim {
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
       List<UUID> ids = spool.readPage().stream().map(row -> row.transfer().id()).toList();
-      for (UUID id : bank.findTransfers(ids).join().keySet()) {
+      for (UUID id : Staleness.requireCurrent(bank.findTransfers(ids).join()).keySet()) {
         count++;
         fileHash = FileTag.addToFileHash(fileHash, id);
       }
@@ -98,13 +99,13 @@ final class BatchClaim {
     // That version counted UYW in whole units, so those rows had other IDs.
     boolean mayBeKnown = rows.count > 0 || spool.getTotals().containsKey("UYW");
     long firstPosition = mayBeKnown ? 0 : Math.max(0, endPosition - RECENT_ENTRY_COUNT);
-    try (Feed feed = bank.withTimeout(FeedPages.READ_TIMEOUT).openFeed(firstPosition)) {
+    try (Feed feed = bank.openFeed(firstPosition)) {
       while (true) {
-        List<TransferReceipt> entries = FeedPages.readPage(feed, bank.getTimeout()).join();
+        List<TransferReceipt> entries = feed.readAvailable().join().value();
         if (entries.stream().map(TransferReceipt::getTransfer).anyMatch(batch::isRemovedRow)) {
           return true;
         }
-        if (FeedPages.isLastPage(entries, endPosition)) {
+        if (entries.isEmpty() || entries.getLast().getPosition() + 1 >= endPosition) {
           return false;
         }
       }
@@ -112,7 +113,12 @@ final class BatchClaim {
   }
 
   private boolean submitClaim(Transfer claim) throws InterruptedException {
-    return switch (SubmissionWindow.submitWithRetries(bank, claim)) {
+    Outcome outcome =
+        Retries.repeatWhile(
+            () -> bank.submit(claim).join(),
+            SubmissionWindow::isTransientRefusal,
+            bank.getTimeout());
+    return switch (outcome) {
       case Outcome.Saved _ -> true;
       case Outcome.Conflict _ -> false;
       case Outcome.Refused refused -> throw createFailure(refused.detail());

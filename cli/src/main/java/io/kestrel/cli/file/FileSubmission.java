@@ -3,10 +3,14 @@ package io.kestrel.cli.file;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,13 +28,18 @@ final class FileSubmission {
   private final PaymentMatcher matcher;
   private final long initialLedgerSize;
   private final boolean hasBatchConflict;
+
+  /** Set if the ledger is stale, and so cannot show which rows are new. */
+  private final Outcome.@Nullable Refused staleRefusal;
+
   private final SubmissionWindow window;
 
   /** The IDs of the instructions that the ledger has under their alias. */
   private final TransferIdMap aliasedIds = new TransferIdMap();
 
   private int answeredCount;
-  private boolean hasLookupFailed;
+  private boolean isLedgerUnreadable;
+  private boolean hasStaleAbsence;
 
   /** Reads what earlier runs have recorded, and claims the name of {@code batch}. Pays nothing. */
   FileSubmission(BankClient bank, InstructionSpool spool, @Nullable NamedBatch batch)
@@ -39,9 +48,18 @@ final class FileSubmission {
     this.spool = spool;
     matcher = new PaymentMatcher(spool.getFileHash(), batch);
     try {
-      initialLedgerSize = bank.getCheckpoint().join().size();
-      hasBatchConflict = batch != null && !new BatchClaim(bank, batch, spool).claimName();
-      findRecordedAliases();
+      Verified<Checkpoint> head = waitForCurrentHead(bank);
+      initialLedgerSize = head.value().size();
+      staleRefusal =
+          head.freshness().isStale()
+              ? new Outcome.Refused(
+                  ErrorCode.NO_QUORUM, "not sent, since " + Staleness.describeStaleAnswer(head))
+              : null;
+      hasBatchConflict =
+          staleRefusal == null && batch != null && !new BatchClaim(bank, batch, spool).claimName();
+      if (staleRefusal == null) {
+        findRecordedAliases();
+      }
     } catch (CompletionException exception) {
       throw new CommandFailure(
           "nothing was sent by this run: " + requireNonNull(exception.getCause()).getMessage(),
@@ -49,9 +67,16 @@ final class FileSubmission {
     }
     spool.startReading();
     window = new SubmissionWindow(spool, this::submitInstruction, bank.getTimeout());
-    if (hasBatchConflict) {
+    if (hasBatchConflict || staleRefusal != null) {
       window.stopSending();
     }
+  }
+
+  /** Returns a stale head once the bank's timeout has passed. */
+  private static Verified<Checkpoint> waitForCurrentHead(BankClient bank)
+      throws InterruptedException {
+    return Retries.repeatWhile(
+        () -> bank.getLedgerHead().join(), head -> head.freshness().isStale(), bank.getTimeout());
   }
 
   private void findRecordedAliases() throws IOException {
@@ -59,8 +84,12 @@ final class FileSubmission {
     while (spool.hasUnreadInstructions()) {
       List<Instruction> page =
           spool.readPage().stream().filter(row -> row.alias() != null).toList();
+      if (page.isEmpty()) {
+        continue;
+      }
       List<UUID> ids = page.stream().map(row -> requireNonNull(row.alias()).id()).toList();
-      Map<UUID, TransferReceipt> receipts = bank.findTransfers(ids).join();
+      Map<UUID, TransferReceipt> receipts =
+          Staleness.requireCurrent(bank.findTransfers(ids).join());
       for (int index = 0; index < page.size(); index++) {
         Instruction instruction = page.get(index);
         TransferReceipt receipt = receipts.get(ids.get(index));
@@ -104,10 +133,15 @@ final class FileSubmission {
   }
 
   private Map<UUID, TransferReceipt> findEarlierReceipts(List<UUID> ids) {
+    if (ids.isEmpty() || isLedgerUnreadable) {
+      return Map.of();
+    }
     try {
-      return hasLookupFailed ? Map.of() : bank.findTransfers(ids).join();
+      Verified<Map<UUID, TransferReceipt>> answer = bank.findTransfers(ids).join();
+      hasStaleAbsence |= answer.freshness().isStale() && answer.value().size() < ids.size();
+      return answer.value();
     } catch (CompletionException _) {
-      hasLookupFailed = true;
+      isLedgerUnreadable = true;
       return Map.of();
     }
   }
@@ -120,12 +154,15 @@ final class FileSubmission {
       receipt = earlierReceipts.get(selectTransfer(instruction).id());
     }
     if (receipt == null) {
-      return hasBatchConflict && !hasLookupFailed
+      return hasBatchConflict && !hasLookupFailed()
           ? InstructionResult.createBatchConflict(instruction)
-          : InstructionResult.createPending(instruction, answer.outcome());
+          : InstructionResult.createPending(
+              instruction, staleRefusal != null ? staleRefusal : answer.outcome());
     }
     boolean isEarlier =
-        receipt.getPosition() < initialLedgerSize || answer.outcome() instanceof Outcome.Conflict;
+        receipt.getPosition() < initialLedgerSize
+            || answer.outcome() == null
+            || answer.outcome() instanceof Outcome.Conflict;
     return InstructionResult.createRecorded(
         instruction, receipt, matcher.matchReceipt(instruction, receipt), isEarlier);
   }
@@ -140,6 +177,6 @@ final class FileSubmission {
 
   /** Returns whether a pending result may be that of a payment which an earlier run settled. */
   boolean hasLookupFailed() {
-    return hasLookupFailed;
+    return isLedgerUnreadable || hasStaleAbsence;
   }
 }

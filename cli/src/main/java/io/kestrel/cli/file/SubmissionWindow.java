@@ -1,11 +1,9 @@
 package io.kestrel.cli.file;
 
 import io.kestrel.cli.common.ErrorCodes;
-import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class SubmissionWindow {
   /** Half of what a replica's pool holds for one bank, which leaves room for its other traffic. */
   static final int MAX_OPEN_COUNT = 16_384;
-
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
   /** {@code outcome} is null for an instruction that was not sent. */
   record Answer(Instruction instruction, @Nullable Outcome outcome) {
@@ -58,17 +54,6 @@ final class SubmissionWindow {
     this.retryTimeout = retryTimeout;
   }
 
-  /** Submits one transfer, and repeats it as the window does. */
-  static Outcome submitWithRetries(BankClient bank, Transfer transfer) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + bank.getTimeout().toNanos();
-    Outcome outcome = bank.submit(transfer).join();
-    while (isTransientRefusal(outcome) && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(RETRY_INTERVAL);
-      outcome = bank.submit(transfer).join();
-    }
-    return outcome;
-  }
-
   void stopSending() {
     isStopped = true;
   }
@@ -88,7 +73,7 @@ final class SubmissionWindow {
     while (!isStopped
         && isTransientRefusal(openSubmissions.element().outcome.join())
         && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(RETRY_INTERVAL);
+      Thread.sleep(Retries.INTERVAL);
       resubmitRefused();
     }
     Submission oldest = openSubmissions.remove();
@@ -110,7 +95,7 @@ final class SubmissionWindow {
     return new Submission(instruction, submitter.apply(instruction));
   }
 
-  private static boolean isTransientRefusal(Outcome outcome) {
+  static boolean isTransientRefusal(Outcome outcome) {
     return outcome instanceof Outcome.Refused(ErrorCode code, _) && !ErrorCodes.isCallerError(code);
   }
 }

@@ -33,6 +33,8 @@ final class Gateway implements AutoCloseable {
   private static final int DRAIN_TIMEOUT_SECONDS = 10;
 
   private final AccessToken token;
+  private final BankClient bank;
+  private final GatewayMetrics metrics = new GatewayMetrics();
   private final List<Route> routes = new ArrayList<>();
   private final byte[] description = readDescription();
   private final HttpServer server;
@@ -40,7 +42,8 @@ final class Gateway implements AutoCloseable {
   /** Starts listening on {@code address}. */
   Gateway(InetSocketAddress address, AccessToken token, BankClient bank) throws IOException {
     this.token = token;
-    routes.addAll(new SubmissionRoutes(bank).listRoutes());
+    this.bank = bank;
+    routes.addAll(new SubmissionRoutes(bank, metrics).listRoutes());
     routes.addAll(new ReadRoutes(bank).listRoutes());
     configureServerLimits(bank.getTimeout());
     server = HttpServer.create(address, MAX_CONNECTION_COUNT, "/", this::handleExchange);
@@ -87,6 +90,9 @@ final class Gateway implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       Response response = createResponse(exchange);
+      if (exchange.getRequestURI().getRawPath().startsWith("/v1/")) {
+        metrics.countResponse(response.status());
+      }
       exchange.getRequestBody().close();
       exchange.getResponseHeaders().set("Content-Type", response.contentType());
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
@@ -124,6 +130,10 @@ final class Gateway implements AutoCloseable {
     if (path.equals(DESCRIPTION_PATH)) {
       return new Response(HTTP_OK, Response.JSON_TYPE, description);
     }
+    if (path.equals("/readyz")) {
+      boolean isReady = checkReadiness();
+      return Response.createJson(isReady ? HTTP_OK : HTTP_UNAVAILABLE, Map.of("ready", isReady));
+    }
     if (!token.matchesHeader(exchange.getRequestHeaders().getFirst("Authorization"))) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       throw new HttpError(
@@ -131,6 +141,9 @@ final class Gateway implements AutoCloseable {
           "invalid_token",
           "expected the header 'Authorization: Bearer TOKEN' with the content of the gateway's"
               + " token file");
+    }
+    if (path.equals("/metrics")) {
+      return metrics.createResponse(checkReadiness());
     }
     for (Route route : routes) {
       Matcher pathMatch = route.pathPattern().matcher(path);
@@ -151,6 +164,10 @@ final class Gateway implements AutoCloseable {
         "unknown_path",
         "path=%s, expected one of %s"
             .formatted(path, routes.stream().map(Route::template).toList()));
+  }
+
+  private boolean checkReadiness() {
+    return bank.checkWritable().handle((_, failure) -> failure == null).join();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.kestrel.cli.gateway;
 import static io.kestrel.cli.gateway.HttpError.awaitAnswer;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.kestrel.cli.client.BalanceView;
 import io.kestrel.cli.client.LookupView;
@@ -25,7 +26,7 @@ final class ReadRoutes {
   private static final int DEFAULT_PAGE_COUNT = 100;
   private static final int MAX_WAIT_SECONDS = 30;
 
-  record LedgerHead(int bankId, long ledgerSize, Hash ledgerRoot) {}
+  record LedgerHead(int bankId, long ledgerSize, Hash ledgerRoot, boolean stale, long ageMs) {}
 
   record FeedPage(List<TransferView> entries, long nextPosition) {}
 
@@ -76,7 +77,7 @@ final class ReadRoutes {
     long position = call.getNumber("position");
     Verified<EntryReceipt> entry = awaitAnswer(bank.getEntry(position));
     if (entry.value() instanceof TransferReceipt receipt) {
-      return new Verified<>(Optional.of(receipt), entry.checkpoint());
+      return entry.withValue(Optional.of(receipt));
     }
     throw new HttpError(
         HTTP_NOT_FOUND,
@@ -85,8 +86,9 @@ final class ReadRoutes {
   }
 
   private static Response describeLookup(Verified<Optional<TransferReceipt>> found) {
+    int absentStatus = found.freshness().isStale() ? HTTP_UNAVAILABLE : HTTP_NOT_FOUND;
     return Response.createJson(
-        found.value().isPresent() ? HTTP_OK : HTTP_NOT_FOUND, LookupView.create(found));
+        found.value().isPresent() ? HTTP_OK : absentStatus, LookupView.create(found));
   }
 
   private Response exportReceipt(HttpCall call, Verified<Optional<TransferReceipt>> found) {
@@ -112,7 +114,7 @@ final class ReadRoutes {
 
   private Response readStatement(HttpCall call) {
     return Response.createJson(
-        HTTP_OK, StatementView.create(readAccount(call, getPageCount(call)).value()));
+        HTTP_OK, StatementView.create(readAccount(call, getPageCount(call))));
   }
 
   private Verified<AccountStatement> readAccount(HttpCall call, int maxCount) {
@@ -133,9 +135,16 @@ final class ReadRoutes {
   }
 
   private Response readCheckpoint() {
-    Checkpoint checkpoint = awaitAnswer(bank.getCheckpoint());
+    Verified<Checkpoint> answer = awaitAnswer(bank.getLedgerHead());
+    Checkpoint checkpoint = answer.value();
     return Response.createJson(
-        HTTP_OK, new LedgerHead(bank.getBankId(), checkpoint.size(), checkpoint.root()));
+        HTTP_OK,
+        new LedgerHead(
+            bank.getBankId(),
+            checkpoint.size(),
+            checkpoint.root(),
+            answer.freshness().isStale(),
+            answer.freshness().age().toMillis()));
   }
 
   private static int getPageCount(HttpCall call) {

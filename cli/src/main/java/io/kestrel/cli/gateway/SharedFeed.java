@@ -1,10 +1,13 @@
 package io.kestrel.cli.gateway;
 
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -50,8 +53,9 @@ final class SharedFeed {
         throw HttpError.createOverloaded("other calls are reading the feed");
       }
       try {
-        List<TransferReceipt> entries = readAvailableEntries(position, maxCount);
-        if (!entries.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+        boolean isLastRead = System.nanoTime() - deadlineNanos >= 0;
+        List<TransferReceipt> entries = readPage(position, maxCount, isLastRead);
+        if (!entries.isEmpty() || isLastRead) {
           return entries;
         }
       } finally {
@@ -60,41 +64,43 @@ final class SharedFeed {
     }
   }
 
-  private List<TransferReceipt> readAvailableEntries(long position, int maxCount) {
+  private List<TransferReceipt> readPage(long position, int maxCount, boolean isLastRead) {
     if (feed == null || position < firstPosition || position > endPosition) {
       if (feed != null) {
         feed.close();
       }
-      feed = bank.withTimeout(READ_TIMEOUT).openFeed(position);
+      feed = bank.openFeed(position);
       retainedEntries.clear();
       firstPosition = position;
       endPosition = position;
     }
     if (position == endPosition) {
-      readNextEntries(feed).forEach(this::retainEntry);
+      List<TransferReceipt> entries =
+          isLastRead ? readAvailableEntries(feed) : waitForEntries(feed);
+      entries.forEach(this::retainEntry);
     }
     return retainedEntries.tailMap(position).values().stream().limit(maxCount).toList();
   }
 
-  /** Repeats the short read while the feed is catching up, until the bank's own timeout. */
-  private List<TransferReceipt> readNextEntries(Feed openFeed) {
-    long deadlineNanos = System.nanoTime() + bank.getTimeout().toNanos();
-    while (true) {
-      try {
-        return HttpError.awaitAnswer(openFeed.readNext());
-      } catch (HttpError error) {
-        if (error.getStatus() != HTTP_GATEWAY_TIMEOUT) {
-          throw error;
-        }
-        if (System.nanoTime() - deadlineNanos >= 0) {
-          throw new HttpError(
-              HTTP_GATEWAY_TIMEOUT,
-              "deadline_exceeded",
-              "the feed is catching up, or no replica answers, after timeout=%dms; repeat the call with from=%d to continue"
-                  .formatted(bank.getTimeout().toMillis(), endPosition));
-        }
+  private static List<TransferReceipt> waitForEntries(Feed openFeed) {
+    try {
+      return HttpError.awaitAnswer(openFeed.readNext(READ_TIMEOUT));
+    } catch (HttpError error) {
+      if (error.getStatus() != HTTP_GATEWAY_TIMEOUT) {
+        throw error;
       }
+      return List.of();
     }
+  }
+
+  /** Returns no entries only at the end of a current ledger. */
+  private static List<TransferReceipt> readAvailableEntries(Feed openFeed) {
+    Verified<List<TransferReceipt>> page = HttpError.awaitAnswer(openFeed.readAvailable());
+    if (page.value().isEmpty() && page.freshness().isStale()) {
+      throw new HttpError(
+          HTTP_UNAVAILABLE, "stale", Staleness.describeStaleAnswer(page) + "; repeat the call");
+    }
+    return page.value();
   }
 
   private void retainEntry(TransferReceipt entry) {

@@ -24,6 +24,7 @@ final class SubmissionRoutes {
   record BatchResult(int settledCount, List<OutcomeView> outcomes) {}
 
   private final BankClient bank;
+  private final GatewayMetrics metrics;
 
   /** As many as a replica's pool holds for one bank. */
   private final ConcurrencyLimit openTransfers = new ConcurrencyLimit("open transfers", 32_768);
@@ -31,7 +32,8 @@ final class SubmissionRoutes {
   private final ConcurrencyLimit bodyBytes =
       new ConcurrencyLimit("bytes of bodies being read", 16 * HttpCall.MAX_BODY_BYTES);
 
-  SubmissionRoutes(BankClient bank) {
+  SubmissionRoutes(BankClient bank, GatewayMetrics metrics) {
+    this.metrics = metrics;
     this.bank = bank;
   }
 
@@ -66,8 +68,12 @@ final class SubmissionRoutes {
 
   private List<Outcome> submitAll(List<Transfer> transfers) {
     try (var _ = openTransfers.reserveUnits(transfers.size())) {
-      List<CompletableFuture<Outcome>> outcomes = transfers.stream().map(bank::submit).toList();
-      return outcomes.stream().map(CompletableFuture::join).toList();
+      long startNanos = System.nanoTime();
+      metrics.startSubmission(transfers.size());
+      List<CompletableFuture<Outcome>> futures = transfers.stream().map(bank::submit).toList();
+      List<Outcome> outcomes = futures.stream().map(CompletableFuture::join).toList();
+      metrics.finishSubmission(outcomes, System.nanoTime() - startNanos);
+      return outcomes;
     }
   }
 

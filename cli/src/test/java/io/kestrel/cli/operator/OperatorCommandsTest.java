@@ -259,6 +259,27 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void reportsSuccessOfRotationThatRemovesItsOwnKey() {
+    assertThat(
+            network.runApprovedCommand(
+                "operator",
+                "rotate",
+                "--of-region=lagos",
+                "--operator",
+                network.createKey("regional"),
+                "--threshold=1"))
+        .contains("Recorded");
+    assertThat(
+            network.runApprovedCommand(
+                "operator",
+                "rotate",
+                "--operator",
+                network.createKey("successor"),
+                "--threshold=1"))
+        .contains("Recorded");
+  }
+
+  @Test
   void rotatesOperatorsOfOneRegion() {
     String key = network.createKey("successor");
 

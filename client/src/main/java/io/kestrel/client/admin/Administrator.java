@@ -10,6 +10,7 @@ import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SetOperators;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PrivateKey;
@@ -95,6 +96,10 @@ public final class Administrator {
   }
 
   private ChangeProgress assessProgress(Command command) {
+    // The command may have removed the key with which this client would read the membership.
+    if (command.operations().stream().allMatch(SetOperators.class::isInstance)) {
+      return ChangeProgress.IMMEDIATE;
+    }
     ChangeAssessor assessor =
         new ChangeAssessor(
             getMembership(),

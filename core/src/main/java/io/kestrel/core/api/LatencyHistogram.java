@@ -19,7 +19,7 @@ public final class LatencyHistogram {
   private final long[] counts = new long[UPPER_BOUNDS_MILLIS.length + 1];
   private long sumMillis;
 
-  void addDuration(long durationNanos) {
+  public void addDuration(long durationNanos) {
     long durationMillis = TimeUnit.NANOSECONDS.toMillis(durationNanos);
     int index = 0;
     while (index < UPPER_BOUNDS_MILLIS.length && durationMillis > UPPER_BOUNDS_MILLIS[index]) {
@@ -29,7 +29,7 @@ public final class LatencyHistogram {
     sumMillis += durationMillis;
   }
 
-  Totals getTotals() {
+  public Totals getTotals() {
     List<Bucket> buckets = new ArrayList<>();
     long count = 0;
     for (int index = 0; index < UPPER_BOUNDS_MILLIS.length; index++) {

@@ -4,31 +4,31 @@ import io.kestrel.core.api.LatencyHistogram;
 import java.util.Map;
 
 /** Builds the Prometheus text exposition format, version 0.0.4. */
-final class PrometheusText {
-  static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+public final class PrometheusText {
+  public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final StringBuilder text = new StringBuilder();
 
   /** Adds a metric. It is a counter if {@code name} ends in {@code _total}, and else a gauge. */
-  void add(String name, String help, Number value) {
+  public void add(String name, String help, Number value) {
     appendHeader(name, help);
     text.append(name).append(' ').append(value).append('\n');
   }
 
   /** Adds a metric with one sample for each value of {@code label}. Those are identifiers. */
-  void add(String name, String help, String label, Map<String, ? extends Number> samples) {
+  public void add(String name, String help, String label, Map<String, ? extends Number> samples) {
     appendHeader(name, help);
     samples.forEach(
         (labelValue, value) ->
             text.append("%s{%s=\"%s\"} %s\n".formatted(name, label, labelValue, value)));
   }
 
-  void addFlag(String name, String help, boolean value) {
+  public void addFlag(String name, String help, boolean value) {
     add(name, help, value ? 1 : 0);
   }
 
   /** Adds a histogram in seconds. */
-  void addHistogram(String name, String help, LatencyHistogram.Totals totals) {
+  public void addHistogram(String name, String help, LatencyHistogram.Totals totals) {
     appendHeader(name, help, "histogram");
     String bucketFormat = name + "_bucket{le=\"%s\"} %s\n";
     for (LatencyHistogram.Bucket bucket : totals.buckets()) {
