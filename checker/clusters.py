@@ -32,6 +32,7 @@ class Clusters:
         self.clusters = {}
         self.signing_keys = set()
         self.next_sequences = {}
+        self.recorded_commands = set()
         self.requested_regions = {}
         self.requested_retirements = set()
         for region, configuration in genesis_regions:
@@ -63,9 +64,12 @@ class Clusters:
 
     def check_sequence(self, position, command):
         expected = self.next_sequences.get(command.scope, command.sequence)
-        if command.sequence != expected:
+        if not 0 <= expected - command.sequence < command.sequence_count:
             self.report_violation(position, f"sequence={command.sequence}, expected {expected}")
-        self.next_sequences[command.scope] = command.sequence + 1
+        elif command.data in self.recorded_commands:
+            self.report_violation(position, "the command is recorded twice")
+        self.recorded_commands.add(command.data)
+        self.next_sequences[command.scope] = max(expected, command.sequence) + 1
 
     def apply_operation(self, scope, operation):
         cluster = self.clusters.get(scope.cluster_id)

@@ -18,7 +18,7 @@ Entry = namedtuple("Entry", "kind cluster_id epoch timestamp_ms body")
 # `distances`: payer account, payee account, bank, payee bank. `expiry_ms`: None after the first
 # entry of a request.
 Transfer = namedtuple("Transfer", "bank id payer payee amount currency result distances expiry_ms")
-Command = namedtuple("Command", "scope sequence operations succeeded")
+Command = namedtuple("Command", "scope sequence sequence_count expiry_ms operations data succeeded")
 Scope = namedtuple("Scope", "cluster_id identity_key")
 Membership = namedtuple("Membership", "previous_position configuration")
 Topology = namedtuple("Topology", "cluster_ids additions retirements")
@@ -82,10 +82,11 @@ class Reader:
     def read_list(self, read_element):
         return [read_element(self) for _ in range(self.read_u31())]
 
-    def check_version(self):
+    def check_version(self, max_version=1):
         version = self.read_u8()
-        if version != 1:
-            raise FormatError(f"version={version}, expected 1")
+        if not 1 <= version <= max_version:
+            raise FormatError(f"version={version}, expected 1 to {max_version}")
+        return version
 
     def check_end(self):
         if self.offset != len(self.data):
@@ -179,8 +180,11 @@ def read_transfer(reader):
 
 
 def read_command(reader):
-    reader.check_version()
-    fields = read_scope(reader), reader.read_u63(), reader.read_list(read_operation)
+    start = reader.offset
+    version = reader.check_version(2)
+    fields = read_scope(reader), reader.read_u63()
+    fields += (1, 2**63 - 1) if version == 1 else (reader.read_u16(), reader.read_u63())
+    fields += reader.read_list(read_operation), bytes(reader.data[start : reader.offset])
     reader.read_bytes(reader.read_u31() * (KEY_BYTES + SIGNATURE_BYTES))
     result = reader.read_u8()
     reader.read_u16()  # failedOperationIndex

@@ -78,6 +78,8 @@ class Ledger:
         self.amounts.append(0)
         self.results.append(None)
         if entry.kind == "command":
+            if entry.timestamp_ms > entry.body.expiry_ms:
+                self.clusters.report_violation(position, "the command had expired")
             self.apply_command(position, entry.body)
         elif entry.kind == "membership":
             self.clusters.apply_membership(position, entry.cluster_id, entry.body)

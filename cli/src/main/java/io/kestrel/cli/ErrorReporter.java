@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.KestrelException;
+import io.kestrel.core.ledger.UnsupportedRulesException;
 import io.kestrel.server.config.InputException;
 import io.kestrel.testkit.network.RunFailure;
 import java.io.IOException;
@@ -53,6 +54,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
     return switch (exception) {
       case InputException e -> printError(output, e.getMessage(), ExitCode.USAGE);
       case CommandFailure e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
+      case UnsupportedRulesException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case KestrelException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case RunFailure e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case UncheckedIOException e when e.getCause() instanceof FileSystemException cause ->

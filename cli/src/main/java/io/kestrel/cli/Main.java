@@ -24,6 +24,7 @@ import io.kestrel.cli.operator.MemberCommand;
 import io.kestrel.cli.operator.OperatorCommand;
 import io.kestrel.cli.operator.ProposalCommand;
 import io.kestrel.cli.operator.RegionCommand;
+import io.kestrel.cli.operator.RulesCommand;
 import io.kestrel.cli.operator.StatusCommand;
 import io.kestrel.cli.server.InitCommand;
 import io.kestrel.cli.server.ServerCommand;
@@ -67,6 +68,7 @@ public final class Main {
           BankCommand.class,
           AuditorCommand.class,
           OperatorCommand.class,
+          RulesCommand.class,
           ProposalCommand.class,
           EvidenceCommand.class,
           TransferCommand.class,

@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
+import io.kestrel.core.ledger.UnsupportedRulesException;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.monitoring.AsyncLineWriter;
 import io.kestrel.server.monitoring.EventLog;
@@ -87,6 +88,8 @@ public final class ReplicaProcess {
     try {
       if (failure instanceof UncheckedIOException) {
         log.recordFailure("storage_failed", failure.getMessage() + ", then restart the replica");
+      } else if (failure instanceof UnsupportedRulesException) {
+        log.recordFailure("rules_unsupported", failure.getMessage() + ", then restart the replica");
       } else {
         log.recordFailure(
             "replica_failed", failure + "; report it with the stack trace below, then restart");

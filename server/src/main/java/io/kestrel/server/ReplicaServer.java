@@ -223,7 +223,13 @@ public final class ReplicaServer implements AutoCloseable {
     Replica created =
         new Replica(
             genesis, identityKey, settings, decorated, storage, prober, hooks.getMergeProtocol());
-    created.getApi().setStatusDetails(() -> Json.format(created.getStatus()));
+    created
+        .getApi()
+        .setStatusDetails(
+            () ->
+                Json.format(
+                    Json.addField(
+                        created.getStatus(), "software_version", SoftwareVersion.getVersion())));
     hooks.onReplicaCreated(created);
     if (repair != null) {
       created.applyRepair(repair);

@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A command on its way between operators' machines. The file holds no description, since one could
@@ -32,6 +34,8 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
       Hash commandHash,
       String approvers,
       long sequence,
+      int sequenceCount,
+      @Nullable String expiry,
       List<String> operations,
       List<PublicKey> signers) {}
 
@@ -102,6 +106,10 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
             ? "the operators of cluster " + region.clusterId()
             : "the network's operators",
         command.sequence(),
+        command.sequenceCount(),
+        command.expiryMillis() == Command.NO_EXPIRY
+            ? null
+            : Instant.ofEpochMilli(command.expiryMillis()).toString(),
         command.operations().stream().map(Object::toString).toList(),
         signedCommand.signatures().stream().map(CommandSignature::key).toList());
   }
@@ -112,6 +120,9 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
     text.append("Network:   ").append(networkId).append('\n');
     text.append("Command:   ").append(summary.commandHash()).append('\n');
     text.append("Approvers: %s, sequence %d\n".formatted(summary.approvers(), summary.sequence()));
+    text.append("Expires:   ").append(summary.expiry() == null ? "" : summary.expiry() + ", or ");
+    text.append(
+        "after %d other command(s) of these approvers\n".formatted(summary.sequenceCount()));
     summary.operations().forEach(line -> text.append("Operation: ").append(line).append('\n'));
     summary.signers().forEach(key -> text.append("Signed by: ").append(key).append('\n'));
     return text.toString();

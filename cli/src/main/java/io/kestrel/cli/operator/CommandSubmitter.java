@@ -3,10 +3,15 @@ package io.kestrel.cli.operator;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.DurationConverter;
 import io.kestrel.client.CommandReceipt;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.ChangeProgress;
+import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.entry.ResultCode;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** Submits a signed command, and follows the changes of members or regions that it requests. */
@@ -24,9 +29,62 @@ final class CommandSubmitter {
       description = "How long to follow a change of members or regions. Default: ${DEFAULT-VALUE}.")
   private Duration waitTimeout;
 
+  /** Has the voters refuse {@code command} before any of them holds its signatures. */
+  static void checkUnsigned(OperatorSession session, Command command, OperatorOptions options) {
+    SignedCommand unsigned = SignedCommand.createUnsigned(command);
+    if (unsigned.toBytes().length > SignedCommand.MAX_UNSIGNED_CHECK_BYTES) {
+      return;
+    }
+    try {
+      options.timeout.await(session.getOperator().checkCommand(unsigned));
+    } catch (CommandFailure failure) {
+      // Submitting a command that has executed returns its entry.
+      if (!isRejectedWith(failure, ResultCode.SEQUENCE_USED)) {
+        throw failure;
+      }
+    }
+  }
+
+  private static boolean isRejectedWith(CommandFailure failure, ResultCode... codes) {
+    return failure.getCause() instanceof KestrelException cause
+        && Stream.of(codes).anyMatch(cause::isRejectedWith);
+  }
+
+  private static CommandReceipt submitCommand(
+      OperatorSession session, SignedCommand signed, OperatorOptions options) {
+    try {
+      return options.timeout.await(session.getOperator().submitCommand(signed));
+    } catch (CommandFailure failure) {
+      if (isRejectedWith(
+          failure,
+          ResultCode.SEQUENCE_USED,
+          ResultCode.COMMAND_EXPIRED,
+          ResultCode.COMMAND_WITHDRAWN,
+          ResultCode.TOO_FEW_SIGNATURES,
+          ResultCode.NEW_KEY_UNSIGNED)) {
+        throw failure;
+      }
+      Command command = signed.command();
+      throw new CommandFailure(
+          "%s%nA replica may hold the signed command, which can take effect if its preconditions hold before %s."
+              .formatted(
+                  failure.getMessage(),
+                  command.expiryMillis() == Command.NO_EXPIRY
+                      ? "the next command of its scope"
+                      : "%s. To void it, run: kestrel proposal withdraw %s%s"
+                          .formatted(
+                              Instant.ofEpochMilli(command.expiryMillis()),
+                              command.computeHash(),
+                              command.scope() instanceof Scope.RegionScope
+                                  ? " --of-region NAME"
+                                  : "")),
+          failure);
+    }
+  }
+
   void submitAndFollow(OperatorSession session, SignedCommand command, OperatorOptions options)
       throws InterruptedException {
-    CommandReceipt receipt = options.timeout.await(session.getOperator().submitCommand(command));
+    CommandReceipt receipt = submitCommand(session, command, options);
     String recorded = "Recorded at position " + receipt.getPosition() + ".";
     if (receipt.getResult() != ResultCode.OK) {
       throw new CommandFailure(

@@ -1,20 +1,27 @@
 package io.kestrel.cli.operator;
 
 import com.google.protobuf.ByteString;
+import io.kestrel.cli.common.DurationConverter;
+import io.kestrel.client.admin.Administrator;
 import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.CommandSignature;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -27,6 +34,8 @@ import picocli.CommandLine.Option;
  */
 @CommandLine.Command(sortOptions = false, sortSynopsis = false)
 abstract class GovernanceCommand implements Callable<Integer> {
+  private static final Duration PROPOSAL_LIFETIME = Duration.ofDays(4);
+
   @Option(
       names = "--sign-with",
       paramLabel = "KEY_FILE",
@@ -39,8 +48,16 @@ abstract class GovernanceCommand implements Callable<Integer> {
       description = "Write a proposal for 'kestrel proposal sign' instead of submitting.")
   private @Nullable Path proposalFile;
 
+  @Option(
+      names = "--expires-in",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "How long the signed command can take effect. Default: 10m, or 96h with --propose.")
+  private @Nullable Duration lifetime;
+
   @Mixin private CommandSubmitter submitter;
-  @Mixin private OperatorOptions options;
+  @Mixin OperatorOptions options;
 
   abstract Operation createOperation(OperatorSession session) throws IOException;
 
@@ -49,30 +66,57 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return Scope.NETWORK;
   }
 
+  /** Returns the keys that must sign besides those of the scope. */
+  List<PublicKey> listNewKeys(OperatorSession session) {
+    return List.of();
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try (OperatorSession session = options.openSession()) {
       List<Operation> operations = List.of(createValidOperation(session));
       Scope scope = getScope(session);
       Operators operators = session.getAdministrator().getOperators(scope);
-      Command command = new Command(scope, operators.getNextSequence(), operations);
-      options.timeout.await(
-          session.getOperator().checkCommand(SignedCommand.createUnsigned(command)));
+      Command command = createCommand(session, scope, operations);
+      CommandSubmitter.checkUnsigned(session, command, options);
+      List<PublicKey> newKeys = listNewKeys(session);
       SignedCommand signed =
-          session.getAdministrator().signCommand(command, collectKeys(session, operators));
-      int missingCount = operators.getThreshold() - signed.signatures().size();
+          session.getAdministrator().signCommand(command, collectKeys(session, operators, newKeys));
+      List<PublicKey> signers = signed.signatures().stream().map(CommandSignature::key).toList();
+      int approvalCount = (int) signers.stream().filter(key -> isOperator(key, operators)).count();
+      int missingCount = Math.max(0, operators.getThreshold() - approvalCount);
+      List<PublicKey> unprovenKeys =
+          newKeys.stream().filter(key -> !signers.contains(key)).toList();
       if (proposalFile != null) {
         writeProposal(
-            new CommandProposal(session.getNetworkId(), signed), proposalFile, missingCount);
+            new CommandProposal(session.getNetworkId(), signed),
+            proposalFile,
+            missingCount + unprovenKeys.size());
       } else if (missingCount > 0) {
         throw new InputException(
             "signatureCount=%d, expected threshold=%d; add --sign-with KEY_FILE, or --propose FILE to collect signatures from other machines"
-                .formatted(signed.signatures().size(), operators.getThreshold()));
+                .formatted(approvalCount, operators.getThreshold()));
+      } else if (!unprovenKeys.isEmpty()) {
+        throw new InputException(
+            "the new operator keys=%s have not signed, expected their signatures as proof of possession; add --sign-with KEY_FILE, or --propose FILE"
+                .formatted(unprovenKeys));
       } else {
         submitter.submitAndFollow(session, signed, options);
       }
     }
     return ExitCode.OK;
+  }
+
+  private Command createCommand(OperatorSession session, Scope scope, List<Operation> operations) {
+    boolean isProposal = proposalFile != null;
+    return session
+        .getAdministrator()
+        .createCommand(
+            scope,
+            operations,
+            Objects.requireNonNullElse(
+                lifetime, isProposal ? PROPOSAL_LIFETIME : Administrator.DEFAULT_LIFETIME),
+            isProposal ? Command.getMaxSequenceCount(scope, operations) : 1);
   }
 
   private Operation createValidOperation(OperatorSession session) throws IOException {
@@ -84,15 +128,20 @@ abstract class GovernanceCommand implements Callable<Integer> {
   }
 
   /** The profile's key may belong to another scope; a key that was named must not. */
-  private List<PrivateKey> collectKeys(OperatorSession session, Operators operators)
-      throws IOException {
+  private List<PrivateKey> collectKeys(
+      OperatorSession session, Operators operators, List<PublicKey> newKeys) throws IOException {
     List<PrivateKey> keys = new ArrayList<>();
-    if (isOperator(session.getKey(), operators)) {
+    Predicate<PrivateKey> maySign =
+        key -> {
+          PublicKey publicKey = Ed25519.INSTANCE.derivePublicKey(key);
+          return isOperator(publicKey, operators) || newKeys.contains(publicKey);
+        };
+    if (maySign.test(session.getKey())) {
       keys.add(session.getKey());
     }
     for (Path keyFile : keyFiles) {
       PrivateKey key = KeyFiles.readPrivateKey(keyFile);
-      if (!isOperator(key, operators)) {
+      if (!maySign.test(key)) {
         throw new InputException(
             keyFile + " is not a key that approves this command; see 'kestrel operator list'");
       }
@@ -101,9 +150,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return keys;
   }
 
-  private static boolean isOperator(PrivateKey key, Operators operators) {
-    ByteString publicKey = ByteString.copyFrom(Ed25519.INSTANCE.derivePublicKey(key).toBytes());
-    return operators.getPublicKeysList().contains(publicKey);
+  static boolean isOperator(PublicKey key, Operators operators) {
+    return operators.getPublicKeysList().contains(ByteString.copyFrom(key.toBytes()));
   }
 
   private void writeProposal(CommandProposal proposal, Path file, int missingCount)
@@ -112,6 +160,6 @@ abstract class GovernanceCommand implements Callable<Integer> {
     options.output.print(
         proposal.summarize(),
         "%sWrote %s. It needs %d more signature(s) from 'kestrel proposal sign', then 'kestrel proposal submit'."
-            .formatted(proposal.describe(), file, Math.max(0, missingCount)));
+            .formatted(proposal.describe(), file, missingCount));
   }
 }

@@ -7,6 +7,8 @@ import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SetOperators;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.RulesVersions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -57,12 +59,15 @@ public final class OperatorCommand {
 
   @Command(
       name = "rotate",
-      description = "Replace all operators of the network, or of one region.",
+      description = {
+        "Replace all operators of the network, or of one region.",
+        "Each new key signs too, with --sign-with or 'kestrel proposal sign'."
+      },
       footer = {
         "%nExample:",
         "  kestrel operator rotate --operator KEY1 --operator KEY2 --operator KEY3 --threshold 2"
             + " \\",
-        "    --profile operator.toml"
+        "    --propose rotation.toml --profile operator.toml"
       })
   static final class Rotate extends GovernanceCommand {
     @Mixin private OperatorSetOptions operators;
@@ -88,10 +93,19 @@ public final class OperatorCommand {
       return new SetOperators(getTarget(session), operators.createOperatorSet());
     }
 
+    @Override
+    List<PublicKey> listNewKeys(OperatorSession session) {
+      if (session.getAdministrator().getMembership().getRulesVersion() < RulesVersions.V2) {
+        return List.of();
+      }
+      Operators current = session.getAdministrator().getOperators(getTarget(session));
+      return operators.createOperatorSet().keys().stream()
+          .filter(key -> !isOperator(key, current))
+          .toList();
+    }
+
     private Scope getTarget(OperatorSession session) {
-      return targetRegion == null
-          ? Scope.NETWORK
-          : new Scope.RegionScope(session.getClusterId(targetRegion));
+      return session.getScope(targetRegion);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.MembershipViews;
+import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
@@ -16,6 +17,7 @@ import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.MemberFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's connection to one region. */
 final class OperatorSession implements AutoCloseable {
@@ -79,6 +81,11 @@ final class OperatorSession implements AutoCloseable {
       throw createUnknownRegionError(regionName);
     }
     return timeout.await(connection.getClusterId(regionName));
+  }
+
+  /** Returns the scope of a region's operators, or of the network's for null. */
+  Scope getScope(@Nullable String regionName) {
+    return regionName == null ? Scope.NETWORK : new Scope.RegionScope(getClusterId(regionName));
   }
 
   Hash getNetworkId() {

@@ -1,11 +1,17 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.WithdrawCommand;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,7 +20,8 @@ import picocli.CommandLine.Parameters;
 /** {@code kestrel proposal}. */
 @Command(
     name = "proposal",
-    description = "Review, sign and submit a command that was written with --propose.")
+    description = "Review, sign, submit or withdraw a command that was written with --propose.",
+    subcommands = ProposalCommand.Withdraw.class)
 public final class ProposalCommand {
   @Command(
       name = "show",
@@ -68,7 +75,40 @@ public final class ProposalCommand {
             "the proposal has networkId=%s, expected the profile's networkId=%s"
                 .formatted(proposal.networkId(), session.getNetworkId()));
       }
+      // Under rules version 1, a dry run does not recognize a command that has executed.
+      if (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2) {
+        CommandSubmitter.checkUnsigned(session, proposal.getCommand(), options);
+      }
       submitter.submitAndFollow(session, proposal.signedCommand(), options);
+    }
+  }
+
+  @Command(
+      name = "withdraw",
+      description = "Void a signed command that has not executed.",
+      footer =
+          "%nExample:%n  kestrel proposal withdraw HASH --sign-with second.key --profile"
+              + " operator.toml")
+  static final class Withdraw extends GovernanceCommand {
+    @Parameters(
+        paramLabel = "HASH",
+        description = "The command's hash, from 'kestrel proposal show'.")
+    private String commandHash;
+
+    @Option(
+        names = "--of-region",
+        paramLabel = "NAME",
+        description = "This region's operators approved the command, not the network's.")
+    private @Nullable String targetRegion;
+
+    @Override
+    Scope getScope(OperatorSession session) {
+      return session.getScope(targetRegion);
+    }
+
+    @Override
+    Operation createOperation(OperatorSession session) {
+      return new WithdrawCommand(Hash.parseHex(commandHash));
     }
   }
 }

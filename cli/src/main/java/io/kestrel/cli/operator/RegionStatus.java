@@ -4,6 +4,7 @@ import io.kestrel.cli.common.Table;
 import io.kestrel.client.ReplicaReport;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.monitoring.Json;
 import java.util.HexFormat;
@@ -73,6 +74,16 @@ public record RegionStatus(
       return details != null && details.at("/ordering/voting").asBoolean(false);
     }
 
+    private String describeRules() {
+      if (details == null) {
+        return "-";
+      }
+      int activeVersion = details.path("rules_version").asInt(RulesVersions.V1);
+      int supportedVersion = details.path("supported_rules_version").asInt(RulesVersions.V1);
+      return activeVersion
+          + (supportedVersion > activeVersion ? " (" + supportedVersion + " available)" : "");
+    }
+
     private static String describeRole(JsonNode details) {
       if (!details.at("/ordering/voting").asBoolean(false)) {
         return "recovering";
@@ -133,7 +144,15 @@ public record RegionStatus(
     Table regions = new Table("REGION", "WRITES", "SUMMARY");
     Table voters =
         new Table(
-            "REGION", "REPLICA", "ROLE", "EPOCH", "LEDGER SIZE", "EVIDENCE AGAINST", "PROBLEM");
+            "REGION",
+            "REPLICA",
+            "ROLE",
+            "EPOCH",
+            "LEDGER SIZE",
+            "VERSION",
+            "RULES",
+            "EVIDENCE AGAINST",
+            "PROBLEM");
     for (RegionStatus status : statuses) {
       regions.addRow(status.region, status.describeWrites(), status.summary);
       for (VoterRow voter : status.voters) {
@@ -143,6 +162,8 @@ public record RegionStatus(
             voter.role,
             Objects.toString(voter.epoch, "-"),
             Objects.toString(voter.ledgerSize, "-"),
+            voter.details == null ? "-" : voter.details.path("software_version").asString("-"),
+            voter.describeRules(),
             String.join(",", voter.equivocators),
             voter.problem);
       }

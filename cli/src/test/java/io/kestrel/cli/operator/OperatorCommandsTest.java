@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,51 @@ class OperatorCommandsTest {
 
     Files.writeString(copy, Files.readString(copy).replace(key, network.createKey("other")));
     assertFailure(2, "changed after it was signed", "proposal", "show", copy);
+  }
+
+  @Test
+  void pendingProposalsExecuteInAnyOrderUnlessWithdrawnOrExpired() throws InterruptedException {
+    Path expired = createSignedProposal("expired", "1ms");
+    Path first = createSignedProposal("first", "1h");
+    Path second = createSignedProposal("second", "1h");
+    Path withdrawn = createSignedProposal("withdrawn", "1h");
+
+    network.runApprovedCommand(
+        "proposal", "withdraw", showProposal(withdrawn).path("command_hash").asString());
+    runCommand(network.addProfile("proposal", "submit", second));
+    runCommand(network.addProfile("proposal", "submit", first));
+
+    assertFailure(1, "command_withdrawn", network.addProfile("proposal", "submit", withdrawn));
+    long expiryMillis =
+        Instant.parse(showProposal(expired).path("expiry").asString()).toEpochMilli();
+    waitUntil(
+        () ->
+            Json.parseLeniently(runCommand(network.addProfile("status", "--json")))
+                .at("/0/voters")
+                .valueStream()
+                .allMatch(
+                    voter ->
+                        voter.at("/details/ordering/chain_time_millis").asLong(0) > expiryMillis));
+    assertFailure(1, "command_expired", network.addProfile("proposal", "submit", expired));
+  }
+
+  @Test
+  void rotationNeedsTheNewKeyAndSucceedsWithoutTheProfilesKey() {
+    String key = network.createKey("successor");
+    Path file = network.getFile("rotation.toml");
+    assertThatThrownBy(
+            () ->
+                network.runApprovedCommand(
+                    "operator", "rotate", "--operator", key, "--threshold=1"))
+        .hasMessageContaining("proof of possession");
+    network.runApprovedCommand(
+        "operator", "rotate", "--operator", key, "--threshold=1", "--propose", file);
+    assertFailure(1, "new_key_unsigned", network.addProfile("proposal", "submit", file));
+
+    runCommand("proposal", "sign", file, "--key", network.getFile("successor.key"));
+
+    assertThat(runCommand(network.addProfile("proposal", "submit", file)))
+        .startsWith("Recorded at position");
   }
 
   @Test
@@ -284,7 +330,14 @@ class OperatorCommandsTest {
     String key = network.createKey("successor");
 
     network.runApprovedCommand(
-        "operator", "rotate", "--of-region=lagos", "--operator", key, "--threshold=1");
+        "operator",
+        "rotate",
+        "--of-region=lagos",
+        "--operator",
+        key,
+        "--threshold=1",
+        "--sign-with",
+        network.getFile("successor.key"));
 
     assertThat(runCommand(network.addProfile("operator", "list")))
         .containsPattern("region lagos +1 +" + key);
@@ -331,6 +384,17 @@ class OperatorCommandsTest {
   @Test
   void refusesSecondReplicaOnOneDataDirectory() {
     assertThatThrownBy(() -> network.startReplica("lagos-1")).hasMessageContaining("is in use");
+  }
+
+  private Path createSignedProposal(String name, String lifetime) {
+    Path file = network.getFile(name + ".proposal");
+    network.runApprovedCommand(
+        "auditor", "add", network.createKey(name), "--propose", file, "--expires-in", lifetime);
+    return file;
+  }
+
+  private static JsonNode showProposal(Path file) {
+    return Json.parseLeniently(runCommand("proposal", "show", file, "--json"));
   }
 
   private Path startLearner(String name) throws IOException {

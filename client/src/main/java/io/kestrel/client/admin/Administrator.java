@@ -12,9 +12,13 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SetOperators;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.command.WithdrawCommand;
+import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +30,9 @@ import java.util.function.Consumer;
  * replicas reject a call or miss its deadline.
  */
 public final class Administrator {
+  /** How long a command that is submitted at once stays valid. */
+  public static final Duration DEFAULT_LIFETIME = Duration.ofMinutes(10);
+
   private static final long POLL_INTERVAL_MILLIS = 100;
 
   private final RegionConnection connection;
@@ -53,9 +60,31 @@ public final class Administrator {
         .orElse(Operators.getDefaultInstance());
   }
 
-  /** Returns {@code operations} as the next command of {@code scope}. */
+  /**
+   * Returns {@code operations} as the next command of {@code scope}, with {@link
+   * #DEFAULT_LIFETIME}.
+   */
   public Command createCommand(Scope scope, List<Operation> operations) {
-    return new Command(scope, getOperators(scope).getNextSequence(), operations);
+    return createCommand(scope, operations, DEFAULT_LIFETIME, 1);
+  }
+
+  /**
+   * Returns a command that expires after {@code lifetime} on this machine's clock. Under rules
+   * version 1 it has no expiry, and is the next command of {@code scope}.
+   *
+   * @param sequenceCount one more than the commands of {@code scope} that may execute before it
+   */
+  public Command createCommand(
+      Scope scope, List<Operation> operations, Duration lifetime, int sequenceCount) {
+    long sequence = getOperators(scope).getNextSequence();
+    return supportsExpiry()
+        ? new Command(
+            scope,
+            sequence,
+            sequenceCount,
+            System.currentTimeMillis() + lifetime.toMillis(),
+            operations)
+        : new Command(scope, sequence, operations);
   }
 
   public SignedCommand signCommand(Command command, List<PrivateKey> keys) {
@@ -92,6 +121,27 @@ public final class Administrator {
       }
       previous = progress;
       TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /**
+   * A rejection needs f + 1 voters, so no single replica can obtain a command without an expiry.
+   */
+  private boolean supportsExpiry() {
+    Command probe =
+        new Command(
+            Scope.NETWORK,
+            0,
+            List.of(new WithdrawCommand(Hash.compute(Domain.COMMAND, new byte[0]))));
+    try {
+      var unused =
+          Futures.joinUnwrapped(operator.checkCommand(SignedCommand.createUnsigned(probe)));
+      return true;
+    } catch (KestrelException exception) {
+      if (exception.isRejectedWith(ResultCode.RULES_NOT_ACTIVE)) {
+        return false;
+      }
+      throw exception;
     }
   }
 

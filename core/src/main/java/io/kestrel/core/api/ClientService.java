@@ -19,6 +19,7 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
@@ -43,7 +44,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       LocalAgreement agreement,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
-      IndexCoverage coverage) {}
+      IndexCoverage coverage,
+      RulesReport rulesReport) {}
 
   private final Scheduler scheduler;
   private final ExecutedState state;
@@ -73,7 +75,6 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             (peer, message) -> environment.network().send(peer, Topic.CHECKPOINTS, message),
             environment.diagnostics());
     ReadSteps steps = new ReadSteps(state, certifier, store, environment);
-    LivenessCheck liveness = new LivenessCheck(ledger, backend.chains(), directory, scheduler);
     StatementReads statements = new StatementReads(state, ledger, store, signer, steps);
     this.router =
         new CallRouter(
@@ -94,9 +95,15 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 steps),
             new ProgressReads(state, backend.chains(), backend.agreement(), statements, steps),
             new ConfigurationReads(storage.proofs(), ledger, steps),
-            new OperatorCommands(state, ledger, store, backend.controlRecords(), liveness, steps),
+            new OperatorCommands(state, ledger, store, backend.controlRecords(), steps),
             new OperatorReads(
-                state, ledger, directory, backend.evidence(), backend.epochChanges(), steps));
+                state,
+                ledger,
+                directory,
+                backend.evidence(),
+                backend.epochChanges(),
+                backend.rulesReport(),
+                steps));
     this.sessions =
         new SessionTable(
             directory.getIdentityKey(), signing, router, certifier, store, environment);

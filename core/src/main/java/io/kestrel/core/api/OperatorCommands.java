@@ -13,27 +13,25 @@ import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Checks operators' commands and has them ordered. A scope's sequence number identifies a command's
- * entry, so a call waits for that number to be used, by whichever replica's copy.
+ * Checks operators' commands and has them ordered. A call waits for the entry of whichever
+ * replica's copy, or for other commands to take every sequence number that this one could.
  */
 final class OperatorCommands {
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
-
-  /** One operator alone can ask for this check, which then takes at most about 80 ms. */
-  private static final int MAX_UNSIGNED_COMMAND_BYTES = 32 << 10;
 
   private final ExecutedState state;
   private final Ledger ledger;
   private final EntryStore store;
   private final ControlRecordPool pool;
-  private final LivenessCheck liveness;
   private final ReadSteps steps;
 
   OperatorCommands(
@@ -41,13 +39,11 @@ final class OperatorCommands {
       Ledger ledger,
       EntryStore store,
       ControlRecordPool pool,
-      LivenessCheck liveness,
       ReadSteps steps) {
     this.state = state;
     this.ledger = ledger;
     this.store = store;
     this.pool = pool;
-    this.liveness = liveness;
     this.steps = steps;
   }
 
@@ -57,12 +53,13 @@ final class OperatorCommands {
     SubmitCommand submit = call.getFrame().getSubmitCommand();
     SignedCommand signed = parseCommand(submit.getCommand());
     Command command = signed.command();
+    Hash hash = command.computeHash();
     if (submit.getDryRun()) {
       runDryRun(operator, signed, submit.getCommand().size());
       call.acknowledge();
       return;
     }
-    if (findPosition(command) == Entry.NO_POSITION) {
+    if (findPosition(command, hash) == Entry.NO_POSITION) {
       checkCommand(signed, true);
       Failure refusal = state.findWriteRefusal();
       if (refusal != null) {
@@ -72,14 +69,14 @@ final class OperatorCommands {
     }
     steps.awaitCondition(
         call,
-        () -> findPosition(command) != Entry.NO_POSITION,
+        () -> findPosition(command, hash) != Entry.NO_POSITION,
         OUTCOME_TIMEOUT_NANOS,
         () ->
             Failures.create(
                 ErrorCode.TIMEOUT,
                 "the command with sequence=%d has no outcome yet; submit the same command again"
                     .formatted(command.sequence())),
-        () -> replyWithEntry(call, command, findPosition(command)));
+        () -> replyWithEntry(call, command, findPosition(command, hash)));
   }
 
   private static SignedCommand parseCommand(ByteString bytes) {
@@ -100,13 +97,23 @@ final class OperatorCommands {
 
   private void runDryRun(Principal operator, SignedCommand signed, int sizeBytes) {
     boolean isSigned = !signed.signatures().isEmpty();
-    if (!isSigned && sizeBytes > MAX_UNSIGNED_COMMAND_BYTES) {
+    if (!isSigned && sizeBytes > SignedCommand.MAX_UNSIGNED_CHECK_BYTES) {
       throw new CallException(
           ErrorCode.MALFORMED,
           "unsigned command has %d bytes, expected at most %d; check its operations in parts, or sign it"
-              .formatted(sizeBytes, MAX_UNSIGNED_COMMAND_BYTES));
+              .formatted(sizeBytes, SignedCommand.MAX_UNSIGNED_CHECK_BYTES));
     }
     operator.countDryRun(sizeBytes);
+    OperatorState operators = ledger.findOperatorState(signed.command().scope());
+    long position =
+        operators == null
+            ? Entry.NO_POSITION
+            : operators.findCommandPosition(signed.command().computeHash());
+    if (position != Entry.NO_POSITION) {
+      throw createRejection(
+          new CommandError(
+              ResultCode.SEQUENCE_USED, 0, "the command has executed at position=" + position));
+    }
     checkCommand(signed, isSigned);
   }
 
@@ -119,15 +126,35 @@ final class OperatorCommands {
     if (error != null) {
       throw createRejection(error);
     }
-    liveness.checkCommand(signed.command());
+    long chainTimeMillis = state.describeReplica().getChainTimeMillis();
+    if (checkSignatures && chainTimeMillis > signed.command().expiryMillis()) {
+      throw createRejection(
+          new CommandError(
+              ResultCode.COMMAND_EXPIRED,
+              0,
+              "expiry=%s, expected at least the chain time %s; propose the command again"
+                  .formatted(
+                      Instant.ofEpochMilli(signed.command().expiryMillis()),
+                      Instant.ofEpochMilli(chainTimeMillis))));
+    }
+    String refusal = pool.getLivenessCheck().findRefusal(signed.command());
+    if (refusal != null) {
+      throw new CallException(ErrorCode.COMMAND_REJECTED, refusal);
+    }
   }
 
-  /** Returns the recent entry that used the command's sequence number, or no position. */
-  private long findPosition(Command command) {
+  /**
+   * Returns the command's recent entry, else the one that took its last sequence number, if any.
+   */
+  private long findPosition(Command command, Hash hash) {
     OperatorState operators = ledger.findOperatorState(command.scope());
-    return operators == null
-        ? Entry.NO_POSITION
-        : operators.findCommandPosition(command.sequence());
+    if (operators == null) {
+      return Entry.NO_POSITION;
+    }
+    long position = operators.findCommandPosition(hash);
+    return position != Entry.NO_POSITION
+        ? position
+        : operators.findCommandPosition(command.sequence() + command.sequenceCount() - 1);
   }
 
   private void replyWithEntry(Call call, Command command, long position) {

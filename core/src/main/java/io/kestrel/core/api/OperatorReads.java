@@ -15,6 +15,7 @@ import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.api.RequestedChange;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.FrameBytes;
@@ -28,6 +29,7 @@ final class OperatorReads {
   private final PeerDirectory directory;
   private final EvidenceRecorder evidence;
   private final EpochChangeRules epochChanges;
+  private final RulesReport rulesReport;
   private final ReadSteps steps;
   private Supplier<String> statusDetails = () -> "{}";
 
@@ -37,12 +39,14 @@ final class OperatorReads {
       PeerDirectory directory,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
+      RulesReport rulesReport,
       ReadSteps steps) {
     this.state = state;
     this.ledger = ledger;
     this.directory = directory;
     this.evidence = evidence;
     this.epochChanges = epochChanges;
+    this.rulesReport = rulesReport;
     this.steps = steps;
   }
 
@@ -61,6 +65,7 @@ final class OperatorReads {
             .setState(state.describeReplica())
             .setLedgerRoot(FrameBytes.encode(state.getTreeHead().root()))
             .addAllAccusations(evidence.listAccusations().stream().map(FrameBytes::encode).toList())
+            .setRulesReport(FrameBytes.encode(rulesReport))
             .setDetailsJson(statusDetails.get());
     call.reply(ServerFrame.newBuilder().setOperatorStatus(status));
   }
@@ -73,6 +78,7 @@ final class OperatorReads {
         Membership.newBuilder()
             .setLedgerSize(state.getSize())
             .setNetworkEpoch(ledger.getTopology().networkEpoch())
+            .setRulesVersion(ledger.getRulesVersion())
             .setNetworkOperators(describeOperators(networkOperators));
     ledger.getClusters().forEach(cluster -> membership.addClusters(describeCluster(cluster)));
     call.reply(ServerFrame.newBuilder().setMembership(membership));

@@ -8,6 +8,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Chain time never decreases. While it is ahead of the clocks, or they disagree, it advances at
  * three quarters of the monotonic clock's rate, so that requests still expire and rate limits still
- * refill.
+ * refill. A voter that sees a quorum of clocks agree rejects a timestamp that is behind them.
  */
 public final class ClusterClock {
   private static final long TOLERANCE_MILLIS = 10_000;
@@ -33,6 +34,9 @@ public final class ClusterClock {
 
   private static final double SLEW_RATE = 0.75;
 
+  /** How long the leader may take to learn that the clocks have stepped forward. */
+  private static final long STEP_GRACE_MILLIS = 2_000;
+
   private final PeerDirectory directory;
   private final Scheduler scheduler;
 
@@ -40,6 +44,14 @@ public final class ClusterClock {
   private final Map<PublicKey, Long> offsetMillisByPeer = new LinkedHashMap<>();
 
   private long ownOffsetMillis;
+
+  /**
+   * The last proposed timestamp that was not behind the clocks, and the monotonic time until which
+   * it bounds later ones in their stead.
+   */
+  private long timelyTimestampMillis;
+
+  private long graceEndMillis = Long.MIN_VALUE;
 
   public ClusterClock(PeerDirectory directory, Scheduler scheduler) {
     this.directory = directory;
@@ -55,8 +67,15 @@ public final class ClusterClock {
 
   /** Returns a timestamp for the child of the tip that a quorum will accept. */
   public long selectTimestamp(Chain chain) {
-    Configuration configuration = chain.getConfiguration();
     long parentMillis = chain.getTip().header().timestampMillis();
+    OptionalLong agreed = findAgreedMillis(chain.getConfiguration());
+    return agreed.isPresent() && agreed.getAsLong() > parentMillis - TOLERANCE_MILLIS / 2
+        ? Math.max(agreed.getAsLong(), parentMillis)
+        : Math.min(extrapolateChainTime(chain, SLEW_RATE), parentMillis + MAX_SLEW_MILLIS);
+  }
+
+  /** Returns the median of the responsive voters' clocks, if a quorum of them is near it. */
+  private OptionalLong findAgreedMillis(Configuration configuration) {
     forgetReportsAfterOwnStep();
     long[] clocks = new long[configuration.voters().size()];
     int clockCount = 0;
@@ -78,14 +97,14 @@ public final class ClusterClock {
       }
     }
     return agreeingCount >= configuration.getQuorumSize()
-            && median > parentMillis - TOLERANCE_MILLIS / 2
-        ? Math.max(median, parentMillis)
-        : Math.min(extrapolateChainTime(chain, SLEW_RATE), parentMillis + MAX_SLEW_MILLIS);
+        ? OptionalLong.of(median)
+        : OptionalLong.empty();
   }
 
   /**
    * Returns whether the child of the tip may have the timestamp now: it is near this replica's
-   * clock, or chain time has reached it at the rate of the monotonic clock.
+   * clock, or it is not behind the agreed time and chain time has reached it at the rate of the
+   * monotonic clock.
    *
    * @throws VerificationException if waiting does not make it acceptable
    */
@@ -98,7 +117,22 @@ public final class ClusterClock {
           "timestampMillis=%d, expected at least the parent's %d, and near that or this replica's clock"
               .formatted(timestampMillis, parentMillis));
     }
+    requireTimely(
+        timestampMillis,
+        nearClock ? OptionalLong.empty() : findAgreedMillis(chain.getConfiguration()));
     return nearClock || timestampMillis <= extrapolateChainTime(chain, 1);
+  }
+
+  private void requireTimely(long timestampMillis, OptionalLong agreed) {
+    if (agreed.isEmpty() || timestampMillis >= agreed.getAsLong() - TOLERANCE_MILLIS) {
+      timelyTimestampMillis = timestampMillis;
+      graceEndMillis = getMonotonicMillis() + STEP_GRACE_MILLIS;
+    } else if (getMonotonicMillis() > graceEndMillis
+        || timestampMillis < timelyTimestampMillis - TOLERANCE_MILLIS) {
+      throw new VerificationException(
+          "timestampMillis=%d, expected at most %d ms before the voters' time %d"
+              .formatted(timestampMillis, TOLERANCE_MILLIS, agreed.getAsLong()));
+    }
   }
 
   /** Returns the time that the chain has reached, if it has advanced at {@code rate}. */

@@ -78,7 +78,7 @@ public final class ClusterState {
             reader.readShort(),
             reader.readString(Names.MAX_NAME_BYTES),
             reader.readString(Names.MAX_NAME_BYTES),
-            OperatorState.decode(reader));
+            OperatorState.decode(reader, formatVersion));
     state.status = reader.readEnum(ClusterStatus.values());
     state.firstConfiguration = reader.readOptional(Configuration::decode);
     state.configuration = reader.readOptional(Configuration::decode);
@@ -291,7 +291,8 @@ public final class ClusterState {
   }
 
   void encode(ByteWriter writer, int formatVersion) {
-    writer.writeShort(clusterId).writeString(name).writeString(engineName).write(operatorState);
+    writer.writeShort(clusterId).writeString(name).writeString(engineName);
+    operatorState.encode(writer, formatVersion);
     writer.writeEnum(status).writeOptional(firstConfiguration).writeOptional(configuration);
     writer.writeOptional(finalConfiguration).writeLong(epochStartPosition);
     writer.writeInt(successorId).writeLong(retirementPosition);

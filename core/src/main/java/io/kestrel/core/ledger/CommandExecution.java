@@ -1,5 +1,6 @@
 package io.kestrel.core.ledger;
 
+import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
@@ -8,10 +9,16 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SetOperators;
+import io.kestrel.protocol.command.WithdrawCommand;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * registry in place behind an image to roll back to.
  */
 final class CommandExecution {
+  private final SigningContext signing;
   private final SignatureScheme scheme;
   private final Registry registry;
   private final Governance governance;
@@ -28,16 +36,18 @@ final class CommandExecution {
   private final Command command;
   private final long position;
   private final long timestampMillis;
+  private final List<Hash> withdrawnHashes = new ArrayList<>();
   private Registry.@Nullable Image registryImage;
 
   CommandExecution(
-      SignatureScheme scheme,
+      SigningContext signing,
       Registry registry,
       Governance governance,
       Command command,
       long position,
       long timestampMillis) {
-    this.scheme = scheme;
+    this.signing = signing;
+    this.scheme = signing.scheme();
     this.registry = registry;
     this.governance = governance;
     this.draft = governance.createDraft();
@@ -84,11 +94,10 @@ final class CommandExecution {
         ConfigurationRules.decideNext(cluster, draft.getRulesVersion());
       }
       case Scope.RegionScope(int clusterId) -> {
-        draft.updateOperatorState(command.scope(), state -> state.withCommandAt(position));
+        consumeSequence(draft, withdrawnHashes);
         ConfigurationRules.decideNext(draft.editCluster(clusterId), draft.getRulesVersion());
       }
-      case Scope.NetworkScope _ ->
-          draft.updateOperatorState(command.scope(), state -> state.withCommandAt(position));
+      case Scope.NetworkScope _ -> consumeSequence(draft, withdrawnHashes);
     }
     return draft;
   }
@@ -101,9 +110,28 @@ final class CommandExecution {
     if (command.scope() instanceof Scope.ReplicaScope scope) {
       new ReplicaRules(failed, scope, timestampMillis).recordInvalidKey();
     } else {
-      failed.updateOperatorState(command.scope(), state -> state.withCommandAt(position));
+      consumeSequence(failed, List.of());
     }
     return failed;
+  }
+
+  private void consumeSequence(Governance target, List<Hash> withdrawn) {
+    var recent =
+        new OperatorState.RecentCommand(position, command.computeHash(), List.copyOf(withdrawn));
+    target.updateOperatorState(
+        command.scope(), state -> state.withCommand(recent, governance.getRulesVersion()));
+  }
+
+  private void withdrawCommand(Hash hash) {
+    long executedPosition = draft.requireOperatorState(command.scope()).findCommandPosition(hash);
+    if (executedPosition != Entry.NO_POSITION) {
+      throw new CommandRejection(
+          ResultCode.ALREADY_EXECUTED,
+          "commandHash=%s has executed at position=%d",
+          hash,
+          executedPosition);
+    }
+    withdrawnHashes.add(hash);
   }
 
   private @Nullable CommandError findFirstError(Consumer<Operation> step) {
@@ -135,6 +163,8 @@ final class CommandExecution {
       case ReplicaOperation replicaOperation ->
           new ReplicaRules(draft, (Scope.ReplicaScope) command.scope(), timestampMillis)
               .applyOperation(replicaOperation);
+      case ActivateRules activation -> RulesActivation.applyOperation(signing, draft, activation);
+      case WithdrawCommand(Hash hash) -> withdrawCommand(hash);
       case SetOperators(Scope target, OperatorSet operators) -> {
         if (draft.findOperatorState(target) == null) {
           throw new CommandRejection(

@@ -131,6 +131,9 @@ public final class EntryReplayer {
   }
 
   private void replayCommand(CommandEntry entry) {
+    require(
+        entry.origin().timestampMillis() <= entry.getCommand().expiryMillis(),
+        "the command had expired");
     EncodedCommand encoded = new EncodedCommand(entry.signedCommand().toBytes());
     ledger.executeCommand(entry.origin(), encoded);
     if (executed.getSize() == 0) {

@@ -66,7 +66,7 @@ final class Governance {
   static Governance decode(ByteReader reader, int formatVersion) {
     return new Governance(
         formatVersion >= 2 ? reader.readShort() : RulesVersions.V1,
-        OperatorState.decode(reader),
+        OperatorState.decode(reader, formatVersion),
         reader.readList(MAX_CLUSTER_COUNT, source -> ClusterState.decode(source, formatVersion)),
         reader.readList(2 * MAX_CLUSTER_COUNT, NetworkEpoch::decode));
   }
@@ -209,7 +209,8 @@ final class Governance {
     if (formatVersion >= 2) {
       writer.writeShort(rulesVersion);
     }
-    writer.write(networkOperators).writeInt(clusters.size());
+    networkOperators.encode(writer, formatVersion);
+    writer.writeInt(clusters.size());
     clusters.forEach(cluster -> cluster.encode(writer, formatVersion));
     writer.writeList(networkEpochs);
   }

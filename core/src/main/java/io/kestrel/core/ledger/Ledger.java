@@ -49,6 +49,7 @@ public final class Ledger {
 
   /** Creates the ledger at size 0. */
   public Ledger(Genesis genesis, SignatureScheme scheme, EntrySink entries) {
+    UnsupportedRulesException.requireSupported(genesis.getRulesVersion(), 0);
     this.signing = new SigningContext(scheme, genesis.getNetworkId());
     this.entries = entries;
     this.transfers = new TransferExecutor(registry, entries);
@@ -97,7 +98,10 @@ public final class Ledger {
     return true;
   }
 
-  /** Returns why execution would drop {@code encoded} now, or null if it would become an entry. */
+  /**
+   * Returns why execution would drop {@code encoded} now, or null if it would become an entry. The
+   * caller checks the expiry, against the time of the chain that is to order it.
+   */
   public @Nullable CommandError findCommandError(EncodedCommand encoded) {
     try {
       Command command =
@@ -116,6 +120,11 @@ public final class Ledger {
    * number and needs no signature, so operators can check a command before they collect any.
    */
   public @Nullable CommandError findOperationError(Command command) {
+    try {
+      CommandAuthenticator.requireRules(governance, command);
+    } catch (CommandRejection rejection) {
+      return rejection.toError(0);
+    }
     CommandExecution execution = createExecution(command, latestTimestampMillis);
     CommandError error = execution.applyOperations();
     execution.rollBack();
@@ -137,6 +146,7 @@ public final class Ledger {
 
   /** Replaces the state. The caller resets the entry store to the snapshot's size. */
   public void restore(LedgerSnapshot snapshot) {
+    UnsupportedRulesException.requireSupported(snapshot.getRulesVersion(), snapshot.getSize());
     size = snapshot.getSize();
     governance = snapshot.governance;
     registry.restore(snapshot.registry);
@@ -290,7 +300,10 @@ public final class Ledger {
     transfers.executeTransfer(buffer, offset, size++, signedRequest);
   }
 
-  /** Appends one entry, or none if {@link #findCommandError} would return an error. */
+  /**
+   * Appends one entry, or none if the command has expired or {@link #findCommandError} would return
+   * an error.
+   */
   void executeCommand(EntryOrigin origin, EncodedCommand encoded) {
     SignedCommand signed;
     try {
@@ -298,7 +311,8 @@ public final class Ledger {
     } catch (CommandRejection _) {
       return;
     }
-    if (Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())) {
+    if (origin.timestampMillis() > signed.command().expiryMillis()
+        || Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())) {
       return;
     }
     CommandExecution execution = createExecution(signed.command(), origin.timestampMillis());
@@ -334,11 +348,11 @@ public final class Ledger {
   }
 
   private CommandExecution createExecution(Command command, long timestampMillis) {
-    return new CommandExecution(
-        signing.scheme(), registry, governance, command, size, timestampMillis);
+    return new CommandExecution(signing, registry, governance, command, size, timestampMillis);
   }
 
   private void appendEntry(Entry entry, Governance newGovernance) {
+    UnsupportedRulesException.requireSupported(newGovernance.getRulesVersion(), size + 1);
     byte[] bytes = entry.toBytes();
     entries.append(bytes, 0, bytes.length);
     size++;

@@ -34,7 +34,8 @@ public final class LedgerSnapshot implements Encodable {
     int formatVersion = reader.readByte();
     if (formatVersion < 1 || formatVersion > VERSION) {
       throw new DecodeException(
-          "ledger snapshot has version=%d, expected 1 to %d".formatted(formatVersion, VERSION));
+          "ledger snapshot has version=%d, expected 1 to %d; install a newer version of Kestrel"
+              .formatted(formatVersion, VERSION));
     }
     return new LedgerSnapshot(
         reader.readNonNegativeLong("size"),

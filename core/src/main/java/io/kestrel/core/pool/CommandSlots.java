@@ -6,6 +6,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Hash;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,8 @@ public final class CommandSlots {
   /** A correct member's largest command, with 16 keys, has less than a quarter of this. */
   static final int MAX_REPLICA_COMMAND_BYTES = 4 << 10;
 
-  /** One sequence number of a scope. */
-  public record Slot(Scope scope, long sequence) {}
+  /** One sequence number of a scope, or the hash of a command that may take any of several. */
+  public record Slot(Scope scope, long sequence, @Nullable Hash commandHash) {}
 
   private final Ledger ledger;
   private final LongSupplier executedHeight;
@@ -63,9 +64,19 @@ public final class CommandSlots {
 
   /** Returns null for a malformed command. */
   static @Nullable Slot decodeSlot(EncodedCommand encoded) {
+    Command command = decodeCommand(encoded);
+    return command == null
+        ? null
+        : new Slot(
+            command.scope(),
+            command.sequence(),
+            command.sequenceCount() == 1 ? null : command.computeHash());
+  }
+
+  /** Returns null for a malformed command. */
+  static @Nullable Command decodeCommand(EncodedCommand encoded) {
     try {
-      Command command = SignedCommand.fromEncodedCommand(encoded).command();
-      return new Slot(command.scope(), command.sequence());
+      return SignedCommand.fromEncodedCommand(encoded).command();
     } catch (DecodeException _) {
       return null;
     }

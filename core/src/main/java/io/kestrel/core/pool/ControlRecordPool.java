@@ -16,6 +16,7 @@ import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -43,6 +44,7 @@ public final class ControlRecordPool implements ChainListener {
   private final ChainStore chains;
   private final Ledger ledger;
   private final CommandSlots slots;
+  private final LivenessCheck liveness;
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final VerificationBudgets budgets;
@@ -70,6 +72,7 @@ public final class ControlRecordPool implements ChainListener {
     this.chains = chains;
     this.ledger = ledger;
     this.slots = slots;
+    this.liveness = new LivenessCheck(ledger, chains, directory, environment.scheduler());
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.budgets = budgets;
@@ -80,6 +83,21 @@ public final class ControlRecordPool implements ChainListener {
 
   public CommandSlots getCommandSlots() {
     return slots;
+  }
+
+  public LivenessCheck getLivenessCheck() {
+    return liveness;
+  }
+
+  /**
+   * Returns whether a batch with {@code timestampMillis} may hold the command, as far as its expiry
+   * and {@link LivenessCheck} decide that.
+   */
+  public boolean meetsPreconditions(EncodedCommand encoded, long timestampMillis) {
+    Command command = CommandSlots.decodeCommand(encoded);
+    return command != null
+        && timestampMillis <= command.expiryMillis()
+        && liveness.canOrder(command);
   }
 
   /** Sets the task that runs whenever a record has arrived. */
@@ -94,7 +112,10 @@ public final class ControlRecordPool implements ChainListener {
    */
   public void submitCommand(EncodedCommand command) {
     ControlMessage message = new ControlMessage(List.of(command), List.of(), List.of());
-    if (isForeignWithdrawal(command)) {
+    Integer orderingId = LivenessCheck.findOrderingClusterId(CommandSlots.decodeCommand(command));
+    if (orderingId != null && orderingId != chains.getOwnClusterId()) {
+      sendToVoters(orderingId, message);
+    } else if (isForeignWithdrawal(command)) {
       sendToVoters(Withdrawals.findClusterId(command), message);
     } else if (chains.findOwnChain() != null) {
       publish(message);
@@ -159,6 +180,8 @@ public final class ControlRecordPool implements ChainListener {
   public void maintain(Chain chain) {
     long nowNanos = scheduler.getMonotonicNanos();
     complaints.removeExpired(nowNanos);
+    commands.removeIf(
+        command -> !meetsPreconditions(command, chain.getTip().header().timestampMillis()));
     PublicKey leader = leaderLocator.findLeader();
     if (leader == null
         || leader.equals(directory.getIdentityKey())
@@ -229,7 +252,9 @@ public final class ControlRecordPool implements ChainListener {
       if (commands.hasCapacityFor(command, sender)) {
         chargeSignatures(
             sender, Math.min(command.bytes().length / Signature.SIZE, OperatorSet.MAX_KEY_COUNT));
-        if (isFirstForFreeSlot(command) && !isForeignWithdrawal(command)) {
+        if (meetsPreconditions(command, chain.getTip().header().timestampMillis())
+            && isFirstForFreeSlot(command)
+            && !isForeignWithdrawal(command)) {
           commands.add(command, sender, nowNanos);
         }
       }

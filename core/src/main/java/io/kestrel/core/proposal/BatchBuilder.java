@@ -157,7 +157,9 @@ public final class BatchBuilder {
     Payload payload =
         new Payload(
             requests.selectRequests(timestampMillis, MAX_REQUEST_BYTES, relayedOnly),
-            control.commands(),
+            control.commands().stream()
+                .filter(command -> controlRecords.meetsPreconditions(command, timestampMillis))
+                .toList(),
             control.complaints(),
             control.nonces(),
             next,

@@ -24,6 +24,12 @@ public final class LeaderMonitor {
   private static final int MAX_BACKOFF_EXPONENT = 4;
   private static final long BACKOFF_DECAY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /**
+   * Over this period a correct leader advances chain time by half as much at least, whatever the
+   * clocks say.
+   */
+  private static final long CHAIN_TIME_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final BatchBuilder builder;
   private final EpochChangeRules epochChanges;
   private final ReplicaSettings settings;
@@ -42,6 +48,9 @@ public final class LeaderMonitor {
   private boolean leaderSuspected;
   private int sampleCount;
   private int slowSampleCount;
+  private long chainTimeStartMillis;
+  private long chainTimeStartHeight;
+  private long chainTimeStartNanos = Long.MIN_VALUE;
 
   public LeaderMonitor(
       BatchBuilder builder,
@@ -98,6 +107,8 @@ public final class LeaderMonitor {
     } else if (isPersistentlySlow(
         Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos), nowNanos)) {
       reason = "it is persistently slow";
+    } else if (isChainTimeStalled(chain, nowNanos)) {
+      reason = "it does not advance chain time";
     }
     leaderSuspected |= reason != null;
     return reason;
@@ -114,6 +125,27 @@ public final class LeaderMonitor {
         plan != null && plan.urgent() ? Math.min(urgentSinceNanos, nowNanos) : Long.MAX_VALUE;
     epochChangeDueNanos =
         epochChanges.isDue(chain) ? Math.min(epochChangeDueNanos, nowNanos) : Long.MAX_VALUE;
+  }
+
+  /**
+   * Covers what {@code ClusterClock} cannot judge: the clocks disagree, or chain time is ahead of
+   * them.
+   */
+  private boolean isChainTimeStalled(Chain chain, long nowNanos) {
+    boolean isWindowValid =
+        chainTimeStartNanos >= leaderStartNanos && builder.isProgressExpected(chain);
+    if (isWindowValid && nowNanos - chainTimeStartNanos < CHAIN_TIME_WINDOW_NANOS) {
+      return false;
+    }
+    BatchHeader tip = chain.getTip().header();
+    long advanceNanos = TimeUnit.MILLISECONDS.toNanos(tip.timestampMillis() - chainTimeStartMillis);
+    boolean hasManyBatches =
+        tip.height() - chainTimeStartHeight
+            > CHAIN_TIME_WINDOW_NANOS / settings.heartbeatIntervalNanos() / 2;
+    chainTimeStartMillis = tip.timestampMillis();
+    chainTimeStartHeight = tip.height();
+    chainTimeStartNanos = nowNanos;
+    return isWindowValid && hasManyBatches && advanceNanos < CHAIN_TIME_WINDOW_NANOS / 3;
   }
 
   private boolean areImported(BatchHeader tip) {

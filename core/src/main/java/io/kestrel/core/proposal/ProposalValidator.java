@@ -6,6 +6,7 @@ import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.pool.ComplaintTally;
+import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.protocol.VerificationException;
@@ -37,6 +38,7 @@ public final class ProposalValidator {
   private final CutExecutor executor;
   private final Ledger ledger;
   private final RequestPool requests;
+  private final ControlRecordPool controlRecords;
   private final IndexCoverage coverage;
   private final RequestAttestations attestations;
   private final EpochChangeRules epochChanges;
@@ -50,6 +52,7 @@ public final class ProposalValidator {
       CutExecutor executor,
       Ledger ledger,
       RequestPool requests,
+      ControlRecordPool controlRecords,
       IndexCoverage coverage,
       RequestAttestations attestations,
       EpochChangeRules epochChanges,
@@ -60,6 +63,7 @@ public final class ProposalValidator {
     this.executor = executor;
     this.ledger = ledger;
     this.requests = requests;
+    this.controlRecords = controlRecords;
     this.coverage = coverage;
     this.attestations = attestations;
     this.epochChanges = epochChanges;
@@ -113,6 +117,11 @@ public final class ProposalValidator {
             batch.getHeaderHash(), payload.requests(), configuration, leader, ownCheck),
         padding.createCheck(payload, configuration, leader),
         () -> clock.verifyTimestamp(header.timestampMillis(), chain),
+        () ->
+            payload.commands().stream()
+                .allMatch(
+                    command ->
+                        controlRecords.meetsPreconditions(command, header.timestampMillis())),
         () -> verifyMergeFields(header, parent, complainedTerm, payload.importHashes()),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload));
   }

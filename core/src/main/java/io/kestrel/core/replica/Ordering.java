@@ -181,6 +181,7 @@ final class Ordering {
             state.executor,
             state.ledger,
             requests,
+            controlRecords,
             coverage,
             attestations,
             epochChanges,

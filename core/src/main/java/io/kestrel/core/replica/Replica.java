@@ -28,11 +28,13 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.StateSync;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,7 +133,7 @@ public final class Replica {
             sync.getIndexCoverage(),
             readiness,
             membership::areEndedKeysErased);
-    api = new ClientService(signing, createApiBackend(), storage, environment);
+    api = new ClientService(signing, createApiBackend(signing, identityKey), storage, environment);
     divergence =
         new DivergenceMonitor(
             signing,
@@ -214,6 +216,8 @@ public final class Replica {
         MergeRules.getCoordinatorId(topology, orderingStatus == null ? 0 : orderingStatus.term()),
         chainStatuses,
         state.ledger.getSize(),
+        state.ledger.getRulesVersion(),
+        RulesVersions.LATEST,
         TimeUnit.NANOSECONDS.toMillis(ordering.availability.getUnorderedNanos()),
         divergence.getStatus() == DivergenceStatus.DIVERGED
             ? DIVERGED
@@ -227,7 +231,7 @@ public final class Replica {
             .toList());
   }
 
-  private ClientService.Backend createApiBackend() {
+  private ClientService.Backend createApiBackend(SigningContext signing, PrivateKey identityKey) {
     return new ClientService.Backend(
         state.ledger,
         state.chains,
@@ -239,7 +243,8 @@ public final class Replica {
         ordering.agreement,
         ordering.evidence,
         ordering.epochChanges,
-        sync.getIndexCoverage());
+        sync.getIndexCoverage(),
+        RulesReport.create(signing, clusterId, identityKey, RulesVersions.LATEST));
   }
 
   private void addListeners() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What a replica reports about itself. Operators see it; no decision rests on it.
  *
  * @param ordering absent while the replica's cluster is not part of the network
+ * @param supportedRulesVersion the newest version that its software can execute
  * @param writeRefusal why the replica refuses writes, or null if it accepts them
  * @param equivocators the names of the members against which it holds evidence
  */
@@ -23,6 +24,8 @@ public record ReplicaStatus(
     int coordinatorClusterId,
     List<ChainStatus> chains,
     long ledgerSize,
+    int rulesVersion,
+    int supportedRulesVersion,
     long unorderedMillis,
     @Nullable Refusal writeRefusal,
     LatencyHistogram.Totals commitLatency,

@@ -49,6 +49,7 @@ import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.RulesVersions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +60,7 @@ class CommandTest {
   /** The neutral element, for which anyone can forge a signature. */
   private static final PublicKey SMALL_ORDER_KEY = PublicKey.parseHex("01" + "00".repeat(31));
 
-  private final LedgerDriver driver = new LedgerDriver(4);
+  private LedgerDriver driver = new LedgerDriver(4);
 
   @Test
   void dropsCommandsThatAreNotAuthentic() {
@@ -170,7 +171,8 @@ class CommandTest {
   }
 
   @Test
-  void rotatesOperators() {
+  void rotatesOperatorsWithoutTheirSignaturesUnderRules1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
     OperatorSet next = new OperatorSet(1, List.of(getPublicKey("next")));
     assertThat(
             runAsNetwork(new SetOperators(FRANKFURT, new OperatorSet(1, List.of(SMALL_ORDER_KEY)))))
@@ -190,9 +192,10 @@ class CommandTest {
   }
 
   @Test
-  void remembersThePositionsOfRecentCommands() {
+  void remembersThePositionsOf64CommandsUnderRules1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
     driver.runCommand(FRANKFURT, new CancelChange("f0"));
-    for (int count = 0; count <= OperatorState.MAX_RECENT_COUNT; count++) {
+    for (int count = 0; count <= 64; count++) {
       runAsNetwork(new SuspendBank(1));
     }
     OperatorState state = requireNonNull(driver.ledger.findOperatorState(Scope.NETWORK));

@@ -2,19 +2,28 @@ package io.kestrel.protocol.command;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.genesis.RulesVersions;
 import java.util.List;
 
 /**
  * Operations that take effect together or not at all. It is the message that is signed under {@link
  * Domain#COMMAND}.
  *
- * @param sequence must equal the scope's next sequence number, so a command executes at most once
+ * @param sequence the first of the scope's sequence numbers that the command may take
+ * @param sequenceCount how many consecutive numbers it may take one of. With 1, any other command
+ *     of the scope voids it.
+ * @param expiryMillis the latest timestamp of a batch that can order it
  */
-public record Command(Scope scope, long sequence, List<Operation> operations) implements Encodable {
-  public static final int VERSION = 1;
+public record Command(
+    Scope scope, long sequence, int sequenceCount, long expiryMillis, List<Operation> operations)
+    implements Encodable {
+  public static final int VERSION = 2;
+  public static final int MAX_SEQUENCE_COUNT = 4096;
+  public static final long NO_EXPIRY = Long.MAX_VALUE;
   public static final int MAX_OPERATION_COUNT = 2048;
 
   public Command {
@@ -23,6 +32,9 @@ public record Command(Scope scope, long sequence, List<Operation> operations) im
       throw new IllegalArgumentException(
           "operationCount=%d, expected 1 to %d".formatted(operations.size(), MAX_OPERATION_COUNT));
     }
+    Arguments.requireInRange(
+        "sequenceCount", sequenceCount, 1, getMaxSequenceCount(scope, operations));
+    Arguments.requireInRange("expiryMillis", expiryMillis, 0, NO_EXPIRY);
     for (Operation operation : operations) {
       if (!operation.isAllowedIn(scope)) {
         throw new IllegalArgumentException(
@@ -31,14 +43,51 @@ public record Command(Scope scope, long sequence, List<Operation> operations) im
     }
   }
 
+  /**
+   * Creates a command of format version 1, the only one under rules version 1. It is valid until
+   * the scope's next command, so operators use {@code Administrator.createCommand}, which sets an
+   * expiry.
+   */
+  public Command(Scope scope, long sequence, List<Operation> operations) {
+    this(scope, sequence, 1, NO_EXPIRY, operations);
+  }
+
+  /** Returns 1 unless other commands of {@code scope} may execute while this one is pending. */
+  public static int getMaxSequenceCount(Scope scope, List<Operation> operations) {
+    // Voters check a retirement against the regions that exist just before it.
+    return scope instanceof Scope.ReplicaScope
+            || operations.stream().anyMatch(RegionOperation.RetireRegion.class::isInstance)
+        ? 1
+        : MAX_SEQUENCE_COUNT;
+  }
+
   public static Command decode(ByteReader reader) {
-    reader.expectVersion("command", VERSION);
-    return reader.readValidated(
-        () ->
-            new Command(
-                Scope.decode(reader),
-                reader.readNonNegativeLong("sequence"),
-                reader.readList(MAX_OPERATION_COUNT, Operation::decode)));
+    int version = reader.readByte();
+    if (version < 1 || version > VERSION) {
+      throw new DecodeException(
+          "command version=%d, expected version=1 to %d".formatted(version, VERSION));
+    }
+    Command command =
+        reader.readValidated(
+            () ->
+                new Command(
+                    Scope.decode(reader),
+                    reader.readNonNegativeLong("sequence"),
+                    version == 1 ? 1 : reader.readShort(),
+                    version == 1 ? NO_EXPIRY : reader.readNonNegativeLong("expiryMillis"),
+                    reader.readList(MAX_OPERATION_COUNT, Operation::decode)));
+    if (command.getFormatVersion() != version) {
+      throw new DecodeException(
+          "command version=2 has sequenceCount=1 and no expiry, expected version=1");
+    }
+    return command;
+  }
+
+  /** Returns the oldest rules version that has this command's format and operations. */
+  public int getFirstRulesVersion() {
+    return operations.stream()
+        .mapToInt(operation -> operation.getType().getFirstRulesVersion())
+        .reduce(getFormatVersion() == 1 ? RulesVersions.V1 : RulesVersions.V2, Math::max);
   }
 
   /** Returns the hash by which signers on different machines compare their copies. */
@@ -48,6 +97,15 @@ public record Command(Scope scope, long sequence, List<Operation> operations) im
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).write(scope).writeLong(sequence).writeList(operations);
+    writer.writeByte(getFormatVersion()).write(scope).writeLong(sequence);
+    if (getFormatVersion() > 1) {
+      writer.writeShort(sequenceCount).writeLong(expiryMillis);
+    }
+    writer.writeList(operations);
+  }
+
+  /** Each command has one encoding: the oldest format that can hold it. */
+  private int getFormatVersion() {
+    return sequenceCount == 1 && expiryMillis == NO_EXPIRY ? 1 : VERSION;
   }
 }

@@ -9,7 +9,13 @@ import io.kestrel.protocol.codec.Encodable;
  * IllegalArgumentException}; conditions on the ledger's state give result codes at execution.
  */
 public sealed interface Operation extends Encodable
-    permits RegistryOperation, RegionOperation, MemberOperation, ReplicaOperation, SetOperators {
+    permits RegistryOperation,
+        RegionOperation,
+        MemberOperation,
+        ReplicaOperation,
+        SetOperators,
+        ActivateRules,
+        WithdrawCommand {
   static Operation decode(ByteReader reader) {
     OperationType type = OperationType.getByTag(reader.readByte());
     return reader.readValidated(() -> type.decodeFields(reader));

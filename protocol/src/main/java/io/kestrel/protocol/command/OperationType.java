@@ -2,6 +2,7 @@ package io.kestrel.protocol.command;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.genesis.RulesVersions;
 import java.util.function.Function;
 
 /**
@@ -20,6 +21,8 @@ public enum OperationType {
   ADD_AUDITOR(9, RegistryOperation.AddAuditor::decodeFields),
   REMOVE_AUDITOR(10, RegistryOperation.RemoveAuditor::decodeFields),
   SET_OPERATORS(16, SetOperators::decodeFields),
+  ACTIVATE_RULES(17, ActivateRules::decodeFields),
+  WITHDRAW_COMMAND(18, WithdrawCommand::decodeFields, RulesVersions.V2),
   ADD_REGION(32, RegionOperation.AddRegion::decodeFields),
   CANCEL_REGION(33, RegionOperation.CancelRegion::decodeFields),
   RETIRE_REGION(34, RegionOperation.RetireRegion::decodeFields),
@@ -34,11 +37,17 @@ public enum OperationType {
   REPORT_KEYS_ERASED(68, reader -> new ReplicaOperation.ReportKeysErased());
 
   private final int tag;
+  private final int firstRulesVersion;
   private final Function<ByteReader, Operation> decoder;
 
   OperationType(int tag, Function<ByteReader, Operation> decoder) {
+    this(tag, decoder, RulesVersions.V1);
+  }
+
+  OperationType(int tag, Function<ByteReader, Operation> decoder, int firstRulesVersion) {
     this.tag = tag;
     this.decoder = decoder;
+    this.firstRulesVersion = firstRulesVersion;
   }
 
   static OperationType getByTag(int tag) {
@@ -52,6 +61,11 @@ public enum OperationType {
 
   public int getTag() {
     return tag;
+  }
+
+  /** Returns the rules version before which execution drops a command with this operation. */
+  public int getFirstRulesVersion() {
+    return firstRulesVersion;
   }
 
   Operation decodeFields(ByteReader reader) {

@@ -6,7 +6,8 @@ import io.kestrel.protocol.genesis.OperatorSet;
 
 /**
  * Replaces the operators of the network or of a region. A region's operators may replace
- * themselves; the network's may replace any, which recovers a region whose keys are lost.
+ * themselves; the network's may replace any, which recovers a region whose keys are lost. From
+ * rules version 2 on, each key that it adds must sign the command too.
  */
 public record SetOperators(Scope target, OperatorSet operators) implements Operation {
   public SetOperators {

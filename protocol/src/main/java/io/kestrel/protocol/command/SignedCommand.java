@@ -15,13 +15,21 @@ import java.util.List;
 /** A command with the signatures collected so far, at most one per key. */
 public record SignedCommand(Command command, List<CommandSignature> signatures)
     implements Encodable {
+  /** Those who approve a change of operators, and the new operators. */
+  public static final int MAX_SIGNATURE_COUNT = 2 * OperatorSet.MAX_KEY_COUNT;
+
+  /**
+   * One operator alone can ask for a dry run without signatures, which then takes at most 80 ms.
+   */
+  public static final int MAX_UNSIGNED_CHECK_BYTES = 32 << 10;
+
   public SignedCommand {
     signatures = List.copyOf(signatures);
     long keyCount = signatures.stream().map(CommandSignature::key).distinct().count();
-    if (keyCount != signatures.size() || keyCount > OperatorSet.MAX_KEY_COUNT) {
+    if (keyCount != signatures.size() || keyCount > MAX_SIGNATURE_COUNT) {
       throw new IllegalArgumentException(
           "command has signatureCount=%d by keyCount=%d, expected one per key and at most %d"
-              .formatted(signatures.size(), keyCount, OperatorSet.MAX_KEY_COUNT));
+              .formatted(signatures.size(), keyCount, MAX_SIGNATURE_COUNT));
     }
   }
 
@@ -44,7 +52,7 @@ public record SignedCommand(Command command, List<CommandSignature> signatures)
         () ->
             new SignedCommand(
                 Command.decode(reader),
-                reader.readList(OperatorSet.MAX_KEY_COUNT, CommandSignature::decode)));
+                reader.readList(MAX_SIGNATURE_COUNT, CommandSignature::decode)));
   }
 
   /** Decodes a command as a batch carries it, or throws {@link DecodeException}. */

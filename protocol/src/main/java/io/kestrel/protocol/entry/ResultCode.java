@@ -36,6 +36,15 @@ public enum ResultCode implements Encodable {
   UNAUTHORIZED_SIGNER(36),
   TOO_FEW_SIGNATURES(37),
   INVALID_SIGNATURE(38),
+  COMMAND_EXPIRED(39),
+  COMMAND_WITHDRAWN(40),
+  RULES_NOT_ACTIVE(41),
+  NEW_KEY_UNSIGNED(42),
+
+  // Operations on rules and commands.
+  RULES_ALREADY_ACTIVE(120),
+  TOO_FEW_REPORTS(121),
+  ALREADY_EXECUTED(122),
 
   // Registry operations.
   INVALID_KEY(64),

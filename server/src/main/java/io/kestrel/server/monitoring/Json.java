@@ -8,6 +8,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** The JSON conventions of all output: snake_case keys, and hashes and keys in hexadecimal. */
@@ -33,6 +34,11 @@ public final class Json {
     } catch (JacksonException _) {
       return MAPPER.nullNode();
     }
+  }
+
+  /** Returns the record {@code value} with one further field. */
+  public static JsonNode addField(Object value, String name, String text) {
+    return MAPPER.<ObjectNode>valueToTree(value).put(name, text);
   }
 
   /** Returns {@code value}, which is built of records, collections and scalars, on one line. */

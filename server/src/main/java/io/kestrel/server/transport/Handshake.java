@@ -75,7 +75,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       }
     }
     throw new SSLException(
-        "no common protocol version, expected one of %s; check the peer's version and that the address is its peer address"
+        "no common protocol version, expected one of %s; check that the peer is newer than Kestrel 0.1.0, and that the address is its peer address"
             .formatted(
                 Arrays.stream(TrafficClass.values()).map(TrafficClass::getProtocolName).toList()));
   }

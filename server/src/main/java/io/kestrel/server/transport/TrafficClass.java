@@ -5,10 +5,13 @@ import io.kestrel.core.runtime.Topic;
 /**
  * What a connection carries. The dialer names it in the TLS handshake (ALPN), together with the
  * version of the peer protocol, so neither costs a round trip.
+ *
+ * <p>Kestrel 0.1.0 has version 1. A release that adds a version keeps offering the one before, so
+ * that replicas can be upgraded one at a time.
  */
 enum TrafficClass {
-  ORDERING("kestrel-ordering/1"),
-  BULK("kestrel-bulk/1");
+  ORDERING("kestrel-ordering/2"),
+  BULK("kestrel-bulk/2");
 
   private final String protocolName;
 

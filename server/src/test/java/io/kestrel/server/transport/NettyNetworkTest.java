@@ -151,10 +151,10 @@ class NettyNetworkTest {
   void refusesAnotherProtocolVersion() throws Exception {
     TestPeer receiver = startPeer();
 
-    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", new byte[4]);
+    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/1", new byte[4]);
 
     assertThat(receiver.diagnostics.awaitEvent("peer_handshake_failed"))
-        .contains("no common protocol version", "kestrel-ordering/1");
+        .contains("no common protocol version", "kestrel-ordering/2");
     waitUntil(() -> !channel.isOpen());
   }
 
@@ -178,8 +178,8 @@ class NettyNetworkTest {
           """
           true  | 0x00500001 | messageBytes=5242881, expected at most 5242880
           false | 0x00000401 | messageBytes=1025, expected at most 1024
-          true  | 0x7f000000 | topic=127, expected a topic of kestrel-ordering/1
-          true  | 0x06000001 | topic=6, expected a topic of kestrel-ordering/1
+          true  | 0x7f000000 | topic=127, expected a topic of kestrel-ordering/2
+          true  | 0x06000001 | topic=6, expected a topic of kestrel-ordering/2
           """)
   void closesConnectionOnInvalidFrame(boolean isKnownPeer, int header, String expectedError)
       throws Exception {
@@ -187,7 +187,7 @@ class NettyNetworkTest {
     TestPeer sender = isKnownPeer ? startPeerKnownTo(receiver) : startPeer();
     byte[] frame = ByteBuffer.allocate(8).putInt(header).array();
 
-    Channel channel = writeRawBytes(sender, receiver, "kestrel-ordering/1", frame);
+    Channel channel = writeRawBytes(sender, receiver, "kestrel-ordering/2", frame);
 
     assertThat(receiver.diagnostics.awaitEvent("peer_frame_invalid")).contains(expectedError);
     waitUntil(() -> !channel.isOpen());
@@ -269,7 +269,7 @@ class NettyNetworkTest {
     int messageCount = 2 * UnknownPeerThrottle.MAX_MESSAGES_PER_TICK;
     byte[] emptyFrames = new byte[messageCount * FrameFormat.HEADER_BYTES];
 
-    writeRawBytes(startPeer(), receiver, "kestrel-ordering/1", emptyFrames);
+    writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", emptyFrames);
     receiver.diagnostics.awaitEvent("unknown_peer_throttled");
     for (int count = 0; count < messageCount; count++) {
       knownSender.send(receiver, Topic.SYNC);
@@ -285,7 +285,7 @@ class NettyNetworkTest {
   @Test
   void resumesThrottledUnknownPeerInLaterTick() throws Exception {
     TestPeer receiver = startPeer();
-    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/1", new byte[1 << 16]);
+    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", new byte[1 << 16]);
     receiver.diagnostics.awaitEvent("unknown_peer_throttled");
     byte[] frame = ByteBuffer.allocate(4).putInt(FrameFormat.encodeHeader(Topic.SYNC, 0)).array();
 

@@ -1,0 +1,151 @@
+package io.kestrel.core.pool;
+
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.MergeRules;
+import io.kestrel.protocol.command.ActivateRules;
+import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.MemberOperation;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegionOperation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The preconditions of commands that depend on who responds: a removal leaves a live quorum of
+ * voters, a retirement leaves a live majority of clusters, and new rules stop no live cluster. That
+ * is one replica's view and not ledger state, so each voter checks it before it votes for a batch
+ * with the command.
+ */
+public final class LivenessCheck {
+  /** A live cluster certifies several batches per second, even when idle. */
+  private static final long CHAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Ledger ledger;
+  private final ChainStore chains;
+  private final PeerDirectory directory;
+  private final Scheduler scheduler;
+
+  LivenessCheck(Ledger ledger, ChainStore chains, PeerDirectory directory, Scheduler scheduler) {
+    this.ledger = ledger;
+    this.chains = chains;
+    this.directory = directory;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Returns the only cluster that may order {@code command}, or null if any may. Only a cluster's
+   * own replicas hear from all its voters.
+   */
+  static @Nullable Integer findOrderingClusterId(@Nullable Command command) {
+    return command != null
+            && command.scope() instanceof Scope.RegionScope(int clusterId)
+            && !listOperations(command, MemberOperation.RemoveMember.class).isEmpty()
+        ? clusterId
+        : null;
+  }
+
+  /** Returns whether this replica may vote for a batch with {@code command} now. */
+  boolean canOrder(Command command) {
+    Integer clusterId = findOrderingClusterId(command);
+    return (clusterId == null || clusterId == chains.getOwnClusterId())
+        && findRefusal(command) == null;
+  }
+
+  /**
+   * Returns the precondition that fails in this replica's view, or null. The command need not be
+   * valid.
+   */
+  public @Nullable String findRefusal(Command command) {
+    if (command.scope() instanceof Scope.RegionScope(int clusterId)) {
+      return findRemovalRefusal(clusterId, command);
+    }
+    String refusal = findRetirementRefusal(command);
+    return refusal != null ? refusal : findActivationRefusal(command);
+  }
+
+  private @Nullable String findRemovalRefusal(int clusterId, Command command) {
+    List<String> removedNames =
+        listOperations(command, MemberOperation.RemoveMember.class).stream()
+            .map(MemberOperation.RemoveMember::name)
+            .toList();
+    Chain chain = chains.findOwnChain();
+    if (chain == null || chain.getClusterId() != clusterId) {
+      return null;
+    }
+    List<Voter> remaining = new ArrayList<>(chain.getConfiguration().voters());
+    if (!remaining.removeIf(voter -> removedNames.contains(voter.member().name()))) {
+      return null;
+    }
+    long liveCount =
+        remaining.stream()
+            .filter(
+                voter ->
+                    voter.signingKey() != null && directory.isResponsive(voter.getIdentityKey()))
+            .count();
+    int quorumSize = remaining.size() - Configuration.computeFaultTolerance(remaining.size());
+    return liveCount >= quorumSize
+        ? null
+        : "removing %s would leave responsiveVoterCount=%d, expected at least quorumSize=%d; restore or replace the unresponsive voters first"
+            .formatted(removedNames, liveCount, quorumSize);
+  }
+
+  private @Nullable String findRetirementRefusal(Command command) {
+    List<Integer> retiredIds =
+        listOperations(command, RegionOperation.RetireRegion.class).stream()
+            .map(RegionOperation.RetireRegion::clusterId)
+            .toList();
+    if (retiredIds.isEmpty()) {
+      return null;
+    }
+    // An earlier command that has yet to execute may retire another cluster.
+    long nextSequence =
+        Objects.requireNonNull(ledger.findOperatorState(Scope.NETWORK)).nextSequence();
+    if (command.sequence() > nextSequence) {
+      return "the retirement has sequence=%d, expected %d"
+          .formatted(command.sequence(), nextSequence);
+    }
+    List<Integer> remaining = new ArrayList<>(ledger.getTopology().clusterIds());
+    remaining.removeAll(retiredIds);
+    long liveCount = remaining.stream().filter(this::isLive).count();
+    int majority =
+        MergeRules.getMajoritySize(
+            new Topology(ledger.getTopology().networkEpoch() + 1, remaining));
+    return liveCount >= majority
+        ? null
+        : "retiring clusterIds=%s would leave liveClusterCount=%d, expected at least majority=%d; restore the other regions first"
+            .formatted(retiredIds, liveCount, majority);
+  }
+
+  private @Nullable String findActivationRefusal(Command command) {
+    for (ActivateRules activation : listOperations(command, ActivateRules.class)) {
+      List<Integer> reportingIds = activation.listClusterIds();
+      for (int clusterId : ledger.getTopology().clusterIds()) {
+        if (!reportingIds.contains(clusterId) && isLive(clusterId)) {
+          return "region %s is live, expected a quorum of its voters to report rulesVersion=%d; upgrade them first, and see 'kestrel status'"
+              .formatted(ledger.getClusters().get(clusterId).getName(), activation.rulesVersion());
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isLive(int clusterId) {
+    long arrivalNanos = chains.getChain(clusterId).getLastLink().getArrivalNanos();
+    return scheduler.getMonotonicNanos() - arrivalNanos <= CHAIN_TIMEOUT_NANOS;
+  }
+
+  private static <T extends Operation> List<T> listOperations(Command command, Class<T> type) {
+    return command.operations().stream().filter(type::isInstance).map(type::cast).toList();
+  }
+}
