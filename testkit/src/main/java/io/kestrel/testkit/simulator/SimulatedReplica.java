@@ -298,7 +298,9 @@ public final class SimulatedReplica {
           @Override
           public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
             checkLedger(storage);
-            simulation.getDurabilityChecker().checkCut(cut, replica.getLedger());
+            if (!corrupted) {
+              simulation.getDurabilityChecker().checkCut(cut, replica.getLedger());
+            }
           }
 
           @Override

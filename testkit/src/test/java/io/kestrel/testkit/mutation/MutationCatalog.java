@@ -28,6 +28,7 @@ final class MutationCatalog {
             listNetworkEpochMutations(),
             MembershipMutations.listMutations(),
             listRequestMutations(),
+            listDivergenceMutations(),
             listProofMutations())
         .flatMap(List::stream)
         .toList();
@@ -260,6 +261,43 @@ long committedHeight =
             "false",
             FALSE_REPLIES,
             "P7: .* payable=false"));
+  }
+
+  private static List<Mutation> listDivergenceMutations() {
+    Detector echo =
+        Detector.create(
+            "simulator.DivergenceTest",
+            "liarThatEchoesDivergedVoterCannotMakeCorrectVotersDiscardState");
+    return List.of(
+        new Mutation(
+            "divergence: f reports dispute the state",
+            "core.divergence.ReportTally",
+            "configuration.getWeakQuorumSize()",
+            "configuration.getFaultTolerance()",
+            Detector.create("simulator.DivergenceTest", "toleratedLiarsCauseNoDispute"),
+            "RepairRequired"),
+        new Mutation(
+            "divergence: f + 1 reports are conclusive",
+            "core.divergence.ReportTally",
+            "own.getQuorumSize()",
+            "own.getWeakQuorumSize()",
+            echo,
+            "P2: |replicas that stopped answering"),
+        new Mutation(
+            "divergence: one region is a majority",
+            "core.divergence.ReportTally",
+            "Math.max(1, all.size() / 2)",
+            "all.size() / 2",
+            echo,
+            "P2: |replicas that stopped answering"),
+        new Mutation(
+            "divergence: stored nodes not compared",
+            "storage.entries.SegmentFiles",
+            "Arrays.equals(block.copyStoredNodes(end), stored.nodes())",
+            "true",
+            Detector.create(
+                "simulator.DivergenceTest", "replicaKilledBeforeDetectionReplacesItsStoredNodes"),
+            "stored node"));
   }
 
   private static List<Mutation> listProofMutations() {

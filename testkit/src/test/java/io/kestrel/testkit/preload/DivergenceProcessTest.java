@@ -18,6 +18,7 @@ import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.network.Polling;
 import io.kestrel.testkit.network.PortReservations;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -25,12 +26,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Corrupts the memory of a real process while a bank pays. */
+/**
+ * While a bank pays, one real process starts from a wrong history, and two corrupt their memory.
+ */
 class DivergenceProcessTest {
   private static final String REGION = "frankfurt";
   private static final int PRELOADED_REQUEST_COUNT = 10;
@@ -53,29 +57,28 @@ class DivergenceProcessTest {
       try (LocalNetwork network = new LocalNetwork(plan, directory, null);
           ClientPool clients =
               new ClientPool(plan.getGenesis(), plan.getKeys(), ClientSettings.DEFAULT)) {
-        SampleHistory history =
-            JoinProcessTest.startPreloaded(plan, network, PRELOADED_REQUEST_COUNT);
+        SampleHistory history = startWithOneWrongHistory(plan, network);
         BankClient bank = clients.openBank(REGION, 0).withTimeout(TIMEOUT);
         List<LocalReplica> voters = network.findReplicas(plan.getGenesisVoters());
 
+        saveUntilRepaired(voters.get(2), bank, history);
         // Each corruption is repaired by re-execution or by adoption, as the snapshots' times
         // decide.
         for (StateCorruption corruption : StateCorruption.values()) {
           LocalReplica voter = voters.get(corruption.ordinal());
           voter.corruptState(corruption).join();
-          while (!voter.matchesObservation(DivergenceProcessTest::isRepaired)) {
-            assertThat(voter.findFailure()).isNull();
-            saveTransfers(bank, history);
-          }
+          saveUntilRepaired(voter, bank, history);
         }
 
+        assertThat(voters.getLast().getResourceUsage().eventCounts())
+            .doesNotContainKey("state_disputed");
+        // The only quorum that remains consists of the repaired voters.
         voters.getLast().kill();
         saveTransfers(bank, history);
         List<LocalReplica> quorum = voters.subList(0, 3);
         assertThat(Polling.waitUntil(() -> countLedgerRoots(quorum) == 1, TIMEOUT)).isTrue();
         String expectedRoot = requireNonNull(voters.get(2).findObservation()).ledgerRoot();
-        assertThat(voters.get(2).getResourceUsage().eventCounts())
-            .doesNotContainKey("state_disputed");
+
         for (LocalReplica voter : quorum) {
           voter.shutDown();
           MerkleFrontier stored = new MerkleFrontier();
@@ -84,6 +87,42 @@ class DivergenceProcessTest {
         }
       }
     }
+  }
+
+  /** Voter 2 gets the same transfers with other timestamps. */
+  private static SampleHistory startWithOneWrongHistory(NetworkPlan plan, LocalNetwork network)
+      throws IOException, InterruptedException {
+    network.createReplicas(plan.getReplicas());
+    SampleHistory history =
+        new SampleHistory(plan.getKeys(), plan.getGenesis(), PRELOADED_REQUEST_COUNT);
+    List<LocalReplica> voters = network.findReplicas(plan.getGenesisVoters());
+    Path scratchDirectory = network.createScratchDirectory();
+    long endMillis = System.currentTimeMillis();
+    for (int index = 0; index < voters.size(); index++) {
+      long startMillis = index == 2 ? 1 : 0;
+      Preloader.build(
+              plan.getGenesis(),
+              List.of(history.signSetup()),
+              history,
+              startMillis,
+              endMillis,
+              scratchDirectory.resolve("voter-" + index))
+          .install(0, voters.get(index).getDataDirectory());
+    }
+    network.startReplicas(plan.getGenesisVoters());
+    network.awaitReadiness(plan.getGenesisVoters(), TIMEOUT);
+    return history;
+  }
+
+  private void saveUntilRepaired(LocalReplica voter, BankClient bank, SampleHistory history)
+      throws InterruptedException {
+    BooleanSupplier saveAndCheck =
+        () -> {
+          assertThat(voter.findFailure()).isNull();
+          saveTransfers(bank, history);
+          return voter.matchesObservation(DivergenceProcessTest::isRepaired);
+        };
+    assertThat(Polling.waitUntil(saveAndCheck, TIMEOUT)).isTrue();
   }
 
   private static boolean isRepaired(Observation state) {

@@ -59,7 +59,7 @@ class JoinProcessTest {
       try (LocalNetwork network = new LocalNetwork(plan, directory, null);
           ClientPool clients =
               new ClientPool(plan.getGenesis(), plan.getKeys(), ClientSettings.DEFAULT)) {
-        SampleHistory history = startPreloaded(plan, network, REQUEST_COUNT);
+        SampleHistory history = startPreloaded(plan, network);
         replaceVoterAndKillJoiner(plan, network, clients, learner);
 
         Outcome retry =
@@ -80,10 +80,10 @@ class JoinProcessTest {
     }
   }
 
-  static SampleHistory startPreloaded(NetworkPlan plan, LocalNetwork network, int requestCount)
+  private static SampleHistory startPreloaded(NetworkPlan plan, LocalNetwork network)
       throws IOException, InterruptedException {
     network.createReplicas(plan.getReplicas());
-    SampleHistory history = new SampleHistory(plan.getKeys(), plan.getGenesis(), requestCount);
+    SampleHistory history = new SampleHistory(plan.getKeys(), plan.getGenesis(), REQUEST_COUNT);
     PreloadedLedger ledger =
         Preloader.build(
             plan.getGenesis(),

@@ -36,9 +36,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class DivergenceTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -58,6 +61,33 @@ class DivergenceTest {
     checkRecovery(simulation, leader);
     assertThat(leader.getRepairCount()).isEqualTo(1);
     assertThat(simulation.getLog().getCount("state_diverged")).isZero();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("divergence.seedCount", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void repairSurvivesPowerLossAndChangeOfEpoch(long seed) {
+    Simulation simulation =
+        startTraffic(new Simulation(SimulationSettings.create(seed, 4 + (int) (seed % 4), 4, 4)));
+    RandomGenerator random = simulation.splitRandom();
+    SimulatedReplica replica = simulation.getReplicas(0).get(random.nextInt(4));
+    simulation.runFor(Duration.ofMillis(random.nextInt(4_000)));
+
+    replica.corruptState(StateCorruption.values()[random.nextInt(StateCorruption.values().length)]);
+    if (random.nextBoolean()) {
+      simulation.getOperator().addMember(0);
+    }
+    for (int count = random.nextInt(4); count > 0; count--) {
+      simulation.runFor(Duration.ofMillis(random.nextInt(4_000)));
+      replica.losePower();
+      replica.start();
+    }
+    simulation.runFor(DETECTION_TIMEOUT.multipliedBy(3));
+
+    checkRecovery(simulation, replica);
   }
 
   @Test
@@ -147,7 +177,9 @@ class DivergenceTest {
   void liarThatEchoesDivergedVoterCannotMakeCorrectVotersDiscardState() {
     Simulation simulation = runEchoScenario(SimulationSettings.create(6, 4));
 
-    assertThat(simulation.getLog().getCount("state_diverged")).isZero();
+    assertThat(simulation.getLog().getCount("state_diverged"))
+        .as("replicas that stopped answering")
+        .isZero();
     for (SimulatedReplica correct : simulation.getReplicas(0).subList(0, 2)) {
       assertThat(getDivergence(correct)).isEqualTo(DivergenceStatus.DISPUTED);
       assertThat(correct.getRepairCount()).isEqualTo(1);
@@ -259,7 +291,9 @@ class DivergenceTest {
           0,
           expected.length,
           (level, index, hash) ->
-              assertThat(store.getNode(level, index)).isEqualTo(Hash.fromBytes(hash.clone())));
+              assertThat(store.getNode(level, index))
+                  .as("stored node")
+                  .isEqualTo(Hash.fromBytes(hash.clone())));
     }
   }
 
