@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer's window of concurrent requests grows while it answers quickly and falls to one when it
  * does not, so a transfer does not fill the queues of a slow link. Its timeout doubles whenever it
- * expires, so such a link still completes a request.
+ * expires and no peer is faster, so such a link still completes a request.
  */
 final class PeerSelector {
   static final int MAX_WINDOW_SIZE = 4;
@@ -163,10 +163,16 @@ final class PeerSelector {
       state.windowSize = 1;
       excludePeer(state, responseTimeNanos);
     }
-    if (hasFasterAlternative(state)) {
+    excludeIfSlow(state, responseTimeNanos);
+  }
+
+  private boolean excludeIfSlow(PeerState state, long waitedNanos) {
+    boolean slow = hasFasterAlternative(state);
+    if (slow) {
       state.windowSize = 1;
-      excludePeer(state, Math.min(SLOW_EXCLUSION_FACTOR * responseTimeNanos, MAX_TIMEOUT_NANOS));
+      excludePeer(state, Math.min(SLOW_EXCLUSION_FACTOR * waitedNanos, MAX_TIMEOUT_NANOS));
     }
+    return slow;
   }
 
   private boolean hasFasterAlternative(PeerState state) {
@@ -178,7 +184,7 @@ final class PeerSelector {
                 other ->
                     other.excludedUntilNanos <= nowNanos && nowNanos < other.nextMeasurementNanos)
             .mapToDouble(other -> other.rate.getBytesPerSecond())
-            .anyMatch(otherRate -> Double.isFinite(otherRate) && otherRate >= RATE_FACTOR * rate);
+            .anyMatch(otherRate -> Double.isFinite(otherRate) && otherRate > RATE_FACTOR * rate);
   }
 
   private void recordFailure(PeerState state, RequestOutcome.Cause cause) {
@@ -187,8 +193,10 @@ final class PeerSelector {
       case INVALID -> excludePeer(state, INVALID_RESPONSE_BACKOFF_NANOS);
       case UNAVAILABLE -> excludePeer(state, state.backoffNanos);
       case TIMEOUT -> {
-        state.timeoutNanos = Math.min(2 * state.timeoutNanos, MAX_TIMEOUT_NANOS);
-        excludePeer(state, state.timeoutNanos);
+        if (!excludeIfSlow(state, state.timeoutNanos)) {
+          state.timeoutNanos = Math.min(2 * state.timeoutNanos, MAX_TIMEOUT_NANOS);
+          excludePeer(state, state.backoffNanos);
+        }
       }
     }
     state.backoffNanos = Math.min(2 * state.backoffNanos, MAX_BACKOFF_NANOS);

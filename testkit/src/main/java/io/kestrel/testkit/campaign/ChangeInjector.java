@@ -8,11 +8,13 @@ import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** Requests random changes of members and regions. No change lowers a cluster's first f. */
 final class ChangeInjector {
   private static final int MAX_MEMBER_CHANGE_COUNT = 4;
+  private static final long RELEASE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -50,6 +52,28 @@ final class ChangeInjector {
               "%s by %s",
               voter.getName(),
               simulation.getOperator().replaceMember(voter).getName());
+    }
+  }
+
+  /** Replaces every voter that a genesis region started with, by commands in quick succession. */
+  void replaceCluster(int clusterId) {
+    diagnostics.recordEvent("cluster_replaced", "clusterId=%d", clusterId);
+    int firstVoterCount =
+        simulation.getGenesis().getConfigurations().get(clusterId).voters().size();
+    for (SimulatedReplica voter : simulation.getReplicas(clusterId).subList(0, firstVoterCount)) {
+      if (leaving.add(voter)) {
+        simulation.getOperator().replaceMember(voter);
+        destroyOnceReleased(voter);
+      }
+    }
+  }
+
+  private void destroyOnceReleased(SimulatedReplica voter) {
+    if (voter.isRunning() && voter.getReplica().getStatus().membership().canBeSwitchedOff()) {
+      diagnostics.recordEvent("member_destroyed", "%s", voter.getName());
+      voter.destroy();
+    } else {
+      simulation.getEvents().schedule(RELEASE_POLL_NANOS, () -> destroyOnceReleased(voter));
     }
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedNetwork {
   private final EventQueue events;
   private final LinkModel links;
+  private final BackfillFaults backfillFaults = new BackfillFaults();
 
   /** Twins share an address. */
   private final Map<String, List<Endpoint>> endpointsByAddress = new HashMap<>();
@@ -31,6 +32,10 @@ final class SimulatedNetwork {
   SimulatedNetwork(EventQueue events, LinkModel links) {
     this.events = events;
     this.links = links;
+  }
+
+  BackfillFaults getBackfillFaults() {
+    return backfillFaults;
   }
 
   Endpoint createEndpoint(Host host, Member member, SimulatedProcess process) {
@@ -84,7 +89,16 @@ final class SimulatedNetwork {
             deliver(
                 receiver,
                 topic.isBulk(),
-                () -> receiver.getListener().onMessage(member.identityKey(), topic, message));
+                () ->
+                    backfillFaults.deliverMessage(
+                        host,
+                        topic,
+                        message,
+                        receiver.process,
+                        () ->
+                            receiver
+                                .getListener()
+                                .onMessage(member.identityKey(), topic, message)));
           }
         }
       }

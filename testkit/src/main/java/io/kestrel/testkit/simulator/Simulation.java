@@ -272,6 +272,10 @@ public final class Simulation {
     return links;
   }
 
+  public BackfillFaults getBackfillFaults() {
+    return network.getBackfillFaults();
+  }
+
   public SeededNetwork getKeys() {
     return keys;
   }
