@@ -26,6 +26,9 @@ final class CatchUp {
   /** How long a voter with an empty disk searches its own cluster alone. */
   private static final int EMPTY_DISK_LOCAL_TICK_COUNT = 25;
 
+  /** Doubles at each expiry, so that a slow link still completes a chunk. */
+  private static final int MIN_CHUNK_TIMEOUT_TICK_COUNT = 25;
+
   private final SnapshotRestorer restorer;
   private final SnapshotSchedule schedule;
   private final PeerSelector peers;
@@ -34,6 +37,13 @@ final class CatchUp {
   private final BooleanSupplier isBehindPrunedLog;
   private int stalledTickCount;
   private int searchTickCount;
+  private int chunkTimeoutTickCount = MIN_CHUNK_TIMEOUT_TICK_COUNT;
+  private int chunkWaitTickCount;
+  private int receivedChunkCount;
+
+  /** Whether the next certified snapshot replaces the download, even if it is older. */
+  private boolean downloadStalled;
+
   private @Nullable CertifiedSnapshot newestCertified;
   private @Nullable SnapshotDownload download;
   private List<PublicKey> downloadSigners = List.of();
@@ -72,10 +82,12 @@ final class CatchUp {
     stalledTickCount = Math.min(stalledTickCount + 1, STALL_TICK_COUNT);
     if (!isSnapshotNeeded()) {
       searchTickCount = 0;
+      chunkTimeoutTickCount = MIN_CHUNK_TIMEOUT_TICK_COUNT;
       newestCertified = null;
       download = null;
       return;
     }
+    detectStalledDownload(locator);
     if (searchTickCount < FAST_SEARCH_TICK_COUNT || searchTickCount % SLOW_ROUND_TICK_COUNT == 0) {
       locator.runRound(!mayUseOtherClusters());
     }
@@ -84,6 +96,12 @@ final class CatchUp {
   }
 
   void onCertified(CertifiedSnapshot certified) {
+    if (downloadStalled
+        && download != null
+        && !download.getManifest().equals(certified.manifest())) {
+      newestCertified = certified;
+      startDownload(certified);
+    }
     if (download != null && download.getManifest().equals(certified.manifest())) {
       downloadSigners = certified.signers();
     }
@@ -92,6 +110,19 @@ final class CatchUp {
       newestCertified = certified;
     }
     advanceDownload();
+  }
+
+  /** The signers of the newest snapshot may have been destroyed with its only copies. */
+  private void detectStalledDownload(SnapshotLocator locator) {
+    if (download == null || download.getChunkCount() != receivedChunkCount) {
+      receivedChunkCount = download == null ? 0 : download.getChunkCount();
+      chunkWaitTickCount = 0;
+      downloadStalled = false;
+    } else if (++chunkWaitTickCount >= chunkTimeoutTickCount) {
+      chunkTimeoutTickCount *= 2;
+      downloadStalled = true;
+      locator.discardOffers();
+    }
   }
 
   /**
@@ -121,7 +152,7 @@ final class CatchUp {
     }
     SnapshotDownload current = download != null ? download : startDownload(newest);
     // A download that has begun continues for as long as any peer serves it.
-    if (current.hasAnyChunk()) {
+    if (current.getChunkCount() > 0) {
       requestChunks(current);
     }
     if (!current.isFinished()
@@ -139,6 +170,8 @@ final class CatchUp {
 
   private SnapshotDownload startDownload(CertifiedSnapshot certified) {
     download = new SnapshotDownload(certified.manifest(), download, peers, this::advanceDownload);
+    downloadStalled = false;
+    chunkWaitTickCount = 0;
     downloadSigners = certified.signers();
     return download;
   }

@@ -78,7 +78,8 @@ final class HistoryHandover {
             complete |=
                 successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2;
           }
-        });
+        },
+        _ -> {});
   }
 
   private List<Integer> listSuccessorIds() {

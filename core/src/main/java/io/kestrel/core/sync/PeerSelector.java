@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * time.
  *
  * <p>A peer's window of concurrent requests grows while it answers quickly and falls to one when it
- * does not, so a transfer does not fill the queues of a slow link. Its timeout doubles whenever it
- * expires and no peer is faster, so such a link still completes a request.
+ * does not, so a transfer does not fill the queues of a slow link. Its timeout grows when a
+ * response arrives late and no peer is faster, so such a link still completes a request, and a dead
+ * peer never holds one for long.
  */
 final class PeerSelector {
   static final int MAX_WINDOW_SIZE = 4;
@@ -140,7 +141,8 @@ final class PeerSelector {
             }
           }
           onOutcome.accept(outcome);
-        });
+        },
+        responseTimeNanos -> recordLateResponse(state, responseTimeNanos));
   }
 
   private List<PublicKey> listActivePeers(List<PublicKey> peers) {
@@ -166,13 +168,17 @@ final class PeerSelector {
     excludeIfSlow(state, responseTimeNanos);
   }
 
-  private boolean excludeIfSlow(PeerState state, long waitedNanos) {
-    boolean slow = hasFasterAlternative(state);
-    if (slow) {
+  private void recordLateResponse(PeerState state, long responseTimeNanos) {
+    if (!hasFasterAlternative(state)) {
+      state.timeoutNanos = Math.clamp(2 * responseTimeNanos, state.timeoutNanos, MAX_TIMEOUT_NANOS);
+    }
+  }
+
+  private void excludeIfSlow(PeerState state, long waitedNanos) {
+    if (hasFasterAlternative(state)) {
       state.windowSize = 1;
       excludePeer(state, Math.min(SLOW_EXCLUSION_FACTOR * waitedNanos, MAX_TIMEOUT_NANOS));
     }
-    return slow;
   }
 
   private boolean hasFasterAlternative(PeerState state) {
@@ -193,10 +199,8 @@ final class PeerSelector {
       case INVALID -> excludePeer(state, INVALID_RESPONSE_BACKOFF_NANOS);
       case UNAVAILABLE -> excludePeer(state, state.backoffNanos);
       case TIMEOUT -> {
-        if (!excludeIfSlow(state, state.timeoutNanos)) {
-          state.timeoutNanos = Math.min(2 * state.timeoutNanos, MAX_TIMEOUT_NANOS);
-          excludePeer(state, state.backoffNanos);
-        }
+        excludePeer(state, Math.max(2 * MIN_TIMEOUT_NANOS, state.backoffNanos));
+        excludeIfSlow(state, state.timeoutNanos);
       }
     }
     state.backoffNanos = Math.min(2 * state.backoffNanos, MAX_BACKOFF_NANOS);

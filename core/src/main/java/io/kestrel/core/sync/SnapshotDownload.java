@@ -57,8 +57,8 @@ final class SnapshotDownload {
     return inFlightCount > 0;
   }
 
-  boolean hasAnyChunk() {
-    return !chunks.isEmpty();
+  int getChunkCount() {
+    return chunks.size();
   }
 
   boolean isFinished() {

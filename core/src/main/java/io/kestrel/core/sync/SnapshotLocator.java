@@ -101,6 +101,11 @@ final class SnapshotLocator {
     seedPeers.remove(peer);
   }
 
+  /** Forgets all offers, so that only voters that still respond certify a snapshot. */
+  void discardOffers() {
+    tallies.replaceAll((_, tally) -> new OfferTally(tally.getConfiguration()));
+  }
+
   /** Runs one round. {@code ownClusterOnly} has no effect while the ledger does not list that. */
   void runRound(boolean ownClusterOnly) {
     roundIndex++;
@@ -222,7 +227,8 @@ final class SnapshotLocator {
             if (outcome instanceof RequestOutcome.Verified<T> verified) {
               onVerified.accept(verified.value());
             }
-          });
+          },
+          _ -> {});
     }
   }
 

@@ -10,8 +10,10 @@ import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * Sends requests and matches their responses, which it decodes and verifies on a worker. Each
@@ -19,6 +21,9 @@ import java.util.function.Function;
  */
 final class SyncClient {
   private record PendingRequest(PublicKey peer, Cancellable timer, Consumer<byte[]> onResponse) {}
+
+  /** How long after its timeout a response is still reported as late. */
+  private static final long LATE_RESPONSE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Environment environment;
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
@@ -35,6 +40,7 @@ final class SyncClient {
    * Sends {@code request} to {@code peer}.
    *
    * @param verifier runs on a worker, and throws {@link VerificationException} to reject a response
+   * @param onLateResponse receives the response time of a response that follows the timeout
    */
   <T> void sendRequest(
       PublicKey peer,
@@ -42,7 +48,8 @@ final class SyncClient {
       SyncRequest request,
       long timeoutNanos,
       Function<SyncResponse, T> verifier,
-      Consumer<RequestOutcome<T>> onOutcome) {
+      Consumer<RequestOutcome<T>> onOutcome,
+      LongConsumer onLateResponse) {
     Scheduler scheduler = environment.scheduler();
     long requestId = nextRequestId++;
     long startNanos = scheduler.getMonotonicNanos();
@@ -50,7 +57,13 @@ final class SyncClient {
         scheduler.schedule(
             timeoutNanos,
             () -> {
-              pendingRequests.remove(requestId);
+              pendingRequests.put(
+                  requestId,
+                  new PendingRequest(
+                      peer,
+                      scheduler.schedule(
+                          LATE_RESPONSE_NANOS, () -> pendingRequests.remove(requestId)),
+                      _ -> onLateResponse.accept(scheduler.getMonotonicNanos() - startNanos)));
               environment.diagnostics().countEvent("sync_request_timeout");
               onOutcome.accept(
                   new RequestOutcome.Failed<>(RequestOutcome.Cause.TIMEOUT, "no response"));
