@@ -36,7 +36,8 @@ public final class ChainStore {
   private static final long LONG_AGO_NANOS = TimeUnit.DAYS.toNanos(1);
 
   /** In the log, stands for the certificate of a proposal that a snapshot has proved. */
-  private static final Certificate NO_CERTIFICATE = new Certificate(0, new SignatureSet(List.of()));
+  private static final Certificate NO_CERTIFICATE =
+      new Certificate(Long.MAX_VALUE, new SignatureSet(List.of()));
 
   private final NavigableMap<Integer, Chain> chains = new TreeMap<>();
 
