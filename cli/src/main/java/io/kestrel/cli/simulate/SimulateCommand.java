@@ -34,7 +34,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
-  ScenarioKind scenario = ScenarioKind.FAULTS;
+  ScenarioKind scenario = ScenarioKind.MIXED;
 
   @Mixin OutputOptions output;
 

@@ -78,8 +78,7 @@ final class HistoryHandover {
             complete |=
                 successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2;
           }
-        },
-        _ -> {});
+        });
   }
 
   private List<Integer> listSuccessorIds() {

@@ -227,8 +227,7 @@ final class SnapshotLocator {
             if (outcome instanceof RequestOutcome.Verified<T> verified) {
               onVerified.accept(verified.value());
             }
-          },
-          _ -> {});
+          });
     }
   }
 

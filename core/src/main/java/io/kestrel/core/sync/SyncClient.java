@@ -36,6 +36,17 @@ final class SyncClient {
     this.nextRequestId = environment.random().nextLong();
   }
 
+  /** Sends a request whose late response is of no interest. */
+  <T> void sendRequest(
+      PublicKey peer,
+      Topic topic,
+      SyncRequest request,
+      long timeoutNanos,
+      Function<SyncResponse, T> verifier,
+      Consumer<RequestOutcome<T>> onOutcome) {
+    sendRequest(peer, topic, request, timeoutNanos, verifier, onOutcome, _ -> {});
+  }
+
   /**
    * Sends {@code request} to {@code peer}.
    *

@@ -337,6 +337,7 @@ public final class SimulatedReplica {
     if (repairAllowed && exception instanceof RepairRequired required) {
       kill();
       repairCount++;
+      durableState.recordDiskFault();
       pendingRepair = required.getRepair();
       start();
       pendingRepair = null;

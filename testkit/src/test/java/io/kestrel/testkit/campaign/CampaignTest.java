@@ -33,6 +33,29 @@ class CampaignTest {
   }
 
   @Test
+  void savedDataSurvivesOutagesAndDestroyedRegions() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.OUTAGES, 1, 40, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario outages --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys(
+            "snapshot_installed",
+            "fault_blocked_backfill",
+            "fault_slow_backfill",
+            "member_destroyed",
+            "region_destroyed");
+  }
+
+  /** A detector of {@code MutationTest}, which stops at the first failure. */
+  void runOutageSeeds(int seedCount) {
+    for (long seed = 1; seed <= seedCount; seed++) {
+      new OutageScenario(seed).run();
+    }
+  }
+
+  @Test
   void seedReplaysExactly() {
     RandomScenario first = new RandomScenario(7);
     RandomScenario second = new RandomScenario(7);

@@ -27,6 +27,7 @@ final class MutationCatalog {
             listMergeMutations(),
             listNetworkEpochMutations(),
             MembershipMutations.listMutations(),
+            listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),
             listProofMutations())
@@ -222,6 +223,57 @@ long committedHeight =
             "if (networkEpoch > executedNetworkEpoch) { return true;",
             createProposalDetector("PREMATURE_NETWORK_EPOCH"),
             INVALID_BATCH_PREPARED));
+  }
+
+  private static List<Mutation> listSavedDataMutations() {
+    Detector coordinator =
+        Detector.create(
+            "simulator.SavedDataTest", "coordinatorRestoresItsLastCutFromALockAfterAChangeOfTerm");
+    String tooFewCopies = "P1: .* is durable only in";
+    return List.of(
+        new Mutation(
+            "log pruned above the newest snapshot",
+            "core.sync.SnapshotArchive",
+            "executor.pruneLog(oldest.point);",
+            "executor.pruneLog(executor.getExecutionPoint());",
+            Detector.create("campaign.CampaignTest", "runOutageSeeds", 5),
+            tooFewCopies),
+        new Mutation(
+            "jump drops accepted cuts",
+            "core.sync.SnapshotRestorer",
+            "executor.executeHeldCuts(snapshot.point());",
+            "",
+            coordinator,
+            tooFewCopies),
+        new Mutation(
+            "jump before the entries are flushed",
+            "core.sync.SnapshotRestorer",
+            "writer.flushStores(",
+            "environment.scheduler().schedule(0,",
+            coordinator,
+            tooFewCopies),
+        new Mutation(
+            "jump without a term history",
+            "core.merge.CutExecutor",
+            "recordTermEnd();",
+            "",
+            coordinator,
+            tooFewCopies),
+        new Mutation(
+            "jump drops a locked proposal",
+            "core.chain.ChainStore",
+            "append(new CertifiedBatch(NO_CERTIFICATE, proposal));",
+            "",
+            coordinator,
+            tooFewCopies),
+        new Mutation(
+            "removed voter leaves without a handover",
+            "core.sync.StateSync",
+            "return handover.isPending();",
+            "return false;",
+            Detector.create(
+                "simulator.SavedDataTest", "removedVoterStaysUntilItsSuccessorsStoreTheHistory"),
+            "canBeSwitchedOff"));
   }
 
   private static List<Mutation> listRequestMutations() {

@@ -82,7 +82,7 @@ final class ChainHarness {
     chains.addListener(executor);
     executor.restore(
         ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()));
-    log.replay(chains::appendReplayed, _ -> {}, diagnostics);
+    log.replay(chains::appendReplayed, executor.getProtocol()::recordCommitted, diagnostics);
   }
 
   /** Returns a genesis of clusters with four voters each. */

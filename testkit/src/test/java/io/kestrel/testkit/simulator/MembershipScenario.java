@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The steps that the tests of membership changes and of state transfer share. */
 abstract class MembershipScenario {
@@ -51,10 +52,17 @@ abstract class MembershipScenario {
       new HashMap<>();
   Simulation simulation;
 
+  /**
+   * Creates a network whose sync messages pass through {@link #interceptor}, without starting it.
+   */
+  void createNetwork(UnaryOperator<SimulationSettings> adjustment, int... voterCounts) {
+    simulation = new Simulation(adjustment.apply(SimulationSettings.create(SEED, voterCounts)));
+    simulation.getReplicas().forEach(this::installHooks);
+  }
+
   /** Starts a network under load. A liar in {@link #liars} lies from its next start on. */
   void startNetwork(int... voterCounts) {
-    simulation = new Simulation(SimulationSettings.create(SEED, voterCounts));
-    simulation.getReplicas().forEach(this::installHooks);
+    createNetwork(UnaryOperator.identity(), voterCounts);
     simulation.start();
     simulation.getBanks().startTraffic(CALLS_PER_SECOND);
   }

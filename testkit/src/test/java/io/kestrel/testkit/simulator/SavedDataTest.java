@@ -1,0 +1,173 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Outcome;
+import io.kestrel.protocol.genesis.SnapshotInterval;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The last copies of an entry survive jumps to snapshots, removals and destroyed regions. */
+class SavedDataTest extends MembershipScenario {
+  private static final SnapshotInterval EVERY_ENTRY =
+      new SnapshotInterval(1, Duration.ofDays(1).toMillis());
+
+  /** More than the number of snapshots that a replica retains. */
+  private static final int PRUNING_TRANSFER_COUNT = 12;
+
+  @Test
+  void coordinatorRestoresItsLastCutFromALockAfterAChangeOfTerm() {
+    startWithSaoPauloBehindThePrunedLog();
+    List<SimulatedReplica> frankfurt = simulation.getReplicas(FRANKFURT);
+    // The cut is on its way to Singapore, and no later lock has synced its certificate.
+    getLeader(FRANKFURT)
+        .getReplica()
+        .addChainListener(
+            (_, _, payload) -> {
+              if (!payload.requests().isEmpty()) {
+                simulation
+                    .getEvents()
+                    .schedule(
+                        Duration.ofMillis(2).toNanos(),
+                        () -> frankfurt.forEach(SimulatedReplica::losePower));
+              }
+            });
+    long position = simulation.getNewestLedger().getSize();
+    CompletableFuture<Outcome> outcome =
+        simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(FRANKFURT));
+    runUntil("singapore executes the cut", () -> simulation.getNewestLedger().getSize() > position);
+    simulation.runFor(Duration.ofSeconds(3));
+    interceptor.blockBackfill();
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::start);
+    pruneLog(SINGAPORE);
+
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::destroy);
+    interceptor.clearRule();
+    for (SimulatedReplica replica : frankfurt) {
+      replica.start();
+      runUntil(
+          replica.getName() + " jumps",
+          () -> replica.getReplica().getLedger().getSize() > position + 1);
+      replica.losePower();
+    }
+    frankfurt.forEach(SimulatedReplica::start);
+
+    simulation.finish(TIMEOUT);
+    assertThat(((Outcome.Saved) outcome.join()).receipt().getPosition()).isEqualTo(position);
+  }
+
+  @Test
+  void downloadTurnsToAnOlderSnapshotWhenTheSignersOfTheNewestAreDestroyed() {
+    startWithSaoPauloBehindThePrunedLog();
+    var _ =
+        simulation
+            .getLinks()
+            .cutLinks(
+                (from, to) -> from.region().equals("singapore") && to.region().equals("frankfurt"));
+    var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(FRANKFURT));
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(getSyncStatus(getLeader(SINGAPORE)).snapshotSequence())
+        .isGreaterThan(getSyncStatus(getLeader(FRANKFURT)).snapshotSequence());
+    interceptor.setRule(
+        transmission -> {
+          if (!transmission.topic().isBulk()) {
+            transmission.deliver();
+          }
+        });
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::start);
+    simulation.runFor(Duration.ofSeconds(8));
+
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::destroy);
+    interceptor.clearRule();
+
+    assertThat(measureTimeToReceipt(SAO_PAULO)).isLessThan(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void destroyedSourcesDoNotDelayABackfillThatWasLongBlocked() {
+    startNetwork(7, 4, 4);
+    simulation.getBanks().startTraffic(2);
+    createGaps(simulation.getReplicas(SAO_PAULO));
+    simulation.runFor(Duration.ofMinutes(5));
+
+    simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::destroy);
+    interceptor.clearRule();
+
+    assertThat(
+            runUntil(
+                "sao-paulo is complete",
+                () ->
+                    simulation.getReplicas(SAO_PAULO).stream()
+                        .allMatch(replica -> getSyncStatus(replica).historyComplete())))
+        .isLessThan(Duration.ofSeconds(25));
+  }
+
+  @Test
+  void removedVoterStaysUntilItsSuccessorsStoreTheHistory() {
+    startNetwork(4, 4, 4);
+    SimulatedReplica leaving = getLeader(SAO_PAULO);
+    createGaps(listFollowers(SAO_PAULO));
+
+    waitUntilVoting(replaceMember(leaving));
+
+    assertSwitchOffWaitsForTheBackfill(leaving);
+  }
+
+  @Test
+  void retiredRegionStaysUntilAMajorityOfTheOthersStoresTheHistory() {
+    startNetwork(4, 4, 4);
+    createGaps(simulation.getReplicas(SAO_PAULO));
+    SimulatedReplica leaving = getLeader(SINGAPORE);
+
+    simulation.await(
+        "the retirement", simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT), TIMEOUT);
+
+    assertSwitchOffWaitsForTheBackfill(leaving);
+  }
+
+  private void assertSwitchOffWaitsForTheBackfill(SimulatedReplica leaving) {
+    simulation.runFor(LONG_OUTAGE);
+    assertThat(leaving.getStorage().epochKeys().listPublicKeys()).isEmpty();
+    assertThat(leaving.getReplica().getStatus().membership().canBeSwitchedOff())
+        .as("canBeSwitchedOff")
+        .isFalse();
+
+    interceptor.clearRule();
+    switchOff(leaving);
+    simulation.finish(TIMEOUT);
+  }
+
+  /** Makes {@code replicas} jump to a snapshot, and leaves every backfill blocked. */
+  private void createGaps(List<SimulatedReplica> replicas) {
+    replicas.forEach(SimulatedReplica::kill);
+    simulation.runFor(LONG_OUTAGE);
+    simulation.getBanks().stopTraffic();
+    interceptor.blockBackfill();
+    replicas.forEach(SimulatedReplica::start);
+    runUntil(
+        "the replicas have gaps",
+        () ->
+            replicas.stream()
+                .allMatch(
+                    replica ->
+                        isVoting(replica) && getSyncStatus(replica).missingEntryCount() > 0));
+    simulation.runFor(TIME_TO_VOTE);
+  }
+
+  private void startWithSaoPauloBehindThePrunedLog() {
+    createNetwork(settings -> settings.withSnapshotInterval(EVERY_ENTRY), 4, 4, 4);
+    simulation.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
+    pruneLog(FRANKFURT);
+  }
+
+  private void pruneLog(int clusterId) {
+    for (int count = 0; count < PRUNING_TRANSFER_COUNT; count++) {
+      saveTransfer(clusterId);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.command.Scope;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** One voter serves valid snapshot chunks or configuration proofs, late or one at a time. */
+class SlowSyncSourceTest extends MembershipScenario {
+  private static final long RESPONSE_DELAY_NANOS = Duration.ofMillis(900).toNanos();
+
+  private int slowResponseCount;
+
+  @Test
+  void returningVoterFetchesChunksFromAnotherRegionIfItsOnlyLocalSourceIsSlow() {
+    startNetwork(4, 4, 4);
+    simulation.getBanks().stopTraffic();
+    List<SimulatedReplica> region = simulation.getReplicas(SAO_PAULO);
+    region.subList(1, 4).forEach(SimulatedReplica::kill);
+    simulation.await(
+        "the accounts",
+        simulation
+            .getOperator()
+            .submit(
+                Scope.NETWORK,
+                List.of(new RegistryOperation.OpenAccounts(0, 1_000, 65_000, "EUR", 0))),
+        TIMEOUT);
+    simulation.runFor(LONG_OUTAGE);
+    delayResponses(region.getFirst(), SyncResponse.Chunk.class, UnaryOperator.identity());
+
+    region.getLast().start();
+    runUntil(
+        "the jump", () -> region.getLast().getReplica().getLedger().findAccount(1_000) != null);
+
+    assertThat(slowResponseCount).isBetween(1, 4);
+  }
+
+  @Test
+  void returningVoterFetchesProofsFromAnotherRegionIfItsOnlyLocalSourceIsSlow() {
+    startNetwork(4, 4, 4);
+    simulation.getBanks().stopTraffic();
+    List<SimulatedReplica> region = simulation.getReplicas(SAO_PAULO);
+    region.subList(1, 4).forEach(SimulatedReplica::kill);
+    for (int count = 0; count < 8; count++) {
+      SimulatedReplica leaving = listFollowers(FRANKFURT).getLast();
+      waitUntilComplete(replaceMember(leaving));
+      switchOff(leaving);
+    }
+    simulation.runFor(LONG_OUTAGE);
+    delayResponses(
+        region.getFirst(),
+        SyncResponse.Proofs.class,
+        page -> new SyncResponse.Proofs(page.proofs().subList(0, 1)));
+
+    region.getLast().start();
+    runUntil(
+        "the jump",
+        () -> region.getLast().getReplica().getLedger().getConfiguration(FRANKFURT).epoch() > 0);
+    waitUntilComplete(region.getLast());
+
+    assertThat(slowResponseCount).isBetween(1, 2);
+  }
+
+  /**
+   * Other topics lose {@code type}, so that the search for a snapshot leaves it to the backfill.
+   */
+  private <T extends SyncResponse> void delayResponses(
+      SimulatedReplica source, Class<T> type, UnaryOperator<T> alteration) {
+    interceptor.setRule(
+        transmission -> {
+          if (!type.isInstance(transmission.getMessage())
+              || (transmission.topic().isBulk() && !transmission.sender().equals(source))) {
+            transmission.deliver();
+          } else if (transmission.topic().isBulk()) {
+            slowResponseCount++;
+            transmission
+                .environment()
+                .scheduler()
+                .schedule(
+                    RESPONSE_DELAY_NANOS,
+                    () ->
+                        transmission.deliverInstead(
+                            alteration.apply(type.cast(transmission.getMessage()))));
+          }
+        });
+  }
+}
