@@ -18,6 +18,7 @@ import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
@@ -74,10 +75,16 @@ public final class Ledger {
               .formatted(header.height(), origin));
     }
     size = transfers.executeRequests(origin, payload.requests(), size);
-    for (EncodedCommand command : payload.commands()) {
-      executeCommand(origin, command);
-    }
     Configuration nextConfiguration = payload.nextConfiguration();
+    for (EncodedCommand command : payload.commands()) {
+      // Voters reject a withdrawal beside the end of its epoch, but execution does not rely on
+      // that.
+      if (nextConfiguration == null
+          || getRulesVersion() == RulesVersions.V1
+          || Withdrawals.findClusterId(command) != origin.clusterId()) {
+        executeCommand(origin, command);
+      }
+    }
     if (nextConfiguration != null && !changeEpoch(origin, nextConfiguration)) {
       throw new InvariantViolation(
           "batch at height=%d with origin=%s has a next configuration that was not decided"
