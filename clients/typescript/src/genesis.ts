@@ -54,6 +54,19 @@ export function parseGenesis(toml: string): Genesis {
   return { networkId, regions };
 }
 
+/** Returns the API addresses in the text of a `bootstrap.txt`, for `seedAddresses`. */
+export function parseBootstrapList(text: string): string[] {
+  return text.split("\n").flatMap((line, index) => {
+    const fields = line.replace(/#.*/s, "").match(/\S+/g) ?? [];
+    if (fields.length > 0 && (fields.length > 3 || !/.:\d+$/.test(fields[1] ?? ""))) {
+      throw new Error(
+        `bootstrap.txt: line ${index + 1}: expected REGION API_HOST:PORT [PEER_HOST:PORT]`,
+      );
+    }
+    return fields.slice(1, 2);
+  });
+}
+
 function parseKey(hex: string): Buffer {
   return Buffer.from(hex, "hex");
 }

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.cli.audit.AuditCommand;
 import io.kestrel.cli.audit.BackupCommand;
 import io.kestrel.cli.audit.LedgerCommand;
+import io.kestrel.cli.bootstrap.BootstrapCommand;
 import io.kestrel.cli.client.AccountCommand;
 import io.kestrel.cli.client.FeedCommand;
 import io.kestrel.cli.client.LibraryPreloader;
@@ -63,6 +64,7 @@ public final class Main {
           ServerCommand.class,
           StatusCommand.class,
           DashboardCommand.class,
+          BootstrapCommand.class,
           MemberCommand.class,
           RegionCommand.class,
           BankCommand.class,

@@ -12,6 +12,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.membership.BootstrapList;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.HostPort;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,9 @@ public final class RegionConnection implements AutoCloseable {
         new ConnectionCore(
             builder.genesis,
             builder.regionName,
-            builder.seedAddresses,
+            Stream.concat(builder.seedAddresses.stream(), builder.bootstrapAddresses.stream())
+                .distinct()
+                .toList(),
             state,
             builder.stateStore,
             builder.settings,
@@ -73,11 +77,15 @@ public final class RegionConnection implements AutoCloseable {
     return new Builder(genesis, regionName);
   }
 
-  /** Does the same with the {@code genesis.bin} that is written beside {@code genesis.toml}. */
+  /**
+   * Does the same with the {@code genesis.bin} that is written beside {@code genesis.toml}, and the
+   * {@code bootstrap.txt} in the same directory, if there is one.
+   */
   public static Builder builder(Path genesisFile, String regionName) throws IOException {
     try {
       return builder(
-          ByteReader.decode(Files.readAllBytes(genesisFile), Genesis::decode), regionName);
+              ByteReader.decode(Files.readAllBytes(genesisFile), Genesis::decode), regionName)
+          .bootstrapList(BootstrapList.readBeside(genesisFile));
     } catch (DecodeException exception) {
       throw new IOException(
           "%s: %s; expected the binary genesis.bin, not genesis.toml"
@@ -168,6 +176,7 @@ public final class RegionConnection implements AutoCloseable {
     private final String regionName;
     private final List<ClusterRecord> pinnedClusters = new ArrayList<>();
     private List<String> seedAddresses = List.of();
+    private List<String> bootstrapAddresses = List.of();
     private @Nullable ClientStateStore stateStore;
     private ClientSettings settings = ClientSettings.DEFAULT;
 
@@ -175,6 +184,12 @@ public final class RegionConnection implements AutoCloseable {
       Names.validateName("regionName", regionName);
       this.genesis = genesis;
       this.regionName = regionName;
+    }
+
+    /** Sets the network's stable addresses, which are used like {@link #seedAddresses}. */
+    public Builder bootstrapList(BootstrapList list) {
+      bootstrapAddresses = list.listApiAddresses();
+      return this;
     }
 
     /**

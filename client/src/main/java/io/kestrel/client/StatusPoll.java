@@ -47,6 +47,7 @@ final class StatusPoll {
 
   private Optional<ClusterSession> findSettledSession() {
     return Optional.ofNullable(router.findHomeSession())
+        .filter(session -> !router.isLocatingHome())
         .filter(
             session ->
                 scheduler.getMonotonicNanos() - startNanos >= MAX_SETUP_NANOS

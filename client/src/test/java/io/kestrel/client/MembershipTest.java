@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kestrel.client.scripted.EpochKeys;
@@ -27,6 +28,8 @@ import io.kestrel.protocol.receipt.ConfigurationStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +75,49 @@ class MembershipTest extends ScriptedTestBase {
     assertSaved(bank.submit(createTransfer(2)), Duration.ofSeconds(1));
 
     assertThat(getPreferredVoter()).isIn(oldVoters);
+  }
+
+  @Test
+  void paysAtTheFirstAttemptAfterEveryHomeVoterWasReplaced() {
+    IntStream.range(0, 12).forEach(index -> replaceVoter(getHome(), index % 4));
+
+    assertSaved(openBank(createBuilder()).submit(createTransfer(1)), Duration.ofSeconds(4));
+  }
+
+  @Test
+  void reportsNoOutageAfterEveryHomeVoterWasReplaced() {
+    IntStream.range(0, 12).forEach(index -> replaceVoter(getHome(), index % 4));
+    OperatorClient operator =
+        openConnection(createBuilder()).openOperator(network.getBankSigner(9, 0));
+
+    assertThat(await(operator.getStatus())).hasSize(4).allMatch(report -> report.status() != null);
+  }
+
+  @Test
+  void waitsForASlowBootstrapAddressAfterEveryRegionWasReplaced(@TempDir Path directory)
+      throws IOException {
+    IntStream.range(0, 8).forEach(index -> replaceVoter(network.getCluster(index / 4), index % 4));
+    ScriptedReplica remote = network.getCluster(1).getVoters().get(0);
+    remote.delaySessions(Duration.ofSeconds(3));
+    Path genesisFile =
+        Files.write(directory.resolve("genesis.bin"), network.getGenesis().toBytes());
+    Files.writeString(
+        directory.resolve("bootstrap.txt"),
+        "\n# comment\nregion-1 " + remote.getMember().apiAddress());
+
+    assertSaved(
+        openBank(RegionConnection.builder(genesisFile, "region-0")).submit(createTransfer(1)),
+        Duration.ofSeconds(5));
+  }
+
+  @Test
+  void namesTheLineOfAMalformedBootstrapAddress(@TempDir Path directory) throws IOException {
+    Path genesisFile =
+        Files.write(directory.resolve("genesis.bin"), network.getGenesis().toBytes());
+    Files.writeString(directory.resolve("bootstrap.txt"), "region-0 a:1\nregion-1 host");
+
+    assertThatThrownBy(() -> RegionConnection.builder(genesisFile, "region-0"))
+        .hasMessageContaining("bootstrap.txt: line 2: address=host");
   }
 
   @Test

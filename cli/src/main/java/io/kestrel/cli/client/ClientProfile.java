@@ -7,12 +7,15 @@ import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.BootstrapList;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.TomlValue;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +68,11 @@ public record ClientProfile(
         genesisFile, regionName, keyFile, bankId, keyId, seedAddresses, stateFile);
   }
 
+  public ClientProfile withMoreSeeds(List<String> addresses) {
+    List<String> seeds = Stream.concat(seedAddresses.stream(), addresses.stream()).toList();
+    return new ClientProfile(genesisFile, region, keyFile, bankId, keyId, seeds, stateFile);
+  }
+
   public Signer readSigner() throws IOException {
     return Signer.create(KeyFiles.readPrivateKey(keyFile));
   }
@@ -75,10 +83,13 @@ public record ClientProfile(
     LibraryPreloader.waitUntilLoaded();
     try {
       return RegionConnection.builder(genesis, region)
+          .bootstrapList(BootstrapList.readBeside(genesisFile))
           .seedAddresses(seedAddresses)
           .settings(settings)
           .stateFile(stateFile)
           .open();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }

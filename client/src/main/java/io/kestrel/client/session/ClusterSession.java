@@ -140,6 +140,15 @@ public final class ClusterSession {
             link -> !link.isFirstConnectionPending() && link.findWriteProblem() != null);
   }
 
+  /** Returns whether a correct voter has executed a configuration after {@code known}. */
+  boolean hasEpochAfter(Configuration known) {
+    int index = known.clusterId();
+    return isReadable()
+        && computeLowerBound(
+                state -> index < state.getClusterEpochsCount() ? state.getClusterEpochs(index) : 0)
+            > known.epoch();
+  }
+
   /** Returns a value of the voters' states that the value of some correct voter reaches. */
   public long computeLowerBound(ToLongFunction<ReplicaState> getValue) {
     return selector.computeLowerBound(
@@ -187,7 +196,10 @@ public final class ClusterSession {
                 links.stream().filter(ReplicaLink::acceptsWrites).count(),
                 links.size(),
                 requireNonNull(trustedState.getState().findCluster(clusterId)).name(),
-                isConfirmed() ? "" : ", and no quorum has confirmed its configuration",
+                isConfirmed()
+                    ? ""
+                    : ", and no quorum has confirmed its configuration (if its voters were"
+                        + " replaced, get a current bootstrap.txt from the operators)",
                 example.map(problem -> "; " + problem.getMessage()).orElse("")));
   }
 

@@ -7,6 +7,7 @@ import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -28,9 +29,16 @@ public final class Router {
 
   private static final int REFRESH_TICK_COUNT = 50;
   private static final int OUTAGE_REFRESH_TICK_COUNT = 5;
+  private static final int SEED_DELAY_TICK_COUNT = 10;
   private static final int MIN_FALLBACK_TICK_COUNT = 30;
   private static final int FALLBACK_IDLE_TICK_COUNT = 100;
   private static final int MAX_START_TICK_COUNT = 80;
+
+  /** How long an unproved hint of newer voters, or a pending source of them, delays a refusal. */
+  private static final int SEARCH_TICK_COUNT = 38;
+
+  /** A longer time between two ticks shows that this process or its machine was suspended. */
+  private static final long SUSPENSION_MILLIS = 2_000;
 
   /** A home that has not proved a change of topology by then has probably been retired by it. */
   private static final int MAX_UNSETTLED_TICK_COUNT = 3;
@@ -51,6 +59,11 @@ public final class Router {
   private long fallbackOpenTick;
   private long lastOutageTick;
   private long tick;
+  private long lastTickMillis;
+
+  /** When the connection started or resumed, or last learned newer voters while it had none. */
+  private long searchStartTick;
+
   private int unsettledTickCount;
   private boolean isClosed;
 
@@ -70,7 +83,7 @@ public final class Router {
             trustedState,
             workerExecutor,
             connectionExecutor,
-            () -> listSessions().forEach(ClusterSession::updateLinks));
+            this::onConfigurationAdvanced);
     this.topologyFollower =
         new TopologyFollower(
             environment, trustedState, this::findTopologySession, this::updateHome);
@@ -79,7 +92,7 @@ public final class Router {
 
   public void start() {
     updateHome();
-    seeds.keepOpen();
+    lastTickMillis = environment.scheduler().getWallClockMillis();
     environment.scheduler().schedulePeriodically(TICK_NANOS, this::onTick);
   }
 
@@ -129,7 +142,7 @@ public final class Router {
   /** Returns why new writes must be refused, or null if they may be sent or may wait. */
   public @Nullable Failure findWriteRefusal() {
     if (home != null) {
-      return isRefusing(home) && !isCheckingRetirement(home) ? home.describeOutage() : null;
+      return isRefusing(home) && !isLocatingHome() ? home.describeOutage() : null;
     }
     if (fallback != null && fallback.isReadable() && !topologyFollower.isBehind(fallback)) {
       return Failures.create(
@@ -138,7 +151,9 @@ public final class Router {
               .formatted(
                   regionName, listActiveClusters().stream().map(ClusterRecord::name).toList()));
     }
-    return fallback != null && isRefusing(fallback) ? fallback.describeOutage() : null;
+    return fallback != null && isRefusing(fallback) && !isLocatingHome()
+        ? fallback.describeOutage()
+        : null;
   }
 
   /**
@@ -150,6 +165,40 @@ public final class Router {
         && (!session.isConnecting()
             || tick >= MAX_START_TICK_COUNT
             || (fallback != null && fallback.isReadable()));
+  }
+
+  /**
+   * Returns whether the known voters of the home do not answer, and the search for newer ones has
+   * not ended. After a start or a suspension they may have been replaced, which is no outage.
+   */
+  public boolean isLocatingHome() {
+    ClusterSession session = home != null ? home : fallback;
+    if (session == null || session.isReadable()) {
+      return false;
+    }
+    Configuration known = session.getConfiguration();
+    if (configurationFollower.isCatchingUp(known.clusterId())
+        || (fallback != null && fallback.hasEpochAfter(known))
+        || (home != null && isCheckingRetirement(home))) {
+      return true;
+    }
+    if (fallback != null && fallback.isWritable()) {
+      return false;
+    }
+    boolean isFallbackPending =
+        home != null
+            && listActiveClusters().size() > 1
+            && (fallback == null || !(fallback.isReadable() || fallback.lacksLiveQuorum()));
+    return tick - searchStartTick < SEARCH_TICK_COUNT
+        && (isFallbackPending || seeds.mayHaveEpochAfter(known));
+  }
+
+  private void onConfigurationAdvanced() {
+    if (listSessions().stream().noneMatch(ClusterSession::isReadable)) {
+      searchStartTick = tick;
+      seeds.onConfigurationAdvanced();
+    }
+    listSessions().forEach(ClusterSession::updateLinks);
   }
 
   /**
@@ -186,21 +235,31 @@ public final class Router {
 
   private void onTick() {
     tick++;
+    long nowMillis = environment.scheduler().getWallClockMillis();
+    searchStartTick = nowMillis - lastTickMillis > SUSPENSION_MILLIS ? tick : searchStartTick;
+    lastTickMillis = nowMillis;
     listSessions().forEach(ClusterSession::onTick);
     updateFallback();
     topologyFollower.onTick();
-    boolean needsSeeds = false;
+    ClusterSession needsSeeds = null;
     for (ClusterSession session : listSessions()) {
       // Its known voters may all be gone, and then only other replicas can name the new ones.
       if (!session.isConfirmed() || session.isUnavailable()) {
-        needsSeeds = true;
+        // A start that needs no seed should not pay for their handshakes.
+        if (needsSeeds == null
+            && (session.lacksLiveQuorum()
+                || tick >= SEED_DELAY_TICK_COUNT
+                || !seeds.getLinks().isEmpty())) {
+          needsSeeds = session;
+        }
         if (!session.isConfirmed() || tick % OUTAGE_REFRESH_TICK_COUNT == 0) {
           refreshConfiguration(session.getClusterId());
         }
       }
     }
-    if (needsSeeds) {
+    if (needsSeeds != null) {
       seeds.keepOpen();
+      seeds.reconnectIfIdle(needsSeeds.getConfiguration());
     } else {
       seeds.close();
     }

@@ -5,15 +5,24 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.util.List;
 
 /** Links to addresses of unknown identity and region. They serve configuration proofs only. */
 final class SeedLinks implements ReplicaLink.PushHandler {
+  private static final int MIN_RECONNECT_TICK_COUNT = 10;
+  private static final int MAX_RECONNECT_TICK_COUNT = 640;
+
+  /** A replica that claims newer proofs has this long to deliver a page of them. */
+  private static final int PAGE_TICK_COUNT = 40;
+
   private final SessionEnvironment environment;
   private final List<String> addresses;
   private List<ReplicaLink> links = List.of();
+  private int idleTickCount;
+  private int reconnectTickCount = MIN_RECONNECT_TICK_COUNT;
 
   SeedLinks(SessionEnvironment environment, List<String> addresses) {
     this.environment = environment;
@@ -35,7 +44,40 @@ final class SeedLinks implements ReplicaLink.PushHandler {
     links.forEach(ReplicaLink::onTick);
   }
 
+  /** Returns whether a seed is still connecting, or claims a configuration after {@code known}. */
+  boolean mayHaveEpochAfter(Configuration known) {
+    return links.stream()
+        .anyMatch(
+            link ->
+                (link.isFirstConnectionPending() || link.isResponsive())
+                    && link.mayHaveEpochAfter(known));
+  }
+
+  void onConfigurationAdvanced() {
+    idleTickCount = 0;
+    reconnectTickCount = MIN_RECONNECT_TICK_COUNT;
+  }
+
+  /**
+   * Reconnects to the seeds, at doubling intervals, while none leads beyond {@code known}. A
+   * bootstrap address may have led to a replica that lies or is cut off. Runs once per tick.
+   */
+  void reconnectIfIdle(Configuration known) {
+    if (++idleTickCount < reconnectTickCount) {
+      return;
+    }
+    for (ReplicaLink link : links) {
+      if (link.isResponsive()
+          && (!link.mayHaveEpochAfter(known) || idleTickCount >= PAGE_TICK_COUNT)) {
+        link.onClosed("it has proved no newer configuration");
+      }
+    }
+    idleTickCount = 0;
+    reconnectTickCount = Math.min(2 * reconnectTickCount, MAX_RECONNECT_TICK_COUNT);
+  }
+
   void close() {
+    onConfigurationAdvanced();
     Failure reason = Failures.create(ErrorCode.UNREACHABLE, "the seed is no longer needed");
     links.forEach(link -> link.disconnect(reason));
     links = List.of();

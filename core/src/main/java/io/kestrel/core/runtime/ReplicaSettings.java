@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A replica's local settings. None affects the ledger's content, and only the pin affects safety.
  *
  * @param seedAddresses peer addresses to try when no replica that the data directory knows answers
+ * @param bootstrapAddresses further seeds, which may be proxies, for a replica that is no member
+ *     yet
  * @param pinnedConfiguration where to start following a cluster's epochs; null for the genesis
  * @param batchIntervalNanos the least time between two batches that this replica proposes
  * @param heartbeatIntervalNanos the longest time between batches of a cluster without work
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaSettings(
     int clusterId,
     List<String> seedAddresses,
+    List<String> bootstrapAddresses,
     @Nullable PinnedConfiguration pinnedConfiguration,
     long batchIntervalNanos,
     long heartbeatIntervalNanos,
@@ -35,6 +38,7 @@ public record ReplicaSettings(
     return new ReplicaSettings(
         clusterId,
         seedAddresses,
+        List.of(),
         null,
         TimeUnit.MILLISECONDS.toNanos(10),
         TimeUnit.MILLISECONDS.toNanos(500),

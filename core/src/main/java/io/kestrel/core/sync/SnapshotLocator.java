@@ -1,6 +1,7 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.PinnedConfiguration;
@@ -113,6 +114,9 @@ final class SnapshotLocator {
     if (!settings.seedAddresses().isEmpty()) {
       network.connectToSeed(selectInRotation(settings.seedAddresses(), roundIndex));
     }
+    if (!settings.bootstrapAddresses().isEmpty() && !isListedInLedger()) {
+      network.connectToSeed(selectInRotation(settings.bootstrapAddresses(), roundIndex));
+    }
     List<Integer> remoteClusterIds = new ArrayList<>(ledger.getTopology().clusterIds());
     boolean ownClusterListed = remoteClusterIds.remove(Integer.valueOf(settings.clusterId()));
     if (ownClusterListed) {
@@ -122,6 +126,12 @@ final class SnapshotLocator {
       pollCluster(
           selectInRotation(remoteClusterIds, roundIndex), roundIndex / remoteClusterIds.size());
     }
+  }
+
+  /** A member's links carry agreement, and must not pass through a bootstrap address's proxy. */
+  private boolean isListedInLedger() {
+    ClusterState cluster = ledger.findCluster(settings.clusterId());
+    return cluster != null && cluster.findMember(directory.getIdentityKey()) != null;
   }
 
   private void pollCluster(int clusterId, int pollIndex) {

@@ -4,7 +4,9 @@ import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
+import io.kestrel.protocol.membership.BootstrapList;
 import io.kestrel.protocol.membership.HostPort;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +83,13 @@ public record ReplicaConfiguration(
 
   /** Returns the settings of the state machines in the network of {@code genesis}. */
   public ReplicaSettings createSettings(Genesis genesis) {
-    return tuning.createSettings(resolveClusterId(genesis), seedAddresses, pinnedConfiguration);
+    try {
+      List<String> bootstrapAddresses = BootstrapList.readBeside(genesisFile).listPeerAddresses();
+      return tuning.createSettings(
+          resolveClusterId(genesis), seedAddresses, bootstrapAddresses, pinnedConfiguration);
+    } catch (IOException exception) {
+      throw new InputException(String.valueOf(exception.getMessage()), exception);
+    }
   }
 
   private int resolveClusterId(Genesis genesis) {

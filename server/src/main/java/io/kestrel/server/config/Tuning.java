@@ -108,10 +108,12 @@ public record Tuning(
   ReplicaSettings createSettings(
       int clusterId,
       List<String> seedAddresses,
+      List<String> bootstrapAddresses,
       @Nullable PinnedConfiguration pinnedConfiguration) {
     return new ReplicaSettings(
         clusterId,
         seedAddresses,
+        bootstrapAddresses,
         pinnedConfiguration,
         batchIntervalNanos,
         heartbeatIntervalNanos,

@@ -11,6 +11,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.BootstrapList;
 import io.kestrel.testkit.fixture.SeededNetwork;
 import java.time.Duration;
 import java.util.Arrays;
@@ -32,10 +33,17 @@ public final class ClientPool implements AutoCloseable {
   private final Genesis genesis;
   private final SeededNetwork keys;
   private final ClientSettings settings;
+  private final BootstrapList bootstrapList;
   private final Map<String, RegionConnection> connections = new ConcurrentHashMap<>();
   private final Map<String, OperatorClient> operators = new ConcurrentHashMap<>();
 
   public ClientPool(Genesis genesis, SeededNetwork keys, ClientSettings settings) {
+    this(genesis, keys, settings, new BootstrapList(List.of()));
+  }
+
+  ClientPool(
+      Genesis genesis, SeededNetwork keys, ClientSettings settings, BootstrapList bootstrapList) {
+    this.bootstrapList = bootstrapList;
     this.genesis = genesis;
     this.keys = keys;
     this.settings = settings;
@@ -43,7 +51,12 @@ public final class ClientPool implements AutoCloseable {
 
   public RegionConnection getConnection(String region) {
     return connections.computeIfAbsent(
-        region, _ -> RegionConnection.builder(genesis, region).settings(settings).open());
+        region,
+        _ ->
+            RegionConnection.builder(genesis, region)
+                .bootstrapList(bootstrapList)
+                .settings(settings)
+                .open());
   }
 
   public List<RegionConnection> getOpenConnections() {

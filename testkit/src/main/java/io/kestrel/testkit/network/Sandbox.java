@@ -4,6 +4,7 @@ import static io.kestrel.testkit.network.SandboxService.findProcesses;
 
 import io.kestrel.client.ClientSettings;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.BootstrapList;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
 import io.kestrel.testkit.fixture.SeededNetwork;
@@ -51,7 +52,7 @@ public final class Sandbox {
 
   /** Stops all processes and keeps their data. Returns how many replicas were running. */
   public int stop() throws IOException, InterruptedException {
-    stopServices(List.of(files.getDashboard()));
+    stopServices(List.of(files.getDashboard(), files.getBootstrapProxy(List.of())));
     return stopServices(files.listReplicas());
   }
 
@@ -83,7 +84,11 @@ public final class Sandbox {
       throws IOException {
     List<SandboxService> services = new ArrayList<>(files.listReplicas());
     JavaLauncher launcher = new JavaLauncher(services.size());
+    try (PortReservations ports = new PortReservations()) {
+      files.writeBootstrapList(ports);
+    }
     services.addFirst(files.getDashboard());
+    services.addFirst(files.getBootstrapProxy(files.listAddedApiAddresses()));
     for (SandboxService service : services) {
       if (findProcesses(List.of(service)).isEmpty()) {
         started.put(service, service.startProcess(launcher, mainClass));
@@ -127,7 +132,12 @@ public final class Sandbox {
     Genesis genesis = GenesisFile.read(files.getGenesisFile());
     SeededNetwork keys = files.getKeys();
     List<String> regions = List.copyOf(files.getReplicaCounts().keySet());
-    try (ClientPool clients = new ClientPool(genesis, keys, ClientSettings.DEFAULT)) {
+    try (ClientPool clients =
+        new ClientPool(
+            genesis,
+            keys,
+            ClientSettings.DEFAULT,
+            BootstrapList.readBeside(files.getGenesisFile()))) {
       for (String region : regions) {
         clients.awaitWritable(region);
       }

@@ -5,8 +5,12 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.membership.BootstrapList;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
+import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.config.TomlValue;
 import io.kestrel.testkit.fixture.SeededNetwork;
 import io.kestrel.testkit.traffic.BankDirectory;
@@ -18,8 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -93,6 +100,7 @@ public final class SandboxFiles {
         getReplicaFiles(files.directory.resolve(replica.getName()))
             .initialize(plan, replica, ports.reserveAddress());
       }
+      files.writeBootstrapList(ports);
       files.writeClients();
       files.writeDescription(seed);
       return files;
@@ -130,6 +138,49 @@ public final class SandboxFiles {
             dashboardAddress,
             "--profile",
             getProfileFile("operator").toString()));
+  }
+
+  /**
+   * The proxy also gets the replicas' addresses, since it may have been down through a rotation.
+   */
+  SandboxService getBootstrapProxy(List<String> seedAddresses) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "bootstrap",
+                "--profile",
+                getProfileFile(getBanks().getBankName(getBanks().getIssuerBankId())).toString()));
+    seedAddresses.forEach(address -> arguments.add("--seed=" + address));
+    return new SandboxService(getReplicaFiles(directory.resolve("bootstrap")), arguments);
+  }
+
+  /** Does nothing if the file exists. A sandbox of release 0.1.0 lacks it. */
+  void writeBootstrapList(PortReservations ports) throws IOException {
+    if (!Files.exists(directory.resolve(BootstrapList.FILE_NAME))) {
+      new BootstrapList(
+              replicaCounts.keySet().stream()
+                  .map(
+                      region ->
+                          new BootstrapList.Region(
+                              region, ports.reserveAddress(), ports.reserveAddress()))
+                  .toList())
+          .writeBeside(getGenesisFile());
+    }
+  }
+
+  /** Returns the API addresses of the replicas in the directory that the genesis does not name. */
+  List<String> listAddedApiAddresses() throws IOException {
+    Set<Member> members = new LinkedHashSet<>();
+    for (SandboxService replica : listReplicas()) {
+      Path memberFile = replica.files().directory().getMemberFile();
+      if (Files.exists(memberFile)) {
+        members.add(MemberFile.read(memberFile).member());
+      }
+    }
+    for (Configuration configuration : GenesisFile.read(getGenesisFile()).getConfigurations()) {
+      configuration.voters().forEach(voter -> members.remove(voter.member()));
+    }
+    return members.stream().map(Member::apiAddress).toList();
   }
 
   Path getGenesisFile() {

@@ -320,6 +320,7 @@ public final class Simulation {
     return new ReplicaSettings(
         clusterId,
         seeds,
+        List.of(),
         pin,
         settings.batchInterval().toNanos(),
         defaults.heartbeatIntervalNanos(),

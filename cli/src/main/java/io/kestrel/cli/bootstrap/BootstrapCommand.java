@@ -1,0 +1,145 @@
+package io.kestrel.cli.bootstrap;
+
+import io.kestrel.cli.client.ClientProfile;
+import io.kestrel.cli.client.ProfileOptions;
+import io.kestrel.cli.common.AddressConverter;
+import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.protocol.membership.BootstrapList;
+import io.kestrel.protocol.membership.HostPort;
+import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.membership.Voter;
+import io.kestrel.server.config.InputException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code kestrel bootstrap}. */
+@Command(
+    name = "bootstrap",
+    description = {
+      "Serve the stable addresses of bootstrap.txt, until it is interrupted.",
+      "It follows the membership, and forwards each connection to a current voter of the region."
+    },
+    footer =
+        "%nExample:%n  kestrel bootstrap --region lagos --listen-host 0.0.0.0 --profile"
+            + " operator.toml")
+public final class BootstrapCommand implements Callable<Integer> {
+  @Option(
+      names = "--region",
+      paramLabel = "NAME",
+      description = "The region to serve. Default: all in the file.")
+  private @Nullable String regionName;
+
+  @Option(
+      names = "--listen-host",
+      paramLabel = "HOST",
+      description = "The local address to listen on. Default: the hosts in the file.")
+  private @Nullable String listenHost;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "A running replica's API address, for when the profile knows none.")
+  private List<String> seedAddresses = new ArrayList<>();
+
+  @Mixin private ProfileOptions profileOptions;
+  @Mixin private OutputOptions output;
+
+  private final Map<InetSocketAddress, TcpForwarder> forwarders = new HashMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClientProfile profile = profileOptions.readProfile().withMoreSeeds(seedAddresses);
+    List<BootstrapList.Region> regions =
+        BootstrapList.readBeside(profile.genesisFile()).regions().stream()
+            .filter(region -> regionName == null || region.name().equals(regionName))
+            .toList();
+    if (regions.isEmpty()) {
+      throw new InputException(
+          "%s has no line for %s, expected REGION API_HOST:PORT [PEER_HOST:PORT]"
+              .formatted(
+                  profile.genesisFile().resolveSibling(BootstrapList.FILE_NAME),
+                  regionName == null ? "any region" : "--region=" + regionName));
+    }
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      authenticate(connection, profile);
+      for (BootstrapList.Region region : regions) {
+        startForwarder(
+            region.apiAddress(),
+            () -> listAddresses(connection, region.name(), Member::apiAddress));
+        if (region.peerAddress() != null) {
+          startForwarder(
+              region.peerAddress(),
+              () -> listAddresses(connection, region.name(), Member::peerAddress));
+        }
+      }
+      List<String> names = regions.stream().map(BootstrapList.Region::name).distinct().toList();
+      output.print(
+          Map.of("regions", names),
+          "Serving the bootstrap addresses of " + String.join(", ", names));
+      new CountDownLatch(1).await();
+    } finally {
+      for (TcpForwarder forwarder : forwarders.values()) {
+        forwarder.close();
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  /** Any registered key may follow the membership, so a bank without accounts is enough. */
+  private static void authenticate(RegionConnection connection, ClientProfile profile)
+      throws IOException {
+    Integer bankId = profile.bankId();
+    var _ =
+        bankId == null
+            ? connection.openOperator(profile.readSigner())
+            : connection.openBank(bankId, profile.keyId(), profile.readSigner());
+  }
+
+  private static List<String> listAddresses(
+      RegionConnection connection, String region, Function<Member, String> getAddress) {
+    return connection
+        .getClusterId(region)
+        .thenCompose(clusterId -> connection.getConfiguration(clusterId, 0))
+        .thenApply(
+            configuration ->
+                configuration.voters().stream().map(Voter::member).map(getAddress).toList())
+        .exceptionally(_ -> List.of())
+        .join();
+  }
+
+  private void startForwarder(String publicAddress, Supplier<List<String>> targets)
+      throws IOException {
+    HostPort hostPort = HostPort.parse(publicAddress);
+    InetSocketAddress address =
+        new InetSocketAddress(
+            Objects.requireNonNullElse(listenHost, hostPort.host()), hostPort.port());
+    try {
+      if (!forwarders.containsKey(address)) {
+        forwarders.put(address, new TcpForwarder(address, targets));
+      }
+    } catch (SocketException exception) {
+      throw new InputException(
+          "cannot listen on address=%s (%s); pass --region and --listen-host for this machine"
+              .formatted(address, exception.getMessage()),
+          exception);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.kestrel.cli.bootstrap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.testkit.network.PortReservations;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TcpForwarderTest {
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+
+  @Test
+  void skipsADeadTargetAndClosesTheOldestConnectionAtItsLimit() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (PortReservations ports = new PortReservations();
+        ServerSocket target = new ServerSocket(0, 1, LOOPBACK)) {
+      List<String> addresses =
+          List.of(ports.reserveAddress(), "127.0.0.1:" + target.getLocalPort());
+      try (TcpForwarder forwarder =
+          new TcpForwarder(new InetSocketAddress(LOOPBACK, 0), () -> addresses)) {
+        for (int index = 0; index <= TcpForwarder.MAX_CONNECTION_COUNT; index++) {
+          Socket client = new Socket(LOOPBACK, forwarder.getPort());
+          sockets.add(client);
+          sockets.add(target.accept());
+          client.getOutputStream().write(7);
+          sockets.getLast().getOutputStream().write(sockets.getLast().getInputStream().read() + 1);
+          assertThat(client.getInputStream().read()).isEqualTo(8);
+        }
+
+        assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+}
