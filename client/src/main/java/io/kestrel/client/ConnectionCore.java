@@ -113,6 +113,7 @@ final class ConnectionCore {
           router.addChangeListener(submitter::flushBlockedBanks);
           router.start();
           scheduler.schedulePeriodically(Router.TICK_NANOS, submitter::onTick);
+          scheduler.schedulePeriodically(Router.TICK_NANOS, reads::onTick);
         });
   }
 

@@ -1,9 +1,13 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.FailoverCall;
+import io.kestrel.client.session.Principal;
+import io.kestrel.client.session.RetryBudget;
 import io.kestrel.client.session.Router;
 import io.kestrel.client.session.SessionEnvironment;
 import io.kestrel.client.session.VoterPoll;
@@ -11,6 +15,7 @@ import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.GetBalance;
 import io.kestrel.protocol.api.GetCheckpoint;
 import io.kestrel.protocol.api.GetEntries;
@@ -36,19 +41,17 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The verified reads, built from failover calls and polls. Runs on the connection's thread. */
 final class LedgerReads {
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
   private final FreshnessCheck freshnessCheck;
+  private final RetryBudget retryBudget = new RetryBudget();
 
   LedgerReads(SessionEnvironment environment, Router router, TrustedState trustedState) {
     this.scheduler = environment.scheduler();
@@ -76,6 +79,30 @@ final class LedgerReads {
                           return new Verified<>(
                               answer.value(), answer.checkpoint(), head.freshness());
                         }));
+  }
+
+  /** Does the same for the application, within the retry budget and the principal's quota. */
+  <T> CompletableFuture<Verified<T>> readWithinLimits(
+      CallContext callContext, Function<Checkpoint, CompletableFuture<Verified<T>>> read) {
+    Principal principal = requireNonNull(callContext.getPrincipal());
+    Failure quotaFailure = principal.findQuotaFailure(scheduler.getMonotonicNanos());
+    if (quotaFailure != null) {
+      return CompletableFuture.failedFuture(new CallFailedException(quotaFailure));
+    }
+    callContext.limitRetries(retryBudget);
+    return readLatest(callContext, read)
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null
+                  && failure.getCause() instanceof CallFailedException failed
+                  && failed.getFailure().getCode() == ErrorCode.QUOTA_EXCEEDED) {
+                principal.startThrottling(failed.getFailure(), scheduler.getMonotonicNanos());
+              }
+            });
+  }
+
+  void onTick() {
+    retryBudget.onTick();
   }
 
   /** A stale ledger does not show that an account or a position does not exist. */
@@ -388,6 +415,6 @@ final class LedgerReads {
 
   private <T> CompletableFuture<T> repeatUntilPresent(
       CallContext callContext, Supplier<CompletableFuture<Optional<T>>> step) {
-    return callContext.repeatUntilPresent(scheduler, RETRY_DELAY_NANOS, step);
+    return callContext.retryUntilPresent(scheduler, step);
   }
 }

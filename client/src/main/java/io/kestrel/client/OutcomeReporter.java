@@ -59,7 +59,7 @@ final class OutcomeReporter {
     try {
       return sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
     } catch (IOException unreadable) {
-      return Long.MAX_VALUE;
+      return SentIds.UNKNOWN_EXPIRY_MILLIS;
     }
   }
 
@@ -80,11 +80,16 @@ final class OutcomeReporter {
   @SuppressWarnings("FutureReturnValueIgnored")
   void reportOutcome(Submission submission, Outcome outcome) {
     if (outcome instanceof Outcome.Refused refused) {
+      if (submission.isResubmission()) {
+        recordUnknown(submission);
+      }
       completeFuture(submission, checkRefusal(submission, refused));
       return;
     }
-    if (outcome instanceof Outcome.Unknown && submission.getExpiryMillis() > 0) {
+    // An ID that this client has not sent, and yet cannot refuse, is another client's.
+    if (outcome instanceof Outcome.Unknown || submission.getExpiryMillis() == 0) {
       recordUnknown(submission);
+      trustedState.markUnsaved();
     }
     trustedState
         .save()
@@ -108,10 +113,15 @@ final class OutcomeReporter {
   }
 
   private void recordUnknown(Submission submission) {
+    long expiryMillis =
+        submission.getExpiryMillis() > 0
+            ? submission.getExpiryMillis()
+            : findOpenExpiryMillis(submission);
+    if (expiryMillis == 0 || submission.isResubmission()) {
+      expiryMillis = SentIds.UNKNOWN_EXPIRY_MILLIS;
+    }
     try {
-      sentIds.recordUnknown(
-          submission.getBankId(), List.of(submission.getId()), submission.getExpiryMillis());
-      trustedState.markUnsaved();
+      sentIds.recordUnknown(submission.getBankId(), List.of(submission.getId()), expiryMillis);
     } catch (IOException exception) {
       logSaveFailure(exception);
     }

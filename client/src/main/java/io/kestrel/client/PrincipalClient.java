@@ -83,7 +83,7 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
     return runCall(
         callContext ->
             core.getReads()
-                .readLatest(callContext, head -> body.apply(callContext, head))
+                .readWithinLimits(callContext, head -> body.apply(callContext, head))
                 .thenCompose(core::saveStateBefore));
   }
 }

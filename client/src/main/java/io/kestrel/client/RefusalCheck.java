@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
-import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Router;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
@@ -34,6 +33,10 @@ final class RefusalCheck {
   /** With these causes the home has a quorum, and is not overloaded. */
   private static final Set<ErrorCode> LOOKUP_CODES =
       EnumSet.of(ErrorCode.BANK_SUSPENDED, ErrorCode.NOT_ORDERED);
+
+  /** With these causes the key will neither write nor read, so waiting is pointless. */
+  private static final Set<ErrorCode> UNRECOVERABLE_CODES =
+      EnumSet.of(ErrorCode.KEY_REVOKED, ErrorCode.INVALID_SIGNATURE, ErrorCode.WRONG_NETWORK);
 
   /** A refusal waits no longer for its look-up. */
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
@@ -118,11 +121,7 @@ final class RefusalCheck {
     if (!getLookups(submission.getBank()).remove(refusal) || submission.isFinished()) {
       return;
     }
-    // Waiting is pointless with a key that can neither write nor read.
-    boolean isRecoverable =
-        !Failures.isPermanent(refusal.cause())
-            || refusal.cause().getCode() == ErrorCode.BANK_SUSPENDED
-            || refusal.cause().getCode() == ErrorCode.EXPIRED;
+    boolean isRecoverable = !UNRECOVERABLE_CODES.contains(refusal.cause().getCode());
     long remainingNanos = submission.getRemainingNanos(scheduler.getMonotonicNanos());
     if (isRecoverable
         && remainingNanos > REQUEUE_TICK_COUNT * Router.TICK_NANOS

@@ -73,6 +73,7 @@ class ResubmissionTest extends ScriptedTestBase {
     scheduler.advance(TIMEOUT);
 
     assertUnknown(bank.resubmit(transfer));
+    assertUnknown(bank.submit(transfer));
   }
 
   @Test

@@ -6,7 +6,7 @@ import io.kestrel.cli.common.AddressConverter;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
-import io.kestrel.protocol.membership.BootstrapList;
+import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;

@@ -1,18 +1,26 @@
 package io.kestrel.client.session;
 
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call of the application, or of the SDK itself, which may take many calls to replicas. */
 public final class CallContext {
+  private static final long MIN_POLL_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_POLL_DOUBLINGS = 4;
+
   private final Supplier<? extends @Nullable Principal> principalSupplier;
   private final int spreadOffset;
   private @Nullable Failure lastFailure;
   private boolean isFinished;
+  private @Nullable RetryBudget retryBudget;
 
   /** Creates a context. Its principal, which a key rotation changes, is null for any. */
   public CallContext(Supplier<? extends @Nullable Principal> principalSupplier) {
@@ -23,6 +31,55 @@ public final class CallContext {
   public CallContext(Supplier<? extends @Nullable Principal> principalSupplier, int spreadOffset) {
     this.principalSupplier = principalSupplier;
     this.spreadOffset = spreadOffset;
+  }
+
+  /**
+   * Marks a read of the application: its retries draw on {@code budget}, and it fails at a quota.
+   * The calls that transfers and feeds need do neither, so reads cannot starve them.
+   */
+  public void limitRetries(RetryBudget budget) {
+    retryBudget = budget;
+  }
+
+  /** Returns whether one further call to a replica may be sent now. */
+  boolean tryRetry() {
+    return !isFinished && (retryBudget == null || retryBudget.tryAcquire());
+  }
+
+  /** Reports that {@code count} retries have led to an answer. */
+  void returnRetryTokens(int count) {
+    if (retryBudget != null) {
+      retryBudget.addTokens(count);
+    }
+  }
+
+  /** Returns whether {@code failure} ends this call once f + 1 voters report it. */
+  boolean isFinal(Failure failure) {
+    return Failures.isPermanent(failure)
+        || (retryBudget != null && failure.getCode() == ErrorCode.QUOTA_EXCEEDED);
+  }
+
+  /**
+   * Repeats a poll of replicas until it gives a value or fails, with backoff and within the budget.
+   */
+  public <T> CompletableFuture<T> retryUntilPresent(
+      Scheduler scheduler, Supplier<CompletableFuture<Optional<T>>> poll) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runStep(
+        scheduler,
+        0,
+        index -> MIN_POLL_BACKOFF_NANOS << Math.min(index, MAX_POLL_DOUBLINGS),
+        index ->
+            index == 0 || tryRetry()
+                ? poll.get()
+                    .thenApply(
+                        value -> {
+                          returnRetryTokens(index > 0 && value.isPresent() ? 1 : 0);
+                          return value;
+                        })
+                : CompletableFuture.completedFuture(Optional.empty()),
+        result);
+    return result;
   }
 
   int getSpreadIndex() {
@@ -56,7 +113,7 @@ public final class CallContext {
   public <T> CompletableFuture<T> repeatUntilPresent(
       Scheduler scheduler, long delayNanos, Supplier<CompletableFuture<Optional<T>>> step) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    runStep(scheduler, delayNanos, step, result);
+    runStep(scheduler, 0, index -> delayNanos, index -> step.get(), result);
     return result;
   }
 
@@ -70,13 +127,14 @@ public final class CallContext {
   @SuppressWarnings("FutureReturnValueIgnored")
   private <T> void runStep(
       Scheduler scheduler,
-      long delayNanos,
-      Supplier<CompletableFuture<Optional<T>>> step,
+      int index,
+      IntToLongFunction getDelayNanos,
+      IntFunction<CompletableFuture<Optional<T>>> step,
       CompletableFuture<T> result) {
     if (isFinished) {
       return;
     }
-    step.get()
+    step.apply(index)
         .whenComplete(
             (value, failure) -> {
               if (failure != null) {
@@ -84,7 +142,9 @@ public final class CallContext {
               } else if (value.isPresent()) {
                 result.complete(value.get());
               } else {
-                scheduler.schedule(delayNanos, () -> runStep(scheduler, delayNanos, step, result));
+                scheduler.schedule(
+                    getDelayNanos.applyAsLong(index),
+                    () -> runStep(scheduler, index + 1, getDelayNanos, step, result));
               }
             });
   }

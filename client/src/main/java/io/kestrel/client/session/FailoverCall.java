@@ -97,6 +97,10 @@ public final class FailoverCall<T> {
       scheduleAttempt(MIN_BACKOFF_NANOS << Math.min(idleCount++, MAX_IDLE_DOUBLINGS));
       return;
     }
+    if (attemptCount > 0 && !callContext.tryRetry()) {
+      scheduleAttempt(MIN_BACKOFF_NANOS << Math.min(idleCount++, MAX_BACKOFF_DOUBLINGS));
+      return;
+    }
     if (attempts.size() == MAX_ATTEMPT_COUNT) {
       attempts.remove().close();
     }
@@ -132,6 +136,7 @@ public final class FailoverCall<T> {
       close();
       timer.cancel();
       closeOthers(attempts);
+      callContext.returnRetryTokens(attemptCount - 1);
       result.complete(value);
     }
 
@@ -142,7 +147,8 @@ public final class FailoverCall<T> {
         return;
       }
       callContext.recordFailure(failure);
-      if (failures.addFailure(session, getLink(), failure)) {
+      if (callContext.isFinal(failure) && failures.countFailure(session, getLink(), failure)) {
+        callContext.returnRetryTokens(attemptCount - 1);
         timer.cancel();
         attempts.forEach(Attempt::close);
         result.completeExceptionally(new CallFailedException(failure));

@@ -13,9 +13,11 @@ public final class FailureTally {
 
   /** Records a voter's failure, and returns whether a correct voter has now reported its code. */
   public boolean addFailure(ClusterSession session, ReplicaLink link, Failure failure) {
-    if (!Failures.isPermanent(failure)) {
-      return false;
-    }
+    return Failures.isPermanent(failure) && countFailure(session, link, failure);
+  }
+
+  /** Does the same for a failure of any kind. */
+  boolean countFailure(ClusterSession session, ReplicaLink link, Failure failure) {
     Set<ReplicaLink> links =
         linksByCode.computeIfAbsent(failure.getCode(), code -> new HashSet<>());
     links.add(link);

@@ -4,19 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SessionChallenge;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A key that authenticates calls. Principals compare by identity. */
 public final class Principal {
+  private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Authenticate identity;
   private final Function<byte[], Signature> signer;
   private final int spreadIndex;
+
+  // Used on the connection's thread.
+  private @Nullable Failure quotaFailure;
+  private long quotaFailureNanos;
 
   /**
    * Creates a principal.
@@ -28,6 +37,17 @@ public final class Principal {
     this.identity = identity;
     this.signer = signer;
     this.spreadIndex = spreadIndex;
+  }
+
+  /** Notes that f + 1 voters have refused a read of this principal for its quota. */
+  public void startThrottling(Failure failure, long nowNanos) {
+    quotaFailure = failure;
+    quotaFailureNanos = nowNanos;
+  }
+
+  /** Returns that refusal while it is recent enough to answer further reads without a call. */
+  public @Nullable Failure findQuotaFailure(long nowNanos) {
+    return nowNanos - quotaFailureNanos < THROTTLE_NANOS ? quotaFailure : null;
   }
 
   public int getKeyId() {

@@ -1,6 +1,7 @@
 package io.kestrel.client.session;
 
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Cancellable;
@@ -25,6 +26,9 @@ public final class VoterPoll {
 
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** How often the remaining voters are tried while the retry budget is empty. */
+  private static final int MAX_HEDGE_COUNT = 4;
+
   private final Scheduler scheduler;
   private final CallContext callContext;
   private final ClusterSession session;
@@ -34,6 +38,8 @@ public final class VoterPoll {
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private final FailureTally failures = new FailureTally();
   private final List<PollAttempt> attempts = new ArrayList<>();
+  private int hedgeCount;
+  private int retryCount;
   private Cancellable timer = () -> {};
 
   private VoterPoll(
@@ -78,22 +84,29 @@ public final class VoterPoll {
       int firstVoterCount,
       Counter counter) {
     VoterPoll poll = new VoterPoll(scheduler, callContext, session, voters, frame, counter);
-    poll.askVoters(firstVoterCount);
+    poll.askVoters(firstVoterCount, /* isRetry= */ false);
     return poll.result;
   }
 
   /** Extends the poll to the first {@code voterCount} voters. */
-  private void askVoters(int voterCount) {
-    while (attempts.size() < Math.min(voterCount, voters.size())) {
+  private void askVoters(int voterCount, boolean isRetry) {
+    while (attempts.size() < Math.min(voterCount, voters.size())
+        && (!isRetry || callContext.tryRetry())) {
       PollAttempt attempt = new PollAttempt(scheduler, voters.get(attempts.size()));
       attempts.add(attempt);
+      retryCount += isRetry ? 1 : 0;
       attempt.start(callContext.getPrincipal(), frame);
     }
     timer.cancel();
     timer =
-        hasUnaskedVoters()
-            ? scheduler.schedule(HEDGE_DELAY_NANOS, () -> askVoters(voters.size()))
+        hasUnaskedVoters() && hedgeCount < MAX_HEDGE_COUNT
+            ? scheduler.schedule(HEDGE_DELAY_NANOS << hedgeCount, this::hedge)
             : scheduler.schedule(TIMEOUT_NANOS, () -> complete(false));
+  }
+
+  private void hedge() {
+    hedgeCount++;
+    askVoters(voters.size(), /* isRetry= */ true);
   }
 
   private boolean hasUnaskedVoters() {
@@ -102,6 +115,9 @@ public final class VoterPoll {
 
   private void complete(boolean isDecided) {
     closeAttempts();
+    if (isDecided) {
+      callContext.returnRetryTokens(retryCount);
+    }
     result.complete(isDecided);
   }
 
@@ -127,11 +143,14 @@ public final class VoterPoll {
     @Override
     public void onFailure(Failure failure) {
       callContext.recordFailure(failure);
-      if (failures.addFailure(session, getLink(), failure)) {
+      if (callContext.isFinal(failure) && failures.countFailure(session, getLink(), failure)) {
+        callContext.returnRetryTokens(retryCount);
         closeAttempts();
         result.completeExceptionally(new CallFailedException(failure));
       } else {
-        closeUndecided(/* hasFailed= */ true);
+        // The other voters probably report the same quota, which then decides the poll.
+        boolean awaitsOthers = failure.getCode() == ErrorCode.QUOTA_EXCEEDED;
+        closeUndecided(/* hasFailed= */ !awaitsOthers);
       }
     }
 
@@ -139,7 +158,8 @@ public final class VoterPoll {
       close();
       boolean haveAllAnswered = attempts.stream().noneMatch(Attempt::isOpen);
       if (hasUnaskedVoters() && (hasFailed || haveAllAnswered)) {
-        askVoters(voters.size());
+        // One voter replaces one that has failed. A disagreement may need them all.
+        askVoters(hasFailed ? attempts.size() + 1 : voters.size(), /* isRetry= */ true);
       } else if (haveAllAnswered) {
         complete(false);
       }

@@ -15,6 +15,9 @@ import java.util.UUID;
  * after that time. So the larger of two values is the later knowledge, whichever process wrote it.
  */
 public final class SentIds {
+  /** Stands for the expiry of another client's request. No proof of absence is later. */
+  public static final long UNKNOWN_EXPIRY_MILLIS = Long.MAX_VALUE / 2;
+
   private static final long HASH_SEED = 0x4b65737472656cL;
 
   private final IdMap sentIds;

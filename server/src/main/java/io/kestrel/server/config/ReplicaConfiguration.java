@@ -2,9 +2,9 @@ package io.kestrel.server.config;
 
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
-import io.kestrel.protocol.membership.BootstrapList;
 import io.kestrel.protocol.membership.HostPort;
 import java.io.IOException;
 import java.nio.file.Path;

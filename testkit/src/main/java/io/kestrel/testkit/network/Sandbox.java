@@ -3,8 +3,8 @@ package io.kestrel.testkit.network;
 import static io.kestrel.testkit.network.SandboxService.findProcesses;
 
 import io.kestrel.client.ClientSettings;
+import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.protocol.membership.BootstrapList;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
 import io.kestrel.testkit.fixture.SeededNetwork;

@@ -5,7 +5,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
-import io.kestrel.protocol.membership.BootstrapList;
+import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.GenesisFile;

@@ -1,6 +1,6 @@
-package io.kestrel.protocol.membership;
+package io.kestrel.protocol.genesis;
 
-import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.membership.HostPort;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
