@@ -27,6 +27,20 @@ def check_reads(reads, ledger, history, violations):
                 violations.add_violation(Promise.READS, f"{read}: expected a size of {min_size}")
 
 
+def check_probes(probes, history, violations):
+    """A probe is a client that sees no receipt, reads sequentially, and restarts with its state."""
+    receipts = {name: Progress(region.receipt_sizes) for name, region in history.regions.items()}
+    returned_sizes = defaultdict(int)
+    for probe in sorted(probes, key=lambda probe: probe.started_us):
+        min_size = returned_sizes[probe.bank]
+        region = history.regions_by_bank.get(probe.bank)
+        if region and not probe.stale:
+            min_size = max(min_size, receipts[region].get_size_before(probe.started_us))
+        if probe.ledger_size < min_size:
+            violations.add_violation(Promise.READS, f"{probe}: expected a size of {min_size}")
+        returned_sizes[probe.bank] = max(returned_sizes[probe.bank], probe.ledger_size)
+
+
 def find_answer_errors(read, ledger):
     root = ledger.roots_by_size.get(read.ledger_size)
     if read.ledger_root != root:

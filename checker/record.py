@@ -16,6 +16,8 @@ READ_COLUMNS = (
 
 Submission = namedtuple("Submission", SUBMISSION_COLUMNS)
 Read = namedtuple("Read", READ_COLUMNS)
+PROBE_COLUMNS = "bank started_us completed_us ledger_size ledger_root stale process"
+Probe = namedtuple("Probe", PROBE_COLUMNS)
 
 
 class RecordError(Exception):
@@ -48,6 +50,12 @@ class Record:
         self.reads = [
             Read(*map(int, row[:4]), row[4], *map(parse_optional, row[5:7]), row[7], row[8])
             for row in self.read_rows("reads.csv", READ_COLUMNS)
+        ]
+        # A record that follows only the fixed interface has no probes.
+        has_probes = (output_directory / "probes.csv").exists()
+        self.probes = [
+            Probe(*map(int, row[:4]), row[4], row[5] == "true", int(row[6]))
+            for row in (self.read_rows("probes.csv", PROBE_COLUMNS) if has_probes else ())
         ]
 
     def read_rows(self, file_name, columns):

@@ -4,7 +4,7 @@ from checker.availability import check_availability
 from checker.external_events import read_external_events
 from checker.history import History
 from checker.ledger import Ledger
-from checker.reads import check_reads
+from checker.reads import check_probes, check_reads
 from checker.record import Record
 from checker.report import check_counts, check_events, check_replicas
 from checker.timeline import Timeline
@@ -22,6 +22,7 @@ def check_run(workload_file, output_directory, external_events_file=None):
     ledger = Ledger(record, violations)
     history = History(record, ledger, violations)
     check_reads(record.reads, ledger, history, violations)
+    check_probes(record.probes, history, violations)
     check_replicas(record.report, ledger, violations)
     check_events(record.report, violations)
     check_counts(record.report, history, violations)

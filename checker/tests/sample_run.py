@@ -7,7 +7,7 @@ from hashlib import sha256
 from uuid import UUID
 
 from checker.formats import TRANSFER_RESULTS
-from checker.record import MICROS_PER_SECOND, READ_COLUMNS, SUBMISSION_COLUMNS
+from checker.record import MICROS_PER_SECOND, PROBE_COLUMNS, READ_COLUMNS, SUBMISSION_COLUMNS
 
 REGIONS = ("frankfurt", "lagos", "sydney")
 DURATION_S = 40
@@ -123,7 +123,7 @@ class SampleRun:
     """
 
     def __init__(self, stall_s=(), outage_s=OUTAGE_S):
-        self.entries, self.submissions, self.reads = [], [], []
+        self.entries, self.submissions, self.reads, self.probes = [], [], [], []
         self.last_positions = [-1] * len(REGIONS)
         self.voter_names = list_genesis_voters("frankfurt")[1:] + ["frankfurt-5"]
         self.add_setup_entries()
@@ -176,6 +176,12 @@ class SampleRun:
         times = dict(started_us=started_us, completed_us=started_us + 1)
         self.reads.append(dict(bank=0, ledger_size=ledger_size) | times | fields)
 
+    def add_probe(self, started_us, ledger_size, stale):
+        """Each probe is the answer of another process."""
+        times = dict(started_us=started_us, completed_us=started_us + 1)
+        fields = dict(bank=0, ledger_size=ledger_size, stale=str(stale).lower())
+        self.probes.append(fields | times | dict(process=len(self.probes) + 1))
+
     def write_files(self, directory):
         """Derives the roots and counts that a test has not set."""
         encoded_entries = [encode_entry(entry) for entry in self.entries]
@@ -192,6 +198,7 @@ class SampleRun:
         write_csv(directory / "ledger.csv", columns + " currency result", rows)
         write_csv(directory / "history.csv", SUBMISSION_COLUMNS, self.submissions)
         write_csv(directory / "reads.csv", READ_COLUMNS, map(add_root, self.reads))
+        write_csv(directory / "probes.csv", PROBE_COLUMNS, map(add_root, self.probes))
         report = dict(
             name="sample",
             errors=self.errors,

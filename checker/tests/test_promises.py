@@ -158,6 +158,19 @@ class ReadTest(RecordTest):
         self.sample.add_read(2000, FIRST_TRANSFER_POSITION)
         self.assert_violates(Promise.READS)
 
+    def test_accepts_old_probe_that_is_stale(self):
+        self.sample.add_probe(2000, FIRST_TRANSFER_POSITION, stale=True)
+        self.assert_violates()
+
+    def test_rejects_current_probe_without_receipt_of_another_client(self):
+        self.sample.add_probe(2000, FIRST_TRANSFER_POSITION, stale=False)
+        self.assert_violates(Promise.READS)
+
+    def test_rejects_probe_that_goes_backward_across_restart(self):
+        self.sample.add_probe(0, 3, stale=True)
+        self.sample.add_probe(10, 2, stale=True)
+        self.assert_violates(Promise.READS)
+
     def test_rejects_wrong_balance(self):
         self.sample.add_read(2000, 4, account=0, balance=0)
         self.assert_violates(Promise.READS)

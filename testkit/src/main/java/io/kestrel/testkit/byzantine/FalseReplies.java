@@ -84,7 +84,7 @@ final class FalseReplies {
     return new ForwardingSession(api.openSession(lyingSink)) {
       @Override
       public void onFrame(ClientFrame frame) {
-        if (frame.hasGetBalance() || frame.hasFindTransfers()) {
+        if (frame.hasGetBalance() || frame.hasFindTransfers() || frame.hasConfirmProgress()) {
           openReads.put(frame.getCallId(), frame);
         }
         super.onFrame(frame);

@@ -32,6 +32,7 @@ import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
@@ -88,6 +89,8 @@ final class ReplyForger {
       forged.setState(forgeState(frame.getState()));
     } else if (frame.hasConfigurationProofs()) {
       forged.setConfigurationProofs(forgeProofs(frame.getConfigurationProofs()));
+    } else if (frame.hasStatement() && read != null && read.hasConfirmProgress()) {
+      forged.setStatement(forgeProgress(frame.getStatement()));
     } else if (frame.hasStatement() && read != null) {
       forged.setStatement(forgeBalance(frame.getStatement()));
     } else if (frame.hasTransferStatuses() && read != null) {
@@ -248,6 +251,19 @@ final class ReplyForger {
             honest.currency(),
             honest.balance() + 1,
             honest.lastPosition());
+    return FrameBytes.encode(
+        new SignedStatement<>(forged, signAsSelf(forged, honest, List.of(signed.signature()))));
+  }
+
+  /** Confirms any ledger as current, or none that exists. */
+  private ByteString forgeProgress(ByteString bytes) {
+    SignedStatement<ProgressStatement> signed =
+        FrameBytes.decode(
+            bytes, reader -> SignedStatement.decode(reader, ProgressStatement::decode));
+    ProgressStatement honest = signed.statement();
+    long size = random.nextBoolean() ? 0 : Long.MAX_VALUE;
+    ProgressStatement forged =
+        new ProgressStatement(honest.clusterId(), honest.epoch(), honest.nonce(), size, true, true);
     return FrameBytes.encode(
         new SignedStatement<>(forged, signAsSelf(forged, honest, List.of(signed.signature()))));
   }

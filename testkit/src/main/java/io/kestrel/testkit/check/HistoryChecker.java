@@ -20,6 +20,7 @@ public final class HistoryChecker {
     new SubmissionCheck(run, index, violations).checkSubmissions();
     ReadChecks.checkAnswers(run, index, violations);
     ReadChecks.checkMonotonicity(run, violations);
+    ReadChecks.checkFreshness(run, violations);
     new BalanceCheck(run, violations).replayLedger();
     AvailabilityCheck.checkOutages(run, violations);
     return violations.toList();

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A verified read. The SDK has proved any entries under {@code ledgerRoot}, so only the answers
  * that no Merkle proof covers are kept for the checker.
+ *
+ * @param probeProcess 0 for a planned read; otherwise which process of the region's probe read it
  */
 public record AnsweredRead(
     int bankId,
@@ -15,7 +17,9 @@ public record AnsweredRead(
     long ledgerSize,
     String ledgerRoot,
     @Nullable Balance balance,
-    @Nullable Lookup lookup) {
+    @Nullable Lookup lookup,
+    boolean stale,
+    int probeProcess) {
 
   /** What is read. */
   public enum Kind {

@@ -44,7 +44,7 @@ final class CsvFiles {
   static void writeReads(Path file, List<AnsweredRead> reads) throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
       writer.write(
-          "bank,started_us,completed_us,ledger_size,ledger_root,kind,account,balance,transfer_id,position\n");
+          "bank,started_us,completed_us,ledger_size,ledger_root,kind,account,balance,transfer_id,position,stale,process\n");
       writeRows(writer, reads.size(), (line, row) -> appendRead(line, reads.get(row)));
     }
   }
@@ -110,6 +110,7 @@ final class CsvFiles {
     AnsweredRead.Lookup lookup = read.lookup();
     line.append(
         lookup == null ? "," : new UUID(lookup.idHigh(), lookup.idLow()) + "," + lookup.position());
+    line.append(',').append(read.stale()).append(',').append(read.probeProcess());
   }
 
   private static String getName(Enum<?> constant) {

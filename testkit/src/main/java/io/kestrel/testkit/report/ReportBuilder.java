@@ -105,7 +105,7 @@ public final class ReportBuilder {
   private static Report.Reads summarizeReads(RunRecord run, int issuedCount) {
     long[] answered =
         run.reads().stream()
-            .filter(read -> read.scheduledMicros() >= 0)
+            .filter(read -> read.scheduledMicros() >= 0 && read.probeProcess() == 0)
             .mapToLong(read -> read.completedMicros() - read.scheduledMicros())
             .toArray();
     if (issuedCount == 0) {

@@ -27,6 +27,11 @@ public final class ReportFiles {
 
   public static void writeRecord(Path outputDirectory, RunRecord run) throws IOException {
     CsvFiles.writeHistory(outputDirectory.resolve("history.csv"), run.submissions());
-    CsvFiles.writeReads(outputDirectory.resolve("reads.csv"), run.reads());
+    CsvFiles.writeReads(
+        outputDirectory.resolve("reads.csv"),
+        run.reads().stream().filter(read -> read.probeProcess() == 0).toList());
+    CsvFiles.writeReads(
+        outputDirectory.resolve("probes.csv"),
+        run.reads().stream().filter(read -> read.probeProcess() > 0).toList());
   }
 }

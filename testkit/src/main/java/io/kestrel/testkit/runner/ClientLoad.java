@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -49,6 +51,8 @@ final class ClientLoad implements AutoCloseable {
   private final List<LoadGenerator> generators = new ArrayList<>();
   private final List<FeedFollower> followers = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private final List<FreshnessProbe> probes = new ArrayList<>();
+  private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Plans the submissions of the role's regions. */
   ClientLoad(RunPlan plan, HostRole role) {
@@ -101,6 +105,9 @@ final class ClientLoad implements AutoCloseable {
                               .openBank(table.getRegion(), firstBankId + rank))
                   .toList();
       generators.add(new LoadGenerator(table, plan.traffic().planReads(region), banks));
+      if (plan.workload().traffic().readsPerSecond() > 0) {
+        probes.add(new FreshnessProbe(plan.network(), table.getRegion(), firstBankId));
+      }
       IntStream.range(0, banks.size())
           .filter(plan.workload().traffic()::hasFeed)
           .forEach(rank -> followers.add(new FeedFollower(banks.get(rank), directory, ledgerSize)));
@@ -145,6 +152,7 @@ final class ClientLoad implements AutoCloseable {
 
   void startTraffic(RunClock clock) {
     followers.forEach(follower -> follower.readEntries(clock));
+    probes.forEach(probe -> probeThreads.execute(() -> probe.readUntilInterrupted(clock)));
     for (LoadGenerator generator : generators) {
       threads.add(
           Thread.ofPlatform()
@@ -198,7 +206,11 @@ final class ClientLoad implements AutoCloseable {
   }
 
   List<AnsweredRead> getAnsweredReads() {
-    return generators.stream().flatMap(generator -> generator.getAnsweredReads().stream()).toList();
+    return Stream.concat(
+            generators.stream().map(LoadGenerator::getAnsweredReads),
+            probes.stream().map(FreshnessProbe::getAnsweredReads))
+        .flatMap(List::stream)
+        .toList();
   }
 
   Histogram getLagMicros() {
@@ -227,6 +239,8 @@ final class ClientLoad implements AutoCloseable {
   }
 
   private void closeConnections() {
+    probeThreads.shutdownNow();
+    probeThreads.close();
     pools.forEach(ClientPool::close);
     bankConnections.close();
   }

@@ -3,7 +3,7 @@ package io.kestrel.testkit.runner;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.client.Verified;
 import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.history.AnsweredRead;
 import io.kestrel.testkit.history.AnsweredRead.Balance;
@@ -136,13 +136,13 @@ final class LoadGenerator {
           case RECEIPT -> lookUpLatestTransfer(bank);
           case RANGE ->
               bank.getStatement(read.accountId(), Long.MAX_VALUE, RANGE_ENTRY_COUNT)
-                  .thenApply(statement -> new Answer(statement.checkpoint(), null, null));
+                  .thenApply(statement -> new Answer(statement, null, null));
           case BALANCE ->
               bank.getBalance(read.accountId())
                   .thenApply(
                       balance ->
                           new Answer(
-                              balance.checkpoint(),
+                              balance,
                               new Balance(read.accountId(), balance.value().balance()),
                               null));
         };
@@ -157,10 +157,12 @@ final class LoadGenerator {
                             read.scheduledMicros(),
                             startedMicros,
                             clock.getMicros(),
-                            value.checkpoint.size(),
-                            value.checkpoint.root().toString(),
+                            value.verified.checkpoint().size(),
+                            value.verified.checkpoint().root().toString(),
                             value.balance,
-                            value.lookup)))
+                            value.lookup,
+                            value.verified.freshness().isStale(),
+                            0)))
             .whenComplete((_, _) -> openCount.decrementAndGet());
   }
 
@@ -174,10 +176,9 @@ final class LoadGenerator {
               long position = found.value().map(TransferReceipt::getPosition).orElse(Lookup.ABSENT);
               Lookup lookup =
                   new Lookup(id.getMostSignificantBits(), id.getLeastSignificantBits(), position);
-              return new Answer(found.checkpoint(), null, lookup);
+              return new Answer(found, null, lookup);
             });
   }
 
-  private record Answer(
-      Checkpoint checkpoint, @Nullable Balance balance, @Nullable Lookup lookup) {}
+  private record Answer(Verified<?> verified, @Nullable Balance balance, @Nullable Lookup lookup) {}
 }

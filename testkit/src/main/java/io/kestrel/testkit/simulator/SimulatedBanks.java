@@ -5,6 +5,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -48,7 +49,9 @@ public final class SimulatedBanks {
 
   private final Simulation simulation;
   private final EntryChecker entryChecker;
+  private final FreshnessChecker freshnessChecker;
   private final RandomGenerator random;
+  private final RefusalChecker refusalChecker = new RefusalChecker();
   private final List<BankClient> clients = new ArrayList<>();
   private final Set<UUID> scriptedIds = new HashSet<>();
   private final List<Submission> submissions = new ArrayList<>();
@@ -67,6 +70,7 @@ public final class SimulatedBanks {
   SimulatedBanks(Simulation simulation, EntryChecker entryChecker) {
     this.simulation = simulation;
     this.entryChecker = entryChecker;
+    this.freshnessChecker = new FreshnessChecker(simulation.getLog().createDiagnostics("banks"));
     this.random = simulation.splitRandom();
   }
 
@@ -102,9 +106,13 @@ public final class SimulatedBanks {
 
   /** Submits {@code transfer}, and checks its outcome. */
   public CompletableFuture<Outcome> submit(int bankId, Transfer transfer) {
+    return submitThrough(getClient(bankId), transfer);
+  }
+
+  CompletableFuture<Outcome> submitThrough(BankClient client, Transfer transfer) {
+    int bankId = client.getBankId();
     entryChecker.recordSigned(transfer);
-    CompletableFuture<Outcome> outcome =
-        getClient(bankId).withTimeout(SUBMISSION_TIMEOUT).submit(transfer);
+    CompletableFuture<Outcome> outcome = client.withTimeout(SUBMISSION_TIMEOUT).submit(transfer);
     Submission submission =
         new Submission(bankId, transfer, simulation.getEvents().getNowNanos(), outcome);
     submissions.add(submission);
@@ -114,6 +122,7 @@ public final class SimulatedBanks {
         result -> {
           openSubmissionCount--;
           checkOutcome(submission, result);
+          refusalChecker.recordOutcome(client, submission.getKey(), result);
         });
     return outcome;
   }
@@ -148,6 +157,16 @@ public final class SimulatedBanks {
   /** Sends transfers, retries, conflicts and reads from random banks until {@link #stopTraffic}. */
   public void startTraffic(double callsPerSecond) {
     scheduleCall(++trafficGeneration, callsPerSecond);
+  }
+
+  /** Adds to the running traffic a {@link RestartingClient} in each genesis region. */
+  public void startRestartingClients() {
+    int generation = trafficGeneration;
+    for (int clusterId : simulation.getGenesis().getTopology().clusterIds()) {
+      new RestartingClient(
+              simulation, freshnessChecker, clusterId, () -> generation == trafficGeneration)
+          .startProcess();
+    }
   }
 
   public void stopTraffic() {
@@ -269,11 +288,13 @@ public final class SimulatedBanks {
 
   private void readBalance(int bankId) {
     long minSize = verifiedSizeByBankId.getOrDefault(bankId, 0L);
+    Consumer<Verified<?>> checkFreshness = freshnessChecker.startRead();
     checkOnCompletion(
         getClient(bankId).getBalance(bankId),
         verified -> {
           Checkpoint checkpoint = verified.checkpoint();
           recordCheckpoint("P3", bankId, checkpoint);
+          checkFreshness.accept(verified);
           SimulationFailure.check(
               checkpoint.size() >= minSize,
               "P3",
@@ -320,6 +341,7 @@ public final class SimulatedBanks {
 
   private void checkReceipt(Submission submission, TransferReceipt receipt, boolean sameContent) {
     recordCheckpoint("P1", submission.bankId(), receipt.getCheckpoint());
+    freshnessChecker.recordReceipt(receipt);
     SimulationFailure.check(
         Objects.equals(entryChecker.findPosition(submission.getKey()), receipt.getPosition())
             && simulation.getOrderChecker().getEntries().get((int) receipt.getPosition())
@@ -340,7 +362,7 @@ public final class SimulatedBanks {
   }
 
   /** Runs {@code check} as an event of its own, since a future would swallow its failure. */
-  private <T> void checkOnCompletion(CompletableFuture<T> future, Consumer<T> check) {
+  <T> void checkOnCompletion(CompletableFuture<T> future, Consumer<T> check) {
     var _ =
         future.thenAccept(value -> simulation.getEvents().schedule(0, () -> check.accept(value)));
   }

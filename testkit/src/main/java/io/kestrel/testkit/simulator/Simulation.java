@@ -25,6 +25,7 @@ import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -177,6 +178,11 @@ public final class Simulation {
 
   public RegionConnection openConnection(
       String name, int clusterId, ClientSettings clientSettings) {
+    return openCustomConnection(name, clusterId, builder -> builder.settings(clientSettings));
+  }
+
+  RegionConnection openCustomConnection(
+      String name, int clusterId, UnaryOperator<RegionConnection.Builder> configure) {
     Host host = new Host(name, regions.get(clusterId));
     SimulatedProcess process =
         new SimulatedProcess(
@@ -196,9 +202,8 @@ public final class Simulation {
             log.createDiagnostics(name));
     List<String> seeds =
         getReplicas(clusterId).stream().map(replica -> replica.getMember().apiAddress()).toList();
-    return RegionConnection.builder(genesis, regions.get(clusterId))
-        .seedAddresses(seeds)
-        .settings(clientSettings)
+    return configure
+        .apply(RegionConnection.builder(genesis, regions.get(clusterId)).seedAddresses(seeds))
         .open(runtime);
   }
 

@@ -183,11 +183,51 @@ class HistoryCheckerTest {
     assertViolation(Promise.P8, "exit code 1");
   }
 
+  @Test
+  void detectsACurrentReadWithoutAnotherClientsReceipt() {
+    addProbe(1, 2, /* isStale= */ false);
+    assertViolation(Promise.P3, "its region had issued a receipt");
+  }
+
+  @Test
+  void detectsAStaleReadThatGoesBackwardAcrossARestart() {
+    addProbe(1, 4, /* isStale= */ true);
+    addProbe(2, 2, /* isStale= */ true);
+    assertViolation(Promise.P3, "ledger_size=2 after it had verified ledger_size=4");
+  }
+
+  private void addProbe(int process, long size, boolean isStale) {
+    long startMicros = 20_000_000L + process * 1_000L;
+    run.reads.add(
+        new AnsweredRead(
+            1,
+            AnsweredRead.Kind.RANGE,
+            startMicros,
+            startMicros,
+            startMicros + 500,
+            size,
+            "root" + size,
+            null,
+            null,
+            isStale,
+            process));
+  }
+
   private void addRead(long startMicros, long size, String root, Balance balance, Lookup lookup) {
     AnsweredRead.Kind kind = AnsweredRead.Kind.BALANCE;
     run.reads.add(
         new AnsweredRead(
-            1, kind, startMicros, startMicros, startMicros + 500, size, root, balance, lookup));
+            1,
+            kind,
+            startMicros,
+            startMicros,
+            startMicros + 500,
+            size,
+            root,
+            balance,
+            lookup,
+            false,
+            0));
   }
 
   private void assertViolation(Promise promise, String expectedDetail) {

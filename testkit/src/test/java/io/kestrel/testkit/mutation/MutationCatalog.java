@@ -30,9 +30,40 @@ final class MutationCatalog {
             listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),
+            listClientMutations(),
             listProofMutations())
         .flatMap(List::stream)
         .toList();
+  }
+
+  private static List<Mutation> listClientMutations() {
+    Detector singleExecutor =
+        Detector.create(
+            "simulator.CurrentReadTest", "includesATransferThatOnlyOneCorrectVoterHasExecuted");
+    return List.of(
+        new Mutation(
+            "read confirmed by the sizes of a quorum",
+            "client.ProgressPoll",
+            "findSizeReaching(voters.size(),",
+            "findSizeReaching(configuration.getQuorumSize(),",
+            singleExecutor,
+            "includes the receipt"),
+        new Mutation(
+            "read confirmed before the voter has drained",
+            "core.api.ProgressReads",
+            "long height = getNewestHeader().height();",
+            "long height = 0;",
+            singleExecutor,
+            "includes the receipt"),
+        new Mutation(
+            "receipt returned before the state for a later read is saved",
+            "client.OutcomeReporter",
+            "trustedState .save()",
+            "java.util.concurrent.CompletableFuture.completedFuture(null)",
+            Detector.create(
+                "simulator.CurrentReadTest",
+                "staysCurrentUnderLoadThroughACrashARestartAndAReplacement"),
+            "P3: the restarting client"));
   }
 
   private static List<Mutation> listAgreementMutations() {

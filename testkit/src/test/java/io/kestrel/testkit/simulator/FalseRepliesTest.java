@@ -45,6 +45,8 @@ final class FalseRepliesTest {
     simulation.finish(Duration.ofSeconds(10));
 
     assertThat(simulation.getVoters(0)).hasSize(8);
+    assertThat(simulation.getLog().getCount("read_current")).isPositive();
+    assertThat(simulation.getLog().getCount("read_stale")).isZero();
     assertThat(simulation.getBanks().getSubmissions())
         .noneMatch(submission -> submission.outcome().join() instanceof Outcome.Refused);
     assertThat(liars).allMatch(liar -> liar.getAttemptCounts().get(Behavior.FALSE_REPLY) > 0);

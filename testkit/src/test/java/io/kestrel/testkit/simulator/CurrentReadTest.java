@@ -1,0 +1,134 @@
+package io.kestrel.testkit.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Freshness;
+import io.kestrel.client.Signer;
+import io.kestrel.client.Verified;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.testkit.byzantine.Liar;
+import io.kestrel.testkit.workload.Action.Behavior;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Reads of a client that has not seen the receipts that they must include. */
+class CurrentReadTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4));
+
+  /**
+   * Two correct voters are cut off after the batch is certified. The third and a liar execute it,
+   * and can sign its receipt. The reader reaches all but that third voter, and so a quorum of old
+   * ledgers.
+   */
+  @Test
+  void includesATransferThatOnlyOneCorrectVoterHasExecuted() {
+    List<SimulatedReplica> voters = simulation.getReplicas(0);
+    Liar liar = new Liar(simulation.getGenesis(), 0);
+    voters.get(1).setHooks(liar);
+    simulation.start();
+    BankClient reader = openBank("reader", 1);
+    List<Host> lagging = List.of(voters.get(2).getHost(), voters.get(3).getHost());
+    simulation.runFor(Duration.ofSeconds(3));
+    var _ = await(reader.getLedgerHead());
+
+    Transfer transfer = simulation.getBanks().createTransfer(0);
+    var _ = simulation.getBanks().submit(0, transfer);
+    simulation.runFor(Duration.ofMillis(60));
+    Cancellable partition =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> lagging.contains(to) && !from.name().equals("reader"));
+    simulation
+        .getLinks()
+        .cutLinks(
+            (from, to) -> from.name().equals("reader") && to.equals(voters.getFirst().getHost()));
+    simulation.runFor(Duration.ofMillis(400));
+    long receiptSize = voters.getFirst().getReplica().getLedger().getSize();
+    assertThat(voters)
+        .extracting(voter -> receiptSize - voter.getReplica().getLedger().getSize())
+        .containsExactly(0L, 0L, 1L, 1L);
+
+    liar.setBehaviors(Set.of(Behavior.FALSE_REPLY));
+    List<CompletableFuture<Verified<Checkpoint>>> reads = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      reads.add(reader.getLedgerHead());
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    partition.cancel();
+
+    for (CompletableFuture<Verified<Checkpoint>> read : reads) {
+      Verified<Checkpoint> head = await(read);
+      assertThat(head.freshness().isStale() || head.value().size() >= receiptSize)
+          .as("%s is stale or includes the receipt", head)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void staysCurrentUnderLoadThroughACrashARestartAndAReplacement() {
+    simulation.start().getBanks().startTraffic(200);
+    simulation.getBanks().startRestartingClients();
+    simulation.runFor(Duration.ofSeconds(2));
+    SimulatedReplica leader = requireNonNull(simulation.findLeader(0));
+
+    leader.losePower();
+    simulation.runFor(Duration.ofSeconds(3));
+    leader.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getOperator().replaceMember(simulation.getVoters(0).getLast());
+    simulation.runFor(Duration.ofSeconds(6));
+    simulation.finish(TIMEOUT);
+
+    assertThat(simulation.getLog().getCount("read_current")).isGreaterThan(300);
+    assertThat(simulation.getLog().getCount("read_stale")).isZero();
+  }
+
+  @Test
+  void waitsForNoCutUnderLoadWhileEveryVoterAnswers() {
+    simulation.start().getBanks().startTraffic(1_000);
+    BankClient reader = openBank("reader", 1);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    for (int index = 0; index < 50; index++) {
+      assertThat(
+              simulation.await("a read", reader.getLedgerHead(), Duration.ofMillis(20)).freshness())
+          .isEqualTo(Freshness.CURRENT);
+    }
+  }
+
+  @Test
+  void labelsTheReadsOfARegionThatIsCutOff() {
+    simulation.start();
+    BankClient reader = openBank("reader", 1);
+    String region = simulation.getRegions().getFirst();
+    simulation
+        .getLinks()
+        .cutLinks((from, to) -> from.region().equals(region) != to.region().equals(region));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    Freshness freshness = await(reader.getBalance(1)).freshness();
+
+    assertThat(freshness.isStale()).isTrue();
+    assertThat(freshness.age()).isBetween(Duration.ofSeconds(20), Duration.ofSeconds(23));
+  }
+
+  private BankClient openBank(String name, int bankId) {
+    Signer signer =
+        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId));
+    return simulation.openConnection(name, 0).openBank(bankId, 0, signer);
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.await("the call completes", future, TIMEOUT);
+  }
+}
