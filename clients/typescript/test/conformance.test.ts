@@ -1,0 +1,212 @@
+// The scenarios of docs/outcomes.md, against the Java SDK, the TypeScript client, the gateway and
+// the command line, on real processes. They run in order, on one sandbox.
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { rmSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test, type TestContext } from "node:test";
+import { createClients, HOME_REGION, type Client, type Outcome } from "./conformance/clients.js";
+import { findFreeAddress, Sandbox } from "./conformance/sandbox.js";
+
+/** How often the last scenario replaces every voter. */
+const ROTATION_COUNT = Number(process.env.KESTREL_ROTATION_COUNT ?? 1);
+const REGIONS = [HOME_REGION, "lagos"];
+const sandbox = new Sandbox();
+const savedIds = new Map<Client, string>();
+const openIds = new Map<Client, string>();
+const refusedIds = new Map<Client, string>();
+let clients: Client[];
+
+/** Runs `scenario` for all clients at once, each as a subtest. */
+async function runForEach(
+  context: TestContext,
+  scenario: (client: Client) => Promise<void>,
+  selected = clients,
+): Promise<void> {
+  const results = await Promise.allSettled(selected.map(scenario));
+  for (const [index, result] of results.entries()) {
+    await context.test(selected[index]!.name, () => {
+      assert.ifError(result.status === "rejected" ? result.reason : undefined);
+    });
+  }
+}
+
+async function assertStatus(outcome: Promise<Outcome>, ...expected: string[]): Promise<Outcome> {
+  const actual = await outcome;
+  assert.ok(
+    expected.includes(actual.status),
+    `${JSON.stringify(actual)}, expected ${expected.join()}`,
+  );
+  assert.doesNotMatch(actual.detail ?? "", /not recorded/i);
+  return actual;
+}
+
+function listReaders(): Client[] {
+  return clients.filter((client) => "readBalance" in client);
+}
+
+function stopReplicas(region: string, numbers = [1, 2, 3, 4]): Promise<string> {
+  const names = numbers.map((number) => `${region}-${number}`).join();
+  return sandbox.runKestrel(`dev down --directory . --replica ${names}`);
+}
+
+async function waitUntilWritesAreRefused(): Promise<void> {
+  const command = `status --region ${HOME_REGION} --profile clients/operator.toml`;
+  while (await sandbox.runKestrel(command).catch(() => false));
+}
+
+async function createReplica(region: string, number: number, options = ""): Promise<void> {
+  const name = `${region}-${number}`;
+  let command = `init --directory ${name} --region ${region} --name ${name} --genesis genesis.toml`;
+  for (const kind of ["peer", "api", "metrics"]) {
+    command += ` --${kind}-address ${await findFreeAddress()}`;
+  }
+  await sandbox.runKestrel(command + options);
+}
+
+before(async () => {
+  await sandbox.runKestrel(`dev up --directory . --replicas ${REGIONS.join("=4,")}=4`);
+  clients = createClients(sandbox, "first");
+});
+
+after(async () => {
+  await Promise.all(clients.map((client) => client.killProcess()));
+  await sandbox.close();
+});
+
+test("a retry is saved at the same position, and other content is a conflict", (context) =>
+  runForEach(context, async (client) => {
+    const id = randomUUID();
+    savedIds.set(client, id);
+    const { transfer } = await assertStatus(client.submitTransfer(id, 1), "saved");
+    const retry = await assertStatus(client.submitTransfer(id, 1), "saved");
+    const conflict = await assertStatus(client.submitTransfer(id, 2), "conflict");
+    assert.equal(transfer?.result, "ok");
+    assert.equal(retry.transfer?.position, transfer.position);
+    assert.equal(conflict.transfer?.position, transfer.position);
+  }));
+
+test("a transfer without funds is saved with a failed result", (context) =>
+  runForEach(context, async (client) => {
+    const outcome = await assertStatus(client.submitTransfer(randomUUID(), 9_000_000), "saved");
+    assert.notEqual(outcome.transfer?.result, "ok");
+  }));
+
+test("a suspended bank is refused a new ID, but not one that another client paid", async (context) => {
+  const others = createClients(sandbox, "suspended");
+  await sandbox.runAsOperators("network", "bank suspend 1");
+  await runForEach(
+    context,
+    async (client) => {
+      await assertStatus(client.submitTransfer(savedIds.get(clients[0]!)!, 1), "saved");
+      await assertStatus(client.submitTransfer(randomUUID(), 1), "refused");
+    },
+    others,
+  );
+  await Promise.all(others.map((client) => client.killProcess()));
+  await sandbox.runAsOperators("network", "bank resume 1");
+});
+
+test("a read is current with one voter down, and has another client's receipt", async (context) => {
+  await stopReplicas(HOME_REGION, [4]);
+  const { transfer } = await assertStatus(clients[1]!.submitTransfer(randomUUID(), 1), "saved");
+  await runForEach(
+    context,
+    async (client) => {
+      const read = await client.readBalance!();
+      assert.equal(read.stale, false);
+      assert.ok(read.ledger_size! > transfer!.position);
+    },
+    listReaders(),
+  );
+});
+
+test("an outage refuses a new ID, and no ID that the client has sent", async (context) => {
+  await stopReplicas("lagos");
+  await runForEach(context, async (client) => {
+    // The home accepts writes for two more seconds, which a client may or may not reach.
+    const id = randomUUID();
+    const { status } = await assertStatus(client.submitTransfer(id, 1), "unknown", "refused");
+    await waitUntilWritesAreRefused();
+    await client.killProcess();
+    if (status === "unknown") {
+      openIds.set(client, id);
+      await assertStatus(client.submitTransfer(id, 1), "unknown");
+    }
+    await assertStatus(client.submitTransfer(savedIds.get(client)!, 1), "saved");
+    refusedIds.set(client, randomUUID());
+    await assertStatus(client.submitTransfer(refusedIds.get(client)!, 1), "refused");
+  });
+  context.diagnostic(`unknownCount=${openIds.size}`);
+});
+
+test("a read during an outage is stale, and gives its age", (context) =>
+  runForEach(
+    context,
+    async (client) => {
+      const read = await client.readBalance!();
+      assert.equal(read.stale, true);
+      assert.ok(read.age_ms! >= 2_000 && read.age_ms! < performance.now(), `age_ms=${read.age_ms}`);
+    },
+    listReaders(),
+  ));
+
+test("a saved ID is unknown, not refused, after a restart with no replica", async (context) => {
+  await sandbox.runKestrel("dev down --directory .");
+  await runForEach(context, async (client) => {
+    await client.killProcess();
+    await assertStatus(client.submitTransfer(savedIds.get(client)!, 1), "unknown");
+  });
+});
+
+test("after the outage an unknown ID is saved, and a refused one is free", async (context) => {
+  await sandbox.runKestrel("dev up --directory .");
+  await runForEach(context, async (client) => {
+    await client.killProcess();
+    await assertStatus(client.submitTransfer(openIds.get(client) ?? randomUUID(), 1), "saved");
+    await assertStatus(client.submitTransfer(refusedIds.get(client)!, 2), "saved");
+  });
+});
+
+test("idle and new clients pay at once after every voter was replaced", async (context) => {
+  for (let first = 1; first <= 4 * ROTATION_COUNT; first += 4) {
+    const numbers = [0, 1, 2, 3].map((offset) => first + offset);
+    for (const region of REGIONS) {
+      await Promise.all(numbers.map((number) => createReplica(region, number + 4)));
+      await sandbox.runKestrel("dev up --directory .");
+      for (const number of numbers) {
+        const change = `${region}-${number} ${region}-${number + 4}/member.toml --region ${region}`;
+        await sandbox.runAsOperators(`region-${region}`, `member replace ${change}`);
+      }
+      await stopReplicas(region, numbers);
+      for (const number of numbers) {
+        rmSync(join(sandbox.directory, `${region}-${number}`), { recursive: true });
+      }
+    }
+  }
+  clients.push(...createClients(sandbox, "new"));
+  await runForEach(context, async (client) => {
+    await assertStatus(client.submitTransfer(randomUUID(), 1), "saved");
+  });
+});
+
+test("dev up, status and region add need no replica of the genesis", async () => {
+  await sandbox.runKestrel("dev down --directory .");
+  rmSync(join(sandbox.directory, "clients/operator.toml.state"));
+  const numbers = [1, 2, 3, 4];
+  await Promise.all(
+    numbers.map((number) => createReplica("nairobi", number, " --first-voter --cluster-id 2")),
+  );
+  await sandbox.runKestrel("dev up --directory .");
+  await sandbox.runKestrel("status --profile clients/operator.toml");
+  const key = (await sandbox.runKestrel("keygen --output nairobi.key")).trim();
+  const members = numbers.map((number) => `nairobi-${number}/member.toml`).join(" ");
+  await sandbox.runAsOperators(
+    "network",
+    `region add nairobi ${members} --operator ${key} --threshold 1`,
+  );
+  assert.match(
+    await sandbox.runKestrel("status --wait 2m --profile clients/operator.toml"),
+    /nairobi-4/,
+  );
+});

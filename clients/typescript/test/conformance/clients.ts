@@ -1,0 +1,178 @@
+import { execFileSync } from "node:child_process";
+import { createPrivateKey } from "node:crypto";
+import { once } from "node:events";
+import { readdirSync, statSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { BankClient, parseBootstrapList, parseGenesis } from "../../src/index.js";
+import { CHECKOUT, findFreeAddress, killProcess, LAUNCHER, type Sandbox } from "./sandbox.js";
+
+export interface Outcome {
+  status: string;
+  transfer?: { position: number; result: string };
+  detail?: string;
+}
+
+/** Has no property if the read failed. */
+export interface Read {
+  ledger_size?: number;
+  stale?: boolean;
+  age_ms?: number;
+}
+
+/** One interface to bank 1, which pays from account 1 to account 3. */
+export interface Client {
+  name: string;
+  submitTransfer(id: string, euros: number): Promise<Outcome>;
+  /** Absent if the interface has no reads. */
+  readBalance?(): Promise<Read>;
+  /** Ends the process without a shutdown. The next call starts another on the same files. */
+  killProcess(): Promise<void>;
+}
+
+/** Longer than the lifetime of a request of the SDK, so that it can prove an absence. */
+const TIMEOUT_SECONDS = 15;
+const KEY_FILE = "clients/bank-1.key";
+export const HOME_REGION = "frankfurt";
+
+/** Returns the four interfaces. Each has a state of its own, named by `label`. */
+export function createClients(sandbox: Sandbox, label: string): Client[] {
+  return [
+    createSdkClient(sandbox, `${label}-sdk`),
+    createTypeScriptClient(sandbox, `${label}-typescript`),
+    createGatewayClient(sandbox, `${label}-gateway`),
+    createCommandLineClient(sandbox, `${label}-cli`),
+  ];
+}
+
+function writeProfile(sandbox: Sandbox, name: string): string {
+  const path = join(sandbox.directory, "clients", `${name}.toml`);
+  writeFileSync(path, sandbox.readFile("clients/bank-1.toml"));
+  return `clients/${name}.toml`;
+}
+
+function createCommandLineClient(sandbox: Sandbox, name: string): Client {
+  const options = `--json --timeout ${TIMEOUT_SECONDS}s --profile ${writeProfile(sandbox, name)}`;
+  async function runCommand<T>(command: string): Promise<T> {
+    const output = await sandbox
+      .runKestrel(`${command} ${options}`)
+      .catch((error: { stdout: string }) => error.stdout);
+    return JSON.parse(output || "{}") as T;
+  }
+  return {
+    name,
+    submitTransfer: (id, euros) =>
+      runCommand(`transfer submit --id ${id} --from 1 --to 3 --amount ${euros} --currency EUR`),
+    readBalance: () => runCommand("account balance 1"),
+    killProcess: () => Promise.resolve(),
+  };
+}
+
+function createGatewayClient(sandbox: Sandbox, name: string): Client {
+  const command = `gateway --timeout ${TIMEOUT_SECONDS}s --profile ${writeProfile(sandbox, name)}`;
+  async function startGateway() {
+    const address = await findFreeAddress();
+    const child = sandbox.startProcess(LAUNCHER, `${command} --listen ${address}`.split(" "));
+    await once(child.stdout, "data");
+    return { address, child };
+  }
+  let gateway: Awaited<ReturnType<typeof startGateway>> | undefined;
+  async function callGateway<T>(path: string, body?: object): Promise<T> {
+    gateway ??= await startGateway();
+    const response = await fetch(`http://${gateway.address}/v1/${path}`, {
+      headers: { Authorization: `Bearer ${sandbox.readFile(`${KEY_FILE}.token`).trim()}` },
+      ...(body && { method: "POST", body: JSON.stringify(body) }),
+    });
+    return (await response.json()) as T;
+  }
+  return {
+    name,
+    submitTransfer: (id, euros) =>
+      callGateway("transfers", {
+        transfer_id: id,
+        payer_account: 1,
+        payee_account: 3,
+        amount: `${euros}.00`,
+        currency: "EUR",
+      }),
+    readBalance: () => callGateway("accounts/1/balance"),
+    async killProcess() {
+      await (gateway && killProcess(gateway.child));
+      gateway = undefined;
+    },
+  };
+}
+
+function createSdkClient(sandbox: Sandbox, name: string): Client {
+  function startDriver() {
+    const javaHome = execFileSync(join(CHECKOUT, "bin/find-jdk"), { encoding: "utf8" }).trim();
+    const child = sandbox.startProcess(join(javaHome, "bin/java"), [
+      "--enable-native-access=ALL-UNNAMED",
+      "--sun-misc-unsafe-memory-access=allow",
+      "-XX:TieredStopAtLevel=1",
+      "-cp",
+      join(findNewestBuild(), "lib/*"),
+      join(CHECKOUT, "clients/typescript/test/conformance/SdkDriver.java"),
+      ...["genesis.bin", HOME_REGION, KEY_FILE, `clients/${name}.state`],
+    ]);
+    return { child, lines: createInterface(child.stdout)[Symbol.asyncIterator]() };
+  }
+  let driver: ReturnType<typeof startDriver> | undefined;
+  async function callDriver<T>(line: string): Promise<T> {
+    driver ??= startDriver();
+    driver.child.stdin.write(`${line}\n`);
+    return JSON.parse((await driver.lines.next()).value as string) as T;
+  }
+  return {
+    name,
+    submitTransfer: (id, euros) => callDriver(`submit ${TIMEOUT_SECONDS} ${id} ${euros * 100}`),
+    readBalance: () => callDriver(`balance ${TIMEOUT_SECONDS}`),
+    async killProcess() {
+      await (driver && killProcess(driver.child));
+      driver = undefined;
+    },
+  };
+}
+
+function findNewestBuild(): string {
+  const builds = join(CHECKOUT, "target/builds");
+  return readdirSync(builds)
+    .filter((name) => !name.startsWith("."))
+    .map((name) => join(builds, name))
+    .sort((left, right) => statSync(right).mtimeMs - statSync(left).mtimeMs)[0]!;
+}
+
+/** This client has no state file, so its application resubmits the IDs of its earlier processes. */
+function createTypeScriptClient(sandbox: Sandbox, name: string): Client {
+  const storedIds = new Set<string>();
+  let earlierIds = new Set<string>();
+  let client: BankClient | undefined;
+  return {
+    name,
+    async submitTransfer(id, euros) {
+      client ??= new BankClient({
+        genesis: parseGenesis(sandbox.readFile("genesis.toml")),
+        seedAddresses: parseBootstrapList(sandbox.readFile("bootstrap.txt")),
+        region: HOME_REGION,
+        bankId: 1,
+        keyId: 0,
+        privateKey: createPrivateKey(sandbox.readFile(KEY_FILE)),
+      });
+      storedIds.add(id);
+      const amount = BigInt(euros) * 100n;
+      const transfers = [{ id, payerAccount: 1n, payeeAccount: 3n, amount, currency: "EUR" }];
+      const method = earlierIds.has(id) ? "resubmitTransfers" : "submitTransfers";
+      const outcome = (await client[method](transfers, TIMEOUT_SECONDS * 1_000))[0]!;
+      if (!("position" in outcome)) {
+        return outcome;
+      }
+      const result = outcome.resultCode === 0 ? "ok" : "failed";
+      return { status: outcome.status, transfer: { position: Number(outcome.position), result } };
+    },
+    async killProcess() {
+      await client?.close();
+      client = undefined;
+      earlierIds = new Set(storedIds);
+    },
+  };
+}
