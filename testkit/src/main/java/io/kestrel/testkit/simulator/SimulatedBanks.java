@@ -55,7 +55,7 @@ public final class SimulatedBanks {
   private final List<BankClient> clients = new ArrayList<>();
   private final Set<UUID> scriptedIds = new HashSet<>();
   private final List<Submission> submissions = new ArrayList<>();
-  private final Map<Integer, Long> verifiedSizeByBankId = new HashMap<>();
+  private final Map<BankClient, Long> verifiedSizeByClient = new HashMap<>();
   private int openSubmissionCount;
   private int trafficGeneration;
 
@@ -121,7 +121,7 @@ public final class SimulatedBanks {
         outcome,
         result -> {
           openSubmissionCount--;
-          checkOutcome(submission, result);
+          checkOutcome(client, submission, result);
           refusalChecker.recordOutcome(client, submission.getKey(), result);
         });
     return outcome;
@@ -287,13 +287,13 @@ public final class SimulatedBanks {
   }
 
   private void readBalance(int bankId) {
-    long minSize = verifiedSizeByBankId.getOrDefault(bankId, 0L);
+    long minSize = verifiedSizeByClient.getOrDefault(getClient(bankId), 0L);
     Consumer<Verified<?>> checkFreshness = freshnessChecker.startRead();
     checkOnCompletion(
         getClient(bankId).getBalance(bankId),
         verified -> {
           Checkpoint checkpoint = verified.checkpoint();
-          recordCheckpoint("P3", bankId, checkpoint);
+          recordCheckpoint("P3", getClient(bankId), checkpoint);
           checkFreshness.accept(verified);
           SimulationFailure.check(
               checkpoint.size() >= minSize,
@@ -325,10 +325,10 @@ public final class SimulatedBanks {
     return balance;
   }
 
-  private void checkOutcome(Submission submission, Outcome outcome) {
+  private void checkOutcome(BankClient client, Submission submission, Outcome outcome) {
     switch (outcome) {
-      case Outcome.Saved saved -> checkReceipt(submission, saved.receipt(), true);
-      case Outcome.Conflict conflict -> checkReceipt(submission, conflict.receipt(), false);
+      case Outcome.Saved saved -> checkReceipt(client, submission, saved.receipt(), true);
+      case Outcome.Conflict conflict -> checkReceipt(client, submission, conflict.receipt(), false);
       case Outcome.Refused _ -> {}
       case Outcome.Unknown unknown ->
           throw new SimulationFailure("no outcome within " + SUBMISSION_TIMEOUT + ": " + unknown);
@@ -339,8 +339,9 @@ public final class SimulatedBanks {
         .countEvent("outcome_" + outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT));
   }
 
-  private void checkReceipt(Submission submission, TransferReceipt receipt, boolean sameContent) {
-    recordCheckpoint("P1", submission.bankId(), receipt.getCheckpoint());
+  private void checkReceipt(
+      BankClient client, Submission submission, TransferReceipt receipt, boolean sameContent) {
+    recordCheckpoint("P1", client, receipt.getCheckpoint());
     freshnessChecker.recordReceipt(receipt);
     SimulationFailure.check(
         Objects.equals(entryChecker.findPosition(submission.getKey()), receipt.getPosition())
@@ -354,11 +355,11 @@ public final class SimulatedBanks {
         receipt.getPosition());
   }
 
-  private void recordCheckpoint(String promise, int bankId, Checkpoint checkpoint) {
+  private void recordCheckpoint(String promise, BankClient client, Checkpoint checkpoint) {
     simulation
         .getOrderChecker()
-        .checkRoot(promise, "bankId=" + bankId, checkpoint.size(), checkpoint.root());
-    verifiedSizeByBankId.merge(bankId, checkpoint.size(), Math::max);
+        .checkRoot(promise, "bankId=" + client.getBankId(), checkpoint.size(), checkpoint.root());
+    verifiedSizeByClient.merge(client, checkpoint.size(), Math::max);
   }
 
   /** Runs {@code check} as an event of its own, since a future would swallow its failure. */
