@@ -4,6 +4,7 @@ import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.transfer.Transfer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -21,7 +22,8 @@ final class SdkDriver {
       for (String line = IO.readln(); line != null; line = IO.readln()) {
         String[] fields = line.split(" ");
         BankClient client = bank.withTimeout(Duration.ofSeconds(Long.parseLong(fields[1])));
-        IO.println(fields[0].equals("submit") ? submitTransfer(client, fields) : readBalance(client));
+        IO.println(
+            fields[0].equals("submit") ? submitTransfer(client, fields) : readBalance(client));
       }
     }
   }
