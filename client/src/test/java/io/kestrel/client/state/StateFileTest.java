@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.scripted.ScriptedNetwork;
 import io.kestrel.client.scripted.VirtualScheduler;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +33,25 @@ class StateFileTest {
 
     assertThat(new StateFile(path).load())
         .isEqualTo(initial.withReadHead(head).withNetworkEpoch(2));
+  }
+
+  @Test
+  void readsVersion2AndRewritesItAsVersion3(@TempDir Path directory) throws IOException {
+    ByteWriter writer = new ByteWriter().writeByte(2).write(initial.networkId()).writeInt(0);
+    writer.writeList(initial.clusters()).writeLong(9).write(Hash.ZERO);
+    CRC32C checksum = new CRC32C();
+    checksum.update(writer.getBuffer(), 0, writer.getSize());
+    writer.writeInt((int) checksum.getValue());
+    StateFile file =
+        new StateFile(
+            Files.write(
+                directory.resolve("client.state"),
+                Arrays.copyOf(writer.getBuffer(), writer.getSize())));
+    ClientState expected = initial.withReadHead(new TreeHead(9, Hash.ZERO));
+
+    assertThat(file.load()).isEqualTo(expected);
+    file.save(initial.withVerifiedSize(12));
+    assertThat(file.load()).isEqualTo(expected.withVerifiedSize(12));
   }
 
   @Test

@@ -114,17 +114,16 @@ class PeerMessageFuzzTest {
     for (int count = 0; count < 400; count++) {
       var _ = simulation.getBanks().submitNew(count % 2);
     }
-    simulation.runFor(Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofSeconds(1));
+    submitLargeRequests();
+    simulation.runFor(Duration.ofSeconds(1));
     for (int clusterId = 0; clusterId < 3; clusterId++) {
       SimulatedReplica restarted = simulation.getReplicas(clusterId).get(clusterId % 2);
       restarted.kill();
       restarted.start();
     }
     simulation.runFor(Duration.ofSeconds(4));
-    // Only a liar that checks for its leader attests, so every cluster gets large requests.
-    for (int count = 0; count < 600; count++) {
-      var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(count % 3));
-    }
+    submitLargeRequests();
     liars.forEach(this::requestBulkData);
     IntStream.range(0, 3).forEach(simulation.getOperator()::addMember);
     simulation.runUntil(
@@ -136,6 +135,13 @@ class PeerMessageFuzzTest {
     simulation.runFor(Duration.ofSeconds(2));
     liars.forEach(liar -> liar.setMessageRule((_, _, message) -> List.of(message)));
     simulation.finish(TIMEOUT);
+  }
+
+  /** Only a liar that checks for its leader attests, so every cluster gets large requests. */
+  private void submitLargeRequests() {
+    for (int count = 0; count < 600; count++) {
+      var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(count % 3));
+    }
   }
 
   /** A voter that is up to date sends no bulk request by itself. */
