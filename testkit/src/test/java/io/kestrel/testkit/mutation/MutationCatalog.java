@@ -15,6 +15,7 @@ final class MutationCatalog {
       Detector.create("simulator.FalseRepliesTest", "banksGetOnlyTrueAnswersFromClustersWithLiars");
 
   private static final String FORK = "P2: .* holds a second certified batch";
+  private static final String TOO_FEW_COPIES = "P1: .* is durable only in";
   private static final String DIVERGENT_CUTS = "P2: one sequence of cuts|descends from";
   private static final String INVALID_BATCH_PREPARED = "votes for the invalid batch";
 
@@ -81,7 +82,7 @@ final class MutationCatalog {
             "pending != null && pending.writeNumber() <= durableWriteCount",
             "pending != null",
             createVotingDetector("powerLossDuringStalledSyncsLosesNoCertifiedBatch"),
-            FORK),
+            TOO_FEW_COPIES),
         new Mutation(
             "lock ignored",
             "consensus.VoteGate",
@@ -260,7 +261,7 @@ long committedHeight =
     Detector coordinator =
         Detector.create(
             "simulator.SavedDataTest", "coordinatorRestoresItsLastCutFromALockAfterAChangeOfTerm");
-    String tooFewCopies = "P1: .* is durable only in";
+
     return List.of(
         new Mutation(
             "log pruned above the newest snapshot",
@@ -268,35 +269,35 @@ long committedHeight =
             "executor.pruneLog(oldest.point);",
             "executor.pruneLog(executor.getExecutionPoint());",
             Detector.create("campaign.CampaignTest", "runOutageSeeds", 5),
-            tooFewCopies),
+            TOO_FEW_COPIES),
         new Mutation(
             "jump drops accepted cuts",
             "core.sync.SnapshotRestorer",
             "executor.executeHeldCuts(snapshot.point());",
             "",
             coordinator,
-            tooFewCopies),
+            TOO_FEW_COPIES),
         new Mutation(
             "jump before the entries are flushed",
             "core.sync.SnapshotRestorer",
             "writer.flushStores(",
             "environment.scheduler().schedule(0,",
             coordinator,
-            tooFewCopies),
+            TOO_FEW_COPIES),
         new Mutation(
             "jump without a term history",
             "core.merge.CutExecutor",
             "recordTermEnd();",
             "",
             coordinator,
-            tooFewCopies),
+            TOO_FEW_COPIES),
         new Mutation(
             "jump drops a locked proposal",
             "core.chain.ChainStore",
             "append(new CertifiedBatch(NO_CERTIFICATE, proposal));",
             "",
             coordinator,
-            tooFewCopies),
+            TOO_FEW_COPIES),
         new Mutation(
             "removed voter leaves without a handover",
             "core.sync.StateSync",
