@@ -3,39 +3,24 @@ package io.kestrel.cli.compatibility;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.CommandResult;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.core.replica.ReplicaStatus;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Network;
-import io.kestrel.core.runtime.NetworkListener;
-import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.protocol.transfer.TransferKey;
-import io.kestrel.server.ReplicaServer;
-import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.GenesisFile;
-import io.kestrel.server.config.ReplicaConfiguration;
-import io.kestrel.server.monitoring.EventLog;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
-import io.kestrel.testkit.network.Polling;
-import io.kestrel.testkit.network.PortReservations;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,8 +37,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("listArchives")
 class StoredLedgerTest {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-
   @Parameter private Path archive;
   private StoredLedger ledger;
 
@@ -72,9 +55,13 @@ class StoredLedgerTest {
     audit.addAll(List.of("--data-directory", ledger.getDataDirectory()));
     audit.add("--checkpoint=" + Files.readString(ledger.getTreeHeadFile()));
     for (Path file : listFiles(ledger.getReceiptDirectory())) {
-      assertThat(runCommand("receipt", "verify", file, "--genesis", ledger.getGenesisFile()))
-          .startsWith("Valid")
-          .contains(file.toString().endsWith("overdraft") ? "insufficient_funds" : "result ok");
+      boolean isOverdraft = file.toString().endsWith("overdraft");
+      CommandResult result =
+          CommandResult.runCommand("receipt", "verify", file, "--genesis", ledger.getGenesisFile());
+      assertThat(result.exitCode()).isEqualTo(isOverdraft ? 1 : 0);
+      assertThat(result.output())
+          .startsWith(isOverdraft ? "Not paid, although the receipt is authentic" : "Valid")
+          .contains(isOverdraft ? "insufficient_funds" : "result ok");
       audit.add(
           "--checkpoint="
               + StoredLedger.formatTreeHead(readReceipt(file).getCheckpoint().getTreeHead()));
@@ -114,46 +101,11 @@ class StoredLedgerTest {
   @Test
   void replicaRecoversTheLedgerFromItsSnapshotAndLog() throws Exception {
     String expectedHead = Files.readString(ledger.getTreeHeadFile());
-    long snapshotSize = Backup.open(ledger.getDataDirectory()).getSnapshot().frontier().getSize();
-    EventLog log =
-        new EventLog(new PrintStream(OutputStream.nullOutputStream()), InstantSource.system());
-    try (PortReservations ports = new PortReservations();
-        ReplicaServer server = ReplicaServer.start(writeConfiguration(ports), new Offline(), log)) {
-      Polling.waitUntil(() -> server.getStatus().join().sync().historyComplete(), TIMEOUT);
+    assertThat(Backup.open(ledger.getDataDirectory()).getSnapshot().frontier().getSize())
+        .isPositive()
+        .isLessThan(Long.parseLong(expectedHead.substring(0, expectedHead.indexOf(':'))));
 
-      ReplicaStatus status = server.getStatus().join();
-      assertThat(status.sync().historyComplete()).as("%s", status).isTrue();
-      assertThat(snapshotSize).isPositive().isLessThan(status.ledgerSize());
-      assertThat(
-              server
-                  .getReplicaThread()
-                  .submitQuery(() -> server.getStorage().entries().copyFrontier().getTreeHead())
-                  .thenApply(StoredLedger::formatTreeHead)
-                  .join())
-          .isEqualTo(expectedHead);
-      assertThat(log.getCounts().keySet()).noneMatch(name -> name.contains("damaged"));
-    }
-  }
-
-  private ReplicaConfiguration writeConfiguration(PortReservations ports) throws IOException {
-    String text =
-        """
-        region = '%s'
-        genesis_file = '%s'
-        identity_key_file = '%s'
-        data_directory = '%s'
-        peer_listen_address = '%s'
-        api_listen_address = '%s'
-        """
-            .formatted(
-                StoredLedger.REGION,
-                ledger.getGenesisFile(),
-                ledger.getIdentityKeyFile(),
-                ledger.getDataDirectory(),
-                ports.reserveAddress(),
-                ports.reserveAddress());
-    return ReplicaConfiguration.read(
-        Files.writeString(ledger.directory().resolve("replica.toml"), text));
+    OfflineReplica.assertRecovery(ledger, expectedHead);
   }
 
   private static TransferReceipt readReceipt(Path file) throws IOException {
@@ -165,28 +117,5 @@ class StoredLedgerTest {
     try (Stream<Path> files = Files.list(directory)) {
       return files.sorted().toList();
     }
-  }
-
-  /** Drops all messages, because the peers' stored addresses may belong to other programs now. */
-  private static final class Offline implements ServerHooks, Network {
-    @Override
-    public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
-      return new Environment(
-          environment.scheduler(),
-          environment.workers(),
-          this,
-          environment.random(),
-          environment.signatureScheme(),
-          environment.diagnostics());
-    }
-
-    @Override
-    public void start(NetworkListener listener) {}
-
-    @Override
-    public void send(PublicKey peer, Topic topic, byte[] message) {}
-
-    @Override
-    public void connectToSeed(String address) {}
   }
 }
