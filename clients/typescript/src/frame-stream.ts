@@ -13,9 +13,13 @@ export interface FrameListener {
   onEnd(reason: Error): void;
 }
 
+/** Accepts any host: a certified configuration may list an invalid one, whose connection then fails. */
 export function parseAddress(address: string): { host: string; port: number } {
-  const { hostname, port } = new URL(`tls://${address}`);
-  return { host: hostname.replace(/^\[|\]$/g, ""), port: Number(port) };
+  const separatorIndex = address.lastIndexOf(":");
+  return {
+    host: address.slice(0, separatorIndex).replace(/^\[|\]$/g, ""),
+    port: Number(address.slice(separatorIndex + 1)),
+  };
 }
 
 /**

@@ -95,13 +95,14 @@ final class ChangeAssessor {
             .orElse(ClusterMembership.getDefaultInstance());
     if (cluster.getState() == ClusterMembership.State.STATE_PENDING) {
       long syncedCount =
-          cluster.getMembersList().stream()
-              .filter(member -> member.getReady() && member.getComplete())
-              .count();
+          cluster.getMembersList().stream().filter(MemberStatus::getComplete).count();
       return new ChangeProgress(
           State.WAITING,
           "Region %s has cluster_id=%d; %d of its %d replicas hold the whole ledger."
-              .formatted(name, cluster.getClusterId(), syncedCount, cluster.getMembersCount()));
+                  .formatted(name, cluster.getClusterId(), syncedCount, cluster.getMembersCount())
+              + (syncedCount < cluster.getMembersCount()
+                  ? ""
+                  : " Each must now reach the peer and API addresses of the others."));
     }
     return cluster.getState() == ClusterMembership.State.STATE_ACTIVE
         ? new ChangeProgress(State.COMPLETED, "Region " + name + " is active.")
