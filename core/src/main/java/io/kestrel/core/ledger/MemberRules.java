@@ -86,7 +86,9 @@ final class MemberRules {
     if (addedName != null) {
       cluster.members.remove(cluster.requireMember(addedName));
       // Rules version 1 accepted the removal of a learner whose promotion was decided.
-      cluster.pendingChanges.removeIf(other -> other.involvesMember(addedName));
+      if (findPendingChange(addedName) != null) {
+        cancelChange(addedName);
+      }
     }
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.MemberOperation.CancelChange;
+import io.kestrel.protocol.command.MemberOperation.ReplaceMember;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -13,6 +15,8 @@ import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -109,6 +113,34 @@ class RulesActivationTest {
         .isInstanceOf(UnsupportedRulesException.class);
     assertThatThrownBy(() -> new LedgerDriver(4, FUTURE_VERSION))
         .isInstanceOf(UnsupportedRulesException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finalDecisionOfVersion1CanStillTakeEffectOrElseBeCancelled(boolean isCancelled) {
+    driver.runCommand(
+        LedgerDriver.FRANKFURT, new ReplaceMember("f0", LedgerDriver.createMember("a")));
+    driver.reportReady("a");
+    driver.runCommand(
+        LedgerDriver.FRANKFURT, new ReplaceMember("a", LedgerDriver.createMember("b")));
+    driver.reportReady("b");
+    Configuration decided = driver.ledger.findDecidedConfiguration(0);
+    driver.runCommand(Scope.NETWORK, new ActivateRules(2, createReports(2, "f0 f1 f2 l1 l2 l3")));
+    driver.assertReproducible();
+
+    if (isCancelled) {
+      assertThat(driver.runCommand(LedgerDriver.FRANKFURT, new CancelChange("a")))
+          .isEqualTo(ResultCode.OK);
+      assertThat(driver.ledger.listMembers(0))
+          .map(Member::name)
+          .containsExactly("f0", "f1", "f2", "f3");
+    } else {
+      assertThat(driver.endEpoch(0)).isEqualTo(decided);
+      assertThat(MembershipTest.listNames(driver.endEpoch(0)))
+          .containsExactly("f1", "f2", "f3", "b");
+    }
+    assertThat(driver.getCluster(0).getPendingChanges()).isEmpty();
+    assertThat(driver.getCluster(0).getDecisions()).isEmpty();
   }
 
   private void assertTooFewReports(List<RulesReport> reports) {

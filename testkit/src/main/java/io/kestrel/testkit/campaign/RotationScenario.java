@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -77,6 +78,14 @@ public final class RotationScenario implements Scenario {
   @Override
   public void run() {
     simulation.start().getBanks().startTraffic(1 << random.nextInt(3));
+    if (random.nextInt(3) == 0) {
+      simulation
+          .getLinks()
+          .setNoise(
+              TimeUnit.MILLISECONDS.toNanos(random.nextInt(20)),
+              random.nextDouble(0.05),
+              random.nextDouble(0.05));
+    }
     for (int count = random.nextInt(MAX_ACCIDENT_COUNT); count >= 0; count--) {
       Accident accident = Accident.values()[random.nextInt(Accident.values().length)];
       simulation
