@@ -15,4 +15,5 @@ It still contains the neighbour's leaf hash, as any inclusion proof does.
 Proofs stay in the file while they fit in 4 KiB, so a young network needs only its genesis. A region that is not in the genesis adds the receipt of its addition.
 
 A retired region's keys may be stolen, and offline nothing tells a forgery from a genuine old receipt. Rejecting both would void every old receipt,
-so a verifier that knows of the retirement asks a live region for the entry.
+so a verifier that knows of the retirement asks a live region for a consistency proof. Reading the entry was tried first, and failed
+in the disaster drill: an operator may read no transfer.

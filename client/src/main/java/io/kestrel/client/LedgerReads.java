@@ -24,6 +24,7 @@ import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ScanFeed;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -392,7 +393,30 @@ final class LedgerReads {
       ClientFrame.Builder call,
       Function<ServerFrame, ProvenEntries> getAnswer,
       Function<List<EntryReceipt>, T> check) {
-    ReadBasis basis = new ReadBasis(trustedState);
+    return readWithBasis(callContext, new ReadBasis(trustedState), route, call, getAnswer, check);
+  }
+
+  /** Reads a checkpoint that provably extends {@code prefix}. */
+  CompletableFuture<Verified<Checkpoint>> readExtension(CallContext callContext, TreeHead prefix) {
+    ClientFrame.Builder call =
+        ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance());
+    return readWithBasis(
+            callContext,
+            new ReadBasis(trustedState, prefix),
+            router::findReadSession,
+            call,
+            ServerFrame::getEntries,
+            entries -> entries)
+        .thenApply(answer -> answer.withValue(answer.checkpoint()));
+  }
+
+  private <T> CompletableFuture<Verified<T>> readWithBasis(
+      CallContext callContext,
+      ReadBasis basis,
+      Supplier<@Nullable ClusterSession> route,
+      ClientFrame.Builder call,
+      Function<ServerFrame, ProvenEntries> getAnswer,
+      Function<List<EntryReceipt>, T> check) {
     return FailoverCall.start(
         scheduler,
         callContext,

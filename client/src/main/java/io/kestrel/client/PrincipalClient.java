@@ -4,6 +4,7 @@ import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.Principal;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import java.time.Duration;
@@ -60,6 +61,14 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
   public final CompletableFuture<ReceiptFile> exportCompactReceipt(EntryReceipt receipt) {
     return runCall(
         callContext -> core.getExporter().exportCompactReceipt(callContext, receipt.getProof()));
+  }
+
+  /**
+   * Reads a checkpoint that provably extends {@code prefix}. If the ledger has no such prefix, the
+   * call misses its deadline.
+   */
+  public final CompletableFuture<Verified<Checkpoint>> verifyPrefix(TreeHead prefix) {
+    return runRead((callContext, head) -> core.getReads().readExtension(callContext, prefix));
   }
 
   /** Reads and verifies the proofs that lead from {@code trusted} to {@code lastEpoch}. */

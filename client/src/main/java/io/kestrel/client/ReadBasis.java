@@ -28,9 +28,13 @@ final class ReadBasis {
   private final TreeHead previousHead;
 
   ReadBasis(TrustedState trustedState) {
+    this(trustedState, trustedState.getState().readHead());
+  }
+
+  ReadBasis(TrustedState trustedState, TreeHead previousHead) {
     this.trustedState = trustedState;
     this.minSize = trustedState.getVerifiedSize();
-    this.previousHead = trustedState.getState().readHead();
+    this.previousHead = previousHead;
   }
 
   long getMinSize() {

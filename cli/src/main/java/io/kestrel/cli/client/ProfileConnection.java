@@ -1,14 +1,19 @@
 package io.kestrel.cli.client;
 
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.PrincipalClient;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An open connection with the bank or the auditor of a profile. */
@@ -61,6 +66,20 @@ public final class ProfileConnection implements AutoCloseable {
       throw new InputException("the profile has no bank_id: name the bank with --bank");
     }
     return requestedBankId;
+  }
+
+  /** Makes a call that needs no role. A profile without a bank may be an operator's. */
+  <T> T awaitInAnyRole(Function<PrincipalClient, CompletableFuture<T>> call) throws IOException {
+    try {
+      return await(call.apply(reader));
+    } catch (CommandFailure failure) {
+      if (profile.bankId() == null
+          && failure.getCause() instanceof KestrelException cause
+          && cause.getCode() == ErrorCode.UNKNOWN_KEY) {
+        return await(call.apply(connection.openOperator(profile.readSigner())));
+      }
+      throw failure;
+    }
   }
 
   /** Returns the result of a call, or fails the command with its error. */

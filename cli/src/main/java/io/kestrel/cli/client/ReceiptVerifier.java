@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.TimeoutOption;
-import io.kestrel.client.AccountReader;
 import io.kestrel.client.ClientSettings;
-import io.kestrel.client.EntryReceipt;
+import io.kestrel.client.PrincipalClient;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClusterRecord;
 import io.kestrel.client.state.MembershipArchive;
@@ -17,16 +16,17 @@ import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Issuer;
-import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ final class ReceiptVerifier implements AutoCloseable {
     Issuer issuer = file.verify(signing, genesis, this::resolveConfiguration);
     ClusterRecord retired = findRetiredSigner(file, readClientState());
     if (retired != null) {
-      confirmEntries(file.receipt().range(), retired.name());
+      confirmCheckpoint(file.receipt().checkpoint().statement(), retired.name());
     }
     return issuer;
   }
@@ -75,8 +75,9 @@ final class ReceiptVerifier implements AutoCloseable {
             directory,
             signing,
             (trusted, lastEpoch) ->
-                timeout.await(
-                    openReader(requireProfile(trusted)).getConfigurationProofs(trusted, lastEpoch)))
+                callNetwork(
+                    requireProfile(trusted),
+                    client -> client.getConfigurationProofs(trusted, lastEpoch)))
         .resolveConfiguration(first, epoch, proofs);
   }
 
@@ -121,42 +122,26 @@ final class ReceiptVerifier implements AutoCloseable {
     return isKnown ? null : findRetiredSigner(addition, state);
   }
 
-  private void confirmEntries(ProvenRange range, String retiredRegion) {
-    String problem =
-        "it depends on the keys of region=%s, which is retired, and ".formatted(retiredRegion);
-    for (int index = 0; index < range.entries().size(); ) {
-      List<EntryReceipt> page;
-      try {
-        page =
-            timeout
-                .await(
-                    openReader(requireNonNull(profile))
-                        .getEntries(range.firstPosition() + index, range.entries().size() - index))
-                .value();
-      } catch (CommandFailure failure) {
-        throw new VerificationException(
-            problem
-                + "no live region confirmed it (%s); ask for a receipt exported through a live region"
-                    .formatted(failure.getMessage()));
-      }
-      for (EntryReceipt entry : page) {
-        if (!Arrays.equals(entry.getEntryBytes(), range.entries().get(index++))) {
-          throw new VerificationException(
-              problem + "the ledger has another entry at position=" + entry.getPosition());
-        }
-      }
+  private void confirmCheckpoint(Checkpoint checkpoint, String retiredRegion) {
+    try {
+      callNetwork(requireNonNull(profile), client -> client.verifyPrefix(checkpoint.getTreeHead()));
+    } catch (CommandFailure failure) {
+      throw new VerificationException(
+          "it depends on the keys of region=%s, which is retired, and no live region confirmed it (%s); ask for a receipt exported through a live region"
+              .formatted(retiredRegion, failure.getMessage()));
     }
   }
 
-  private AccountReader openReader(ClientProfile clientProfile) {
-    if (connection == null) {
-      try {
+  private <T> T callNetwork(
+      ClientProfile clientProfile, Function<PrincipalClient, CompletableFuture<T>> call) {
+    try {
+      if (connection == null) {
         connection = new ProfileConnection(clientProfile, ClientSettings.DEFAULT, timeout);
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
       }
+      return connection.awaitInAnyRole(call);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
-    return connection.getReader();
   }
 
   @Override
