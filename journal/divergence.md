@@ -30,3 +30,9 @@ The simulator's checker stopped a run at the first wrong root, so no test asked 
 
 The reference now comes from library calls, without a loop. No other loop in the project rotates by its counter. No JDK 25 newer than 25.0.3
 was available to test, so it is not known whether a later update has the fault.
+
+## On real processes
+
+`workloads/faults/corrupted-memory.toml`: 12 replicas and their clients on 4 cores of a busy machine, at 3,000 transfers/s, one run. All four corruptions
+were repaired by executing again. In the three whose times were read, the replica voted again 1.0 to 1.8 s after its dispute. No transfer was refused, and the
+checker found no violation. Before the dispute, a client rejected a proof of the replica with the corrupted frontier.

@@ -4,6 +4,14 @@
 
 java_home=$(source "$distribution/bin/find-jdk")
 
+# A version that is unpacked over another leaves both on the class path, in no defined order.
+cli_jars=("$distribution"/lib/kestrel-cli-*.jar)
+if ((${#cli_jars[@]} > 1)); then
+  echo "error: $distribution/lib has ${cli_jars[*]##*/}, expected one version;" \
+    "unpack the distribution into an empty directory" >&2
+  exit 2
+fi
+
 # A cache is valid for one JDK build and one class path. JDK 25.0.3 does not check the jars itself
 # (JDK-8377932), and would run the cached classes of the previous version.
 checksum=$(cksum "$java_home/release" "$distribution"/lib/*.jar | cksum)

@@ -2,6 +2,7 @@ package io.kestrel.cli.client;
 
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ final class ReceiptFileOption {
   void writeReceipt(ProfileConnection connection, TransferReceipt receipt) throws IOException {
     if (file != null) {
       AccountReader reader = connection.getReader();
-      Files.write(
+      PrivateFiles.writeFile(
           file,
           connection
               .await(

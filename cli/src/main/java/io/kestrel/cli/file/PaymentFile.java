@@ -1,14 +1,18 @@
 package io.kestrel.cli.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.client.BankClient;
+import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.server.config.InputException;
+import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -132,7 +136,9 @@ public final class PaymentFile implements Closeable {
     SubmissionSummary summary = new SubmissionSummary(submission.getInitialLedgerSize());
     // The result file appears whole or not at all, so a crash cannot leave one that looks complete.
     Path partialFile = Path.of(resultFile + ".partial");
-    Writer text = Files.newBufferedWriter(partialFile);
+    Writer text =
+        new BufferedWriter(
+            new OutputStreamWriter(PrivateFiles.createOrTruncate(partialFile), UTF_8.newEncoder()));
     Path writtenFile = resultFile;
     try {
       try (text;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class ReceiptDirectory {
     try {
       lastFile = exportReceipt(receipt);
       String fileName = receipt.getPosition() + ".receipt";
-      Files.write(directory.resolve(fileName), lastFile.toBytes());
+      PrivateFiles.writeFile(directory.resolve(fileName), lastFile.toBytes());
       return fileName;
     } catch (IOException | CompletionException exception) {
       failure = String.valueOf(requireNonNullElse(exception.getCause(), exception).getMessage());

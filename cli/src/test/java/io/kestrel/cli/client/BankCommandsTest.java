@@ -8,6 +8,7 @@ import io.kestrel.cli.KestrelProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.UUID;
@@ -43,6 +44,8 @@ class BankCommandsTest {
     CommandResult submitted = submit(1, 200, "12.50", "--id", id, "--receipt-file", receipt);
 
     assertThat(submitted.exitCode()).isZero();
+    assertThat(Files.getPosixFilePermissions(receipt))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(submitted.output()).contains("12.50 EUR from account 100 to 200, result ok");
     assertThat(submit(1, 200, "12.5", "--id", id)).isEqualTo(submitted);
     assertThat(network.runAsBank(1, "transfer", "get", "--id", id).output())

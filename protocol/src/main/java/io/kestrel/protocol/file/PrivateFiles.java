@@ -26,4 +26,16 @@ public final class PrivateFiles {
         Files.newByteChannel(
             file, EnumSet.of(StandardOpenOption.WRITE, options), FILE_PERMISSIONS));
   }
+
+  /** Creates {@code file} with mode 0600, or empties it and keeps the mode that its owner chose. */
+  public static OutputStream createOrTruncate(Path file) throws IOException {
+    return openOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING);
+  }
+
+  /** Writes a whole file, which {@link #createOrTruncate} opens. */
+  public static void writeFile(Path file, byte[] content) throws IOException {
+    try (OutputStream output = createOrTruncate(file)) {
+      output.write(content);
+    }
+  }
 }

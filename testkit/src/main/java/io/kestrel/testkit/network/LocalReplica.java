@@ -117,9 +117,11 @@ public final class LocalReplica {
         : CompletableFuture.completedFuture(null);
   }
 
-  /** The result completes when the running process has corrupted its own memory. */
+  /** The result completes when the running process, if any, has corrupted its own memory. */
   public synchronized CompletableFuture<?> corruptState(StateCorruption corruption) {
-    return Objects.requireNonNull(current).corruptState(corruption);
+    return current == null
+        ? CompletableFuture.completedFuture(null)
+        : current.corruptState(corruption);
   }
 
   /** Copies the disk as it is now, for a later restart with {@link Disk#OLD}. */

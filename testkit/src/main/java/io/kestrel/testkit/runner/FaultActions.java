@@ -1,5 +1,6 @@
 package io.kestrel.testkit.runner;
 
+import io.kestrel.testkit.fixture.StateCorruption;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.ReplicaPlan;
@@ -44,6 +45,10 @@ final class FaultActions {
       case Action.Kill(Action.Disk disk) -> killReplicas(replicas, disk, endSeconds);
       case Action.Pause _ -> suspendReplicas(replicas, endSeconds);
       case Action.Slow(double cpuShare) -> slowReplicas(replicas, cpuShare, endSeconds);
+      case Action.Corrupt(StateCorruption corruption) -> {
+        replicas.forEach(replica -> replica.corruptState(corruption).join());
+        clock.sleepUntil(endSeconds);
+      }
       default -> clock.sleepUntil(endSeconds);
     }
     tracker.changeState(

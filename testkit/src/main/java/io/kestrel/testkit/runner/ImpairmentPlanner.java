@@ -78,7 +78,12 @@ final class ImpairmentPlanner {
         case Action.Clock(double offsetSeconds) ->
             clockOffsetMillis += Math.round(offsetSeconds * 1000);
         case Action.Lie(Action.Behavior behavior) -> behaviors.add(behavior);
-        case Action.Kill _, Action.Pause _, Action.Slow _, Action.Leave _, Action.Replace _ -> {}
+        case Action.Kill _,
+            Action.Pause _,
+            Action.Slow _,
+            Action.Corrupt _,
+            Action.Leave _,
+            Action.Replace _ -> {}
       }
     }
     LinkConditions links =

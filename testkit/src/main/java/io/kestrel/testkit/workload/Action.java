@@ -1,5 +1,6 @@
 package io.kestrel.testkit.workload;
 
+import io.kestrel.testkit.fixture.StateCorruption;
 import java.util.List;
 
 /** What an event does. {@code docs/workloads.md} describes each action. */
@@ -46,6 +47,9 @@ public sealed interface Action {
 
   /** A step of the wall clock. */
   record Clock(double offsetSeconds) implements Effect {}
+
+  /** A fault of memory, which the replica must repair by itself. */
+  record Corrupt(StateCorruption corruption) implements Effect {}
 
   /** Operators remove the voter. */
   record Leave() implements Effect {}

@@ -7,6 +7,7 @@ import static io.kestrel.testkit.workload.WorkloadParser.MIN_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.server.config.TomlValue;
+import io.kestrel.testkit.fixture.StateCorruption;
 import io.kestrel.testkit.workload.Action.Disk;
 import io.kestrel.testkit.workload.Action.Effect;
 import io.kestrel.testkit.workload.Action.OnReplicas;
@@ -110,6 +111,10 @@ final class EventParser {
                     .getChild("offset_s")
                     .getNumber(-MAX_CLOCK_OFFSET_SECONDS, MAX_CLOCK_OFFSET_SECONDS)),
         "offset_s");
+    defineFault(
+        "corrupt",
+        table -> new Action.Corrupt(table.getChild("state").getEnum(StateCorruption.class)),
+        "state");
     defineAction(
         "partition", List.of("sides", "one_way", "duration_s", "every_s"), this::parsePartition);
   }
