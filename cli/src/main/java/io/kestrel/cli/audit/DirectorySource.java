@@ -20,15 +20,22 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
     return genesis;
   }
 
-  /** The entries are durable before their snapshot is, so fewer or other entries are damage. */
   @Override
   public List<TreeHead> listCheckpoints() {
+    return List.of();
+  }
+
+  /**
+   * Returns the newest snapshot's head, if any. Its entries were durable before the snapshot was.
+   */
+  List<TreeHead> listSnapshotHeads() {
     Backup newest = Backup.find(dataDirectory);
     return newest == null ? List.of() : List.of(newest.getSnapshot().frontier().getTreeHead());
   }
 
   @Override
   public void readEntries(LedgerAuditor auditor, ProgressBar progress) {
+    listSnapshotHeads().forEach(auditor::expectPrefix);
     long estimatedCount = FileStorage.estimateEntryCount(dataDirectory);
     SegmentScanner.EntryVisitor visitor =
         new SegmentScanner.EntryVisitor() {

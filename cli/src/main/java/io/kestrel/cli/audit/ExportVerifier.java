@@ -24,7 +24,7 @@ final class ExportVerifier implements SegmentScanner.EntryVisitor {
 
   private ExportVerifier(DirectorySource source, SegmentScanner.EntryVisitor output) {
     this.genesis = source.genesis();
-    this.snapshotHeads = source.listCheckpoints();
+    this.snapshotHeads = source.listSnapshotHeads();
     this.output = output;
   }
 

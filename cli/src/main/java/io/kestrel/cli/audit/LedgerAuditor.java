@@ -73,6 +73,13 @@ final class LedgerAuditor implements AutoCloseable {
     this.duplicateFinder = new DuplicateFinder(temporaryDirectory, BUFFERED_IDS_PER_PARTITION);
   }
 
+  /**
+   * Requires a prefix that nobody certified, so the report does not count it. Precedes all entries.
+   */
+  void expectPrefix(TreeHead head) {
+    rootChecker.addCheckpoint(head);
+  }
+
   /** Audits the next entry, or throws {@link AuditFailure} for it or an earlier one. */
   void addEntry(byte[] bytes) {
     Entry entry;

@@ -21,6 +21,11 @@ final class RootChecker {
     compareCheckpoints();
   }
 
+  void addCheckpoint(TreeHead checkpoint) {
+    unchecked.add(checkpoint);
+    compareCheckpoints();
+  }
+
   void addEntries(List<byte[]> entries) {
     for (byte[] entry : entries) {
       frontier.append(entry);

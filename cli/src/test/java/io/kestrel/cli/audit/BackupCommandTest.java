@@ -177,7 +177,7 @@ class BackupCommandTest {
   }
 
   @Test
-  void exportDetectsMissingLastFile(@TempDir Path copy) throws IOException {
+  void exportAndAuditDetectMissingFiles(@TempDir Path copy) throws IOException {
     PathUtils.copyDirectory(backup, copy);
     Files.delete(findFile(copy, ".partial"));
 
@@ -194,6 +194,14 @@ class BackupCommandTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("expected at least the snapshot's size");
+
+    // The segment may end inside a request. Without it, only the snapshot shows the loss.
+    Files.delete(findFile(copy, ".segment"));
+    assertThat(
+            CommandResult.runCommand(
+                    "audit", "--data-directory", copy, "--genesis", network.getGenesisFile())
+                .output())
+        .contains("the ledger ends here");
   }
 
   @Test
