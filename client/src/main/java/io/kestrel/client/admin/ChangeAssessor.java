@@ -83,7 +83,9 @@ final class ChangeAssessor {
       return new ChangeProgress(State.COMPLETED, name + " has left and can be switched off.");
     }
     return retiring.get().getResponsive()
-        ? new ChangeProgress(State.WAITING, name + " no longer votes, and is erasing its keys.")
+        ? new ChangeProgress(
+            State.WAITING,
+            name + " no longer votes, and is erasing its keys and handing over its history.")
         : new ChangeProgress(
             State.COMPLETED,
             name + " has left, but does not respond and may still hold keys: wipe its disk.");

@@ -37,7 +37,7 @@ public final class ChainStore {
 
   /** In the log, stands for the certificate of a proposal that a snapshot has proved. */
   private static final Certificate NO_CERTIFICATE =
-      new Certificate(Long.MAX_VALUE, new SignatureSet(List.of()));
+      new Certificate(Integer.MAX_VALUE, new SignatureSet(List.of()));
 
   private final NavigableMap<Integer, Chain> chains = new TreeMap<>();
 

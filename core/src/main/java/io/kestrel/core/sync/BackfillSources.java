@@ -76,7 +76,7 @@ final class BackfillSources {
     return peers.selectPeer(
         List.of(
             localPeers.stream().filter(peer -> !peer.equals(leader)).toList(),
-            localPeers,
+            localPeers.stream().filter(peer -> peer.equals(leader)).toList(),
             remoteVoters));
   }
 

@@ -57,6 +57,10 @@ final class PeerSelector {
     int inFlightCount;
     int windowSize = 1;
     long timeoutNanos = MIN_TIMEOUT_NANOS;
+
+    /** A peer that has not responded by then may be dead, and gets the minimum timeout. */
+    long timeoutExpiryNanos;
+
     long backoffNanos = MIN_BACKOFF_NANOS;
     long excludedUntilNanos = Long.MIN_VALUE;
     long nextMeasurementNanos = Long.MIN_VALUE;
@@ -86,11 +90,12 @@ final class PeerSelector {
    * peers are then measured periodically, and used if they are clearly faster.
    */
   @Nullable PublicKey selectPeer(List<List<PublicKey>> peersByPriority) {
-    List<PublicKey> candidates = new ArrayList<>();
+    List<List<PublicKey>> candidatesByPriority = new ArrayList<>();
     double bestRate = 0;
     for (int index = 0;
         index < peersByPriority.size() && bestRate < SUFFICIENT_BYTES_PER_SECOND;
         index++) {
+      List<PublicKey> candidates = new ArrayList<>();
       double requiredRate = RATE_FACTOR * bestRate;
       for (PublicKey peer : listActivePeers(peersByPriority.get(index))) {
         PeerState state = getState(peer);
@@ -102,10 +107,17 @@ final class PeerSelector {
           bestRate = Math.max(bestRate, rate);
         }
       }
+      if (!candidates.isEmpty()) {
+        candidates.sort(Comparator.comparingLong(peer -> getState(peer).lastRequestIndex));
+        candidatesByPriority.add(candidates);
+      }
     }
-    return candidates.stream()
+    // The lists alternate, so that a long list of dead peers does not delay a short one.
+    return candidatesByPriority.stream()
+        .sorted(Comparator.comparingLong(peers -> getState(peers.getLast()).lastRequestIndex))
+        .flatMap(List::stream)
         .filter(peer -> getState(peer).inFlightCount < getState(peer).windowSize)
-        .min(Comparator.comparingLong(peer -> getState(peer).lastRequestIndex))
+        .findFirst()
         .orElse(null);
   }
 
@@ -122,6 +134,9 @@ final class PeerSelector {
     state.lastRequestIndex = ++requestCount;
     long startNanos = scheduler.getMonotonicNanos();
     state.nextMeasurementNanos = startNanos + MEASUREMENT_INTERVAL_NANOS;
+    if (startNanos > state.timeoutExpiryNanos) {
+      state.timeoutNanos = MIN_TIMEOUT_NANOS;
+    }
     client.sendRequest(
         peer,
         Topic.BULK_SYNC,
@@ -142,7 +157,7 @@ final class PeerSelector {
           }
           onOutcome.accept(outcome);
         },
-        responseTimeNanos -> recordLateResponse(state, responseTimeNanos));
+        responseTimeNanos -> extendTimeout(state, responseTimeNanos));
   }
 
   private List<PublicKey> listActivePeers(List<PublicKey> peers) {
@@ -164,13 +179,17 @@ final class PeerSelector {
     } else {
       state.windowSize = 1;
       excludePeer(state, responseTimeNanos);
+      extendTimeout(state, responseTimeNanos);
     }
     excludeIfSlow(state, responseTimeNanos);
   }
 
-  private void recordLateResponse(PeerState state, long responseTimeNanos) {
+  private void extendTimeout(PeerState state, long responseTimeNanos) {
     if (!hasFasterAlternative(state)) {
       state.timeoutNanos = Math.clamp(2 * responseTimeNanos, state.timeoutNanos, MAX_TIMEOUT_NANOS);
+      state.timeoutExpiryNanos =
+          Math.max(state.excludedUntilNanos, scheduler.getMonotonicNanos())
+              + MEASUREMENT_INTERVAL_NANOS;
     }
   }
 

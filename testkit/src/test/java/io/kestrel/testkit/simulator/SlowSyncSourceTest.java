@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One voter serves valid snapshot chunks or configuration proofs, late or one at a time. */
 class SlowSyncSourceTest extends MembershipScenario {
@@ -28,7 +30,9 @@ class SlowSyncSourceTest extends MembershipScenario {
             .getOperator()
             .submit(
                 Scope.NETWORK,
-                List.of(new RegistryOperation.OpenAccounts(0, 1_000, 65_000, "EUR", 0))),
+                List.of(
+                    new RegistryOperation.OpenAccounts(
+                        0, 1_000, RegistryOperation.OpenAccounts.MAX_ACCOUNT_COUNT, "EUR", 0))),
         TIMEOUT);
     simulation.runFor(LONG_OUTAGE);
     delayResponses(region.getFirst(), SyncResponse.Chunk.class, UnaryOperator.identity());
@@ -64,6 +68,21 @@ class SlowSyncSourceTest extends MembershipScenario {
     waitUntilComplete(region.getLast());
 
     assertThat(slowResponseCount).isBetween(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 25})
+  void backfillFinishesWhenEverySourceIsSlowerThanTheFirstTimeout(int delaySeconds) {
+    startNetwork(13, 10, 4);
+    simulation.getBanks().stopTraffic();
+    var _ =
+        simulation.getBackfillFaults().delayResponses(_ -> true, Duration.ofSeconds(delaySeconds));
+
+    SimulatedReplica joiner = addMember(SAO_PAULO);
+    waitUntilVoting(joiner);
+    waitUntilComplete(joiner);
+
+    assertThat(getEventCount("sync_request_timeout")).isPositive();
   }
 
   /**
