@@ -95,3 +95,5 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A replica that distrusts its own state](divergence.md)
 - [Labels on data directories](data-labels.md)
 - [Accidents of the host](host-accidents.md)
+- [Saved data across jumps to snapshots](saved-data.md)
+- [Judging the sources of a state transfer](sync-sources.md)

@@ -75,6 +75,7 @@ class SlowSyncSourceTest extends MembershipScenario {
   void backfillFinishesWhenEverySourceIsSlowerThanTheFirstTimeout(int delaySeconds) {
     startNetwork(13, 10, 4);
     simulation.getBanks().stopTraffic();
+    simulation.runFor(LONG_OUTAGE);
     var _ =
         simulation.getBackfillFaults().delayResponses(_ -> true, Duration.ofSeconds(delaySeconds));
 
