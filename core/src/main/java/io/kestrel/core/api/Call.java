@@ -9,13 +9,17 @@ import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.receipt.FrameBytes;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One client frame, from its arrival to its single answer. */
 final class Call {
   private final ClientFrame frame;
   private final Outbox outbox;
   private Runnable onFinished = () -> {};
+  private @Nullable ReadQuota quota;
   private boolean finished;
 
   Call(ClientFrame frame, Outbox outbox) {
@@ -44,6 +48,19 @@ final class Call {
 
   ClientFrame getFrame() {
     return frame;
+  }
+
+  ReadQuota getQuota() {
+    return Objects.requireNonNull(quota, "the call was not admitted as a read");
+  }
+
+  void setQuota(ReadQuota quota) {
+    this.quota = quota;
+  }
+
+  /** Runs {@code work} on a worker, in the turn of the call's quota. */
+  void submitTask(Supplier<WorkerQueue.Result> work) {
+    getQuota().workerQueue.addTask(outbox, work);
   }
 
   void setOnFinished(Runnable onFinished) {

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 record CallRouter(
     ExecutedState state,
     Ledger ledger,
+    ReadAdmission admission,
     ReadSteps steps,
     Submissions submissions,
     Feeds feeds,
@@ -51,7 +52,8 @@ record CallRouter(
       case SUBMIT -> submissions.submit(session, frame);
       case SUBSCRIBE -> {
         int bankId = frame.getSubscribe().getBankId();
-        steps.admitRead(session.getPermissions().requireBankReader(bankId));
+        admission.admitRead(call, session.getPermissions());
+        session.getPermissions().requireBankReader(bankId);
         feeds.subscribe(session, frame.getCallId(), bankId);
       }
       case UNSUBSCRIBE -> {
@@ -67,6 +69,7 @@ record CallRouter(
       case FIND_TRANSFERS -> queueRead(session, call, transfers::findTransfers);
       case GET_ENTRIES -> queueRead(session, call, entries::getEntries);
       case GET_BALANCE -> queueRead(session, call, statements::getBalance);
+      case GET_BALANCES -> queueRead(session, call, statements::getBalances);
       case GET_LINKED_ENTRIES -> queueRead(session, call, entries::getLinkedEntries);
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);
       case SUBMIT_COMMAND -> queueRead(session, call, commands::submitCommand);
@@ -92,14 +95,16 @@ record CallRouter(
 
   /** A read is authorized once the replica has reached the state that the client has seen. */
   private void queueRead(ClientSession session, Call call, BiConsumer<Call, Permissions> read) {
-    session.getPermissions().requireAuthenticated();
+    admission.admitRead(call, session.getPermissions());
     ClientFrame frame = call.getFrame();
     long minSize =
         Math.max(
-            Call.requireNonNegative("min_size", frame.getMinSize()),
+            Math.max(
+                Call.requireNonNegative("min_size", frame.getMinSize()),
+                Call.requireNonNegative("checkpoint_size", frame.getCheckpointSize())),
             Call.requireNonNegative("consistency_size", frame.getConsistencySize()));
     long minEpoch = Call.requireNonNegative("min_epoch", frame.getMinEpoch());
-    session.reads.add(
+    session.reads.addRead(
         call,
         () ->
             steps.awaitExecution(

@@ -80,6 +80,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
         new CallRouter(
             state,
             ledger,
+            new ReadAdmission(ledger, scheduler),
             steps,
             new Submissions(state, ledger, backend.requests(), certifier, environment),
             new Feeds(ledger, store),
@@ -181,6 +182,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     certifier.onTick();
     router.progress().onTick();
     router.submissions().failExpired(executedTimeMillis);
+    router.submissions().failBarred();
     router.feeds().maintain();
     sessions.onTick(updateWriteRefusal());
   }

@@ -1,10 +1,13 @@
 package io.kestrel.core.api;
 
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 
 /** The state of one client stream. {@link CallRouter} gives its frames their meaning. */
@@ -40,9 +43,54 @@ final class ClientSession {
         entries -> ServerFrame.newBuilder().setReceipts(entries);
     Function<ProvenEntries, ServerFrame.Builder> feedFrame =
         entries -> ServerFrame.newBuilder().setFeed(entries);
-    this.newReceipts = new ProofQueue(outbox, receiptFrame, certifier, store, environment);
-    this.earlierReceipts = new ProofQueue(outbox, receiptFrame, certifier, store, environment);
-    this.feed = new ProofQueue(outbox, feedFrame, certifier, store, environment);
+    ProofQueue.Context context =
+        new ProofQueue.Context(outbox, certifier, store, environment.scheduler());
+    ProofQueue.Prover receiptProver =
+        (isRecent, work) -> {
+          // Recent entries are in memory, and a hand-off would cost more than their proofs.
+          if (isRecent) {
+            work.get().delivery().run();
+          } else {
+            environment
+                .workers()
+                .submit(Workers.Pool.READS, work, result -> result.delivery().run());
+          }
+        };
+    this.newReceipts = new ProofQueue(context, receiptFrame, receiptProver);
+    // A client can ask for these any number of times, so they take its holder's turns at a worker.
+    ProofQueue.Prover chargedProver =
+        (isRecent, work) -> {
+          Principal holder = credentials.findHolder();
+          if (holder == null) {
+            receiptProver.runStep(isRecent, work);
+          } else {
+            holder.pushes.addTask(outbox, work);
+          }
+        };
+    this.earlierReceipts = new ProofQueue(context, receiptFrame, chargedProver);
+    this.feed = new ProofQueue(context, feedFrame, chargedProver);
+  }
+
+  int getUnsentRangeCount() {
+    return newReceipts.getRangeCount() + earlierReceipts.getRangeCount() + feed.getRangeCount();
+  }
+
+  String getHolderName() {
+    Principal holder = credentials.findHolder();
+    return holder == null ? HolderTable.ANONYMOUS : holder.getName();
+  }
+
+  /** Ends the reads of principals that the session no longer has. */
+  void failOrphanedReads() {
+    Set<ReadQuota> quotas = new HashSet<>();
+    for (Principal principal : getPermissions().principals()) {
+      quotas.add(principal.ownReads);
+      quotas.add(principal.sharedReads);
+    }
+    reads.failReads(
+        quota -> !quotas.contains(quota),
+        Failures.create(
+            ErrorCode.UNAUTHENTICATED, "the key that this read was charged to is revoked"));
   }
 
   Permissions getPermissions() {
@@ -65,7 +113,7 @@ final class ClientSession {
 
   /** Applies the timeouts to the ticks that have elapsed, and starts the next interval. */
   void startInterval(int tickCount) {
-    outbox.onTicks(elapsedTicks);
+    outbox.onTicks(elapsedTicks, credentials::hasActivePrincipal);
     resumeQueues();
     unauthenticatedTicks = credentials.isEmpty() ? unauthenticatedTicks + elapsedTicks : 0;
     elapsedTicks = 0;

@@ -27,7 +27,7 @@ final class ConfigurationReads {
   }
 
   void getConfigurationProofs(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireAny(call));
+    permissions.requireAuthenticated();
     GetConfigurationProofs read = call.getFrame().getGetConfigurationProofs();
     long firstEpoch = Call.requireNonNegative("first_epoch", read.getFirstEpoch());
     Configuration executed =

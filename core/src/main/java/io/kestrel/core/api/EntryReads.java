@@ -37,12 +37,12 @@ final class EntryReads {
   }
 
   void getCheckpoint(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireAny(call));
+    permissions.requireAuthenticated();
     steps.replyWithPage(call, _ -> {});
   }
 
   void getEntries(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireAny(call));
+    permissions.requireAuthenticated();
     GetEntries read = call.getFrame().getGetEntries();
     long start = requirePosition("first_position", read.getFirstPosition());
     long count = Integer.toUnsignedLong(read.getCount());
@@ -64,7 +64,7 @@ final class EntryReads {
   }
 
   void getTopologyProof(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireAny(call));
+    permissions.requireAuthenticated();
     int firstEpoch = call.getFrame().getGetTopologyProof().getFirstNetworkEpoch();
     long[] positions =
         ledger.getNetworkEpochs().stream()
@@ -123,7 +123,7 @@ final class EntryReads {
   }
 
   private void admitFeedRead(int bankId, Permissions permissions) {
-    steps.admitRead(permissions.requireBankReader(bankId));
+    permissions.requireBankReader(bankId);
     var _ = LedgerLookups.requireBank(ledger, bankId);
   }
 
@@ -141,7 +141,7 @@ final class EntryReads {
 
   private LinkedEntryList selectStatement(long accountId, Permissions permissions) {
     Account account = LedgerLookups.requireAccount(ledger, accountId);
-    steps.admitRead(permissions.requireBankReader(account.bankId()));
+    permissions.requireBankReader(account.bankId());
     return new LinkedEntryList(
         account.lastPosition(),
         (position, entry) -> {
@@ -166,7 +166,7 @@ final class EntryReads {
 
   /** The list of an added cluster ends at the topology entry that began its first epoch. */
   private LinkedEntryList selectEpochs(int clusterId, Permissions permissions) {
-    steps.admitRead(permissions.requireOperatorOrAuditor());
+    permissions.requireOperatorOrAuditor();
     return new LinkedEntryList(
         LedgerLookups.requireCluster(ledger, clusterId).getEpochStartPosition(),
         (position, entry) ->

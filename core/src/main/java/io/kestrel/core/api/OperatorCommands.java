@@ -49,7 +49,6 @@ final class OperatorCommands {
 
   void submitCommand(Call call, Permissions permissions) {
     Principal operator = permissions.requireOperator();
-    steps.admitRead(operator);
     SubmitCommand submit = call.getFrame().getSubmitCommand();
     SignedCommand signed = parseCommand(submit.getCommand());
     Command command = signed.command();

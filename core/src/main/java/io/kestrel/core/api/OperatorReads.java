@@ -55,7 +55,7 @@ final class OperatorReads {
   }
 
   void getOperatorStatus(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireOperatorOrAuditor());
+    permissions.requireOperatorOrAuditor();
     ClusterState cluster = ledger.findCluster(state.getClusterId());
     MemberState self = cluster == null ? null : cluster.findMember(directory.getIdentityKey());
     OperatorStatus.Builder status =
@@ -71,7 +71,7 @@ final class OperatorReads {
   }
 
   void getMembership(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireOperatorOrAuditor());
+    permissions.requireOperatorOrAuditor();
     OperatorState networkOperators =
         Objects.requireNonNull(ledger.findOperatorState(Scope.NETWORK));
     Membership.Builder membership =

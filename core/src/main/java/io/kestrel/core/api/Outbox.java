@@ -5,7 +5,10 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /** The sending side of one session, and the owner of its closed state. */
 final class Outbox {
@@ -14,9 +17,14 @@ final class Outbox {
 
   static final int MAX_UNWRITABLE_TICKS = 120;
 
+  /** The limit of a session whose principals are all suspended or revoked, or that has none. */
+  static final int MAX_INACTIVE_UNWRITABLE_TICKS = 12;
+
   private final FrameSink sink;
   private final Diagnostics diagnostics;
   private final Queue<ServerFrame> deferredFrames = new ArrayDeque<>(1);
+  private final List<Runnable> writableListeners = new ArrayList<>(0);
+  private int failureCount;
   private int unreadFrameCount;
   private int unwritableTicks;
   private boolean closed;
@@ -55,17 +63,40 @@ final class Outbox {
   }
 
   void sendFailure(long callId, Failure failure) {
+    if (closed) {
+      return;
+    }
+    failureCount++;
     diagnostics.countEvent("call_failed");
     send(ServerFrame.newBuilder().setCallId(callId).setFailure(failure));
   }
 
-  void onWritable() {
-    unwritableTicks = 0;
+  /** Returns how many calls have failed since the last call of this method. */
+  int takeFailureCount() {
+    int count = failureCount;
+    failureCount = 0;
+    return count;
   }
 
-  void onTicks(int tickCount) {
+  /** Runs {@code listener} once the backlog is read, and never if the session closes first. */
+  void awaitWritable(Runnable listener) {
+    if (!closed) {
+      writableListeners.add(listener);
+    }
+  }
+
+  void onWritable() {
+    unwritableTicks = 0;
+    List<Runnable> listeners = List.copyOf(writableListeners);
+    writableListeners.clear();
+    listeners.forEach(Runnable::run);
+  }
+
+  void onTicks(int tickCount, BooleanSupplier hasActivePrincipal) {
     unwritableTicks = sink.isWritable() ? 0 : unwritableTicks + tickCount;
-    if (unwritableTicks > MAX_UNWRITABLE_TICKS) {
+    if (unwritableTicks > MAX_UNWRITABLE_TICKS
+        || (unwritableTicks > MAX_INACTIVE_UNWRITABLE_TICKS
+            && !hasActivePrincipal.getAsBoolean())) {
       closeSlowConsumer();
     }
   }

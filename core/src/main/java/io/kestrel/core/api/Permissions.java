@@ -57,19 +57,25 @@ record Permissions(
     return auditor != null || banks.containsKey(bankId);
   }
 
-  Principal requireBankReader(int bankId) {
-    Principal reader = banks.getOrDefault(bankId, auditor);
-    // An account's owner is not public, so the message does not name the bank.
-    return reader != null ? reader : throwDenied("the bank that owns this data, or an auditor");
+  @Nullable Principal findBankReader(int bankId) {
+    return banks.getOrDefault(bankId, auditor);
+  }
+
+  void requireBankReader(int bankId) {
+    if (!mayReadBank(bankId)) {
+      // An account's owner is not public, so the message does not name the bank.
+      throwDenied("the bank that owns this data, or an auditor");
+    }
   }
 
   Principal requireOperator() {
     return operator != null ? operator : throwDenied("an operator");
   }
 
-  Principal requireOperatorOrAuditor() {
-    Principal reader = operator != null ? operator : auditor;
-    return reader != null ? reader : throwDenied("an operator or an auditor");
+  void requireOperatorOrAuditor() {
+    if (operator == null && auditor == null) {
+      throwDenied("an operator or an auditor");
+    }
   }
 
   /** A bank sees what it submitted or was paid; an operator, every entry but transfers. */

@@ -1,8 +1,10 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.function.Supplier;
 
 /** A bank, an auditor or an operator, with its use of this replica across all its sessions. */
 final class Principal {
@@ -17,16 +19,55 @@ final class Principal {
   /** Stands for the work that a small command can cause, such as opening many accounts. */
   private static final int DRY_RUN_OVERHEAD_BYTES = 4 << 10;
 
+  private static final int MAX_SHARED_READS_PER_SECOND = 1_000;
+
+  /** Sending costs the replica thread about 2 ns per byte. */
+  private static final int BANK_ANSWER_BYTES_PER_SECOND = 32 << 20;
+
+  /** An auditor reads the whole ledger, and one session may carry the feeds of a region. */
+  private static final int OTHER_ANSWER_BYTES_PER_SECOND = 128 << 20;
+
+  /** The reads of this principal's data. */
+  final ReadQuota ownReads;
+
+  /** The reads that a connection makes for all its principals, some of which its writes need. */
+  final ReadQuota sharedReads;
+
+  /** Proves feeds and the receipts of retries, for the sessions that this principal holds. */
+  final WorkerQueue pushes;
+
+  final TokenBucket wastedCalls;
+
   private final String name;
-  private final TokenBucket reads;
   private final TokenBucket dryRunBytes;
   private final TokenBucket progressCalls;
   private int sessionCount;
   private int waitingTransferCount;
 
-  Principal(String name, Scheduler scheduler) {
-    this.name = name;
-    this.reads = new TokenBucket(scheduler, MAX_READS_PER_SECOND);
+  Principal(Credential credential, Environment environment) {
+    Scheduler scheduler = environment.scheduler();
+    Supplier<WorkerQueue> createQueue =
+        () ->
+            credential instanceof Credential.BankCredential
+                ? new WorkerQueue(1, BANK_ANSWER_BYTES_PER_SECOND, environment)
+                : new WorkerQueue(2, OTHER_ANSWER_BYTES_PER_SECOND, environment);
+    this.name = credential.getPrincipalName();
+    this.ownReads =
+        new ReadQuota(
+            "the reads of " + name,
+            MAX_READS_PER_SECOND,
+            MAX_READS_PER_SECOND,
+            createQueue.get(),
+            scheduler);
+    this.sharedReads =
+        new ReadQuota(
+            "the shared reads of " + name,
+            MAX_SHARED_READS_PER_SECOND,
+            MAX_READS_PER_SECOND,
+            createQueue.get(),
+            scheduler);
+    this.pushes = new WorkerQueue(1, OTHER_ANSWER_BYTES_PER_SECOND, environment);
+    this.wastedCalls = SessionTable.createWasteBudget(scheduler);
     this.dryRunBytes = new TokenBucket(scheduler, DRY_RUN_BYTES_PER_SECOND);
     this.progressCalls = new TokenBucket(scheduler, MAX_PROGRESS_CALLS_PER_SECOND);
   }
@@ -42,10 +83,8 @@ final class Principal {
     sessionCount--;
   }
 
-  void countRead() {
-    if (!reads.tryAcquire()) {
-      throw createQuotaException("reads per second", MAX_READS_PER_SECOND);
-    }
+  String getName() {
+    return name;
   }
 
   void countDryRun(int commandBytes) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.api.CallRange;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
@@ -28,15 +29,20 @@ final class ProofPage {
   private final NodeCache nodes;
   private final ParentHashCache parents = new ParentHashCache();
   private final long ledgerSize;
-  private final ProvenEntries.Builder page;
+  private final ProvenEntries.Builder page = ProvenEntries.newBuilder();
   private final ByteWriter writer = new ByteWriter(2048);
   private int sizeBytes;
 
   ProofPage(EntryStore store, Certified<Checkpoint> checkpoint) {
+    this(store, checkpoint.statement().size());
+    page.setCheckpoint(FrameBytes.encode(checkpoint));
+  }
+
+  /** Creates a page for a client that holds the checkpoint of {@code ledgerSize}. */
+  ProofPage(EntryStore store, long ledgerSize) {
     this.store = store;
     this.nodes = new NodeCache(store);
-    this.ledgerSize = checkpoint.statement().size();
-    this.page = ProvenEntries.newBuilder().setCheckpoint(FrameBytes.encode(checkpoint));
+    this.ledgerSize = ledgerSize;
   }
 
   /** Returns the entry at {@code position}, or throws {@link CallException} if it is not held. */
@@ -62,11 +68,13 @@ final class ProofPage {
 
   /** Returns 1 to {@code maxCount} entries from {@code start}, which is below the ledger size. */
   List<byte[]> readRange(long start, long maxCount) {
+    requireCovered(start);
     long count = Math.min(Math.min(maxCount, ProvenRange.MAX_ENTRY_COUNT), ledgerSize - start);
     return readEntries(store, start, count, Math.max(1, MAX_PAGE_BYTES - sizeBytes));
   }
 
   void addRange(long callId, long start, List<byte[]> entries) {
+    requireCovered(start);
     MerkleProof proof;
     try {
       proof = MerkleProof.createRangeProof(nodes, start, entries.size(), ledgerSize, parents);
@@ -81,10 +89,13 @@ final class ProofPage {
             .setRange(ByteString.copyFrom(writer.getBuffer(), 0, writer.getSize())));
   }
 
-  /** Proves the entries at ascending {@code positions}, with one range per consecutive run. */
+  /**
+   * Proves the entries at the ascending {@code positions} that the checkpoint covers, with one
+   * range per consecutive run.
+   */
   void addPositions(long callId, long[] positions) {
     int index = 0;
-    while (index < positions.length && !isFull()) {
+    while (index < positions.length && positions[index] < ledgerSize && !isFull()) {
       int runLength = 1;
       while (index + runLength < positions.length
           && positions[index + runLength] == positions[index] + runLength) {
@@ -131,5 +142,13 @@ final class ProofPage {
 
   ProvenEntries build() {
     return page.build();
+  }
+
+  private void requireCovered(long position) {
+    if (position >= ledgerSize) {
+      throw new CallException(
+          ErrorCode.NOT_FOUND,
+          "position=%d, expected below checkpoint_size=%d".formatted(position, ledgerSize));
+    }
   }
 }

@@ -1,26 +1,23 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Executed entries that wait for a certified checkpoint and a writable session. Everything that one
  * checkpoint covers leaves in one frame, in the order added.
- *
- * <p>Recent entries are proved on the replica thread, because they are in memory and a hand-off
- * would cost more than the proofs. Older ones are proved by a worker, a few pages at a time.
  */
 final class ProofQueue {
   static final int MAX_RANGE_COUNT = 131_072;
@@ -29,6 +26,15 @@ final class ProofQueue {
   private static final int MAX_STEP_PAGE_COUNT = 4;
 
   private static final int MAX_STEP_RANGE_COUNT = 2048;
+
+  /** What the queues of one session share. */
+  record Context(
+      Outbox outbox, CheckpointCertifier certifier, EntryStore store, Scheduler scheduler) {}
+
+  /** Chooses the thread of a step, and delivers its result on the replica thread. */
+  interface Prover {
+    void runStep(boolean isRecent, Supplier<WorkerQueue.Result> work);
+  }
 
   private record PendingRange(long callId, long start, long end) {}
 
@@ -39,23 +45,25 @@ final class ProofQueue {
   private final Function<ProvenEntries, ServerFrame.Builder> frameFactory;
   private final CheckpointCertifier certifier;
   private final EntryStore store;
-  private final Environment environment;
+  private final Scheduler scheduler;
+  private final Prover prover;
   private final Deque<PendingRange> ranges = new ArrayDeque<>();
 
   /** Whether a wait, a worker or a scheduled task is going to call {@link #continueDelivery}. */
   private boolean busy;
 
   ProofQueue(
-      Outbox outbox,
-      Function<ProvenEntries, ServerFrame.Builder> frameFactory,
-      CheckpointCertifier certifier,
-      EntryStore store,
-      Environment environment) {
-    this.outbox = outbox;
+      Context context, Function<ProvenEntries, ServerFrame.Builder> frameFactory, Prover prover) {
+    this.outbox = context.outbox();
+    this.certifier = context.certifier();
+    this.store = context.store();
+    this.scheduler = context.scheduler();
     this.frameFactory = frameFactory;
-    this.certifier = certifier;
-    this.store = store;
-    this.environment = environment;
+    this.prover = prover;
+  }
+
+  int getRangeCount() {
+    return ranges.size();
   }
 
   /** Adds an executed position, to be sent after {@link #resume}. Returns false if full. */
@@ -92,16 +100,14 @@ final class ProofQueue {
       covered.add(range);
       recent &= range.start() >= firstRecentPosition;
     }
-    if (recent) {
-      sendPages(checkpoint.statement(), provePages(checkpoint, covered));
-    } else {
-      environment
-          .workers()
-          .submit(
-              Workers.Pool.READS,
-              () -> provePages(checkpoint, covered),
-              pages -> sendPages(checkpoint.statement(), pages));
-    }
+    prover.runStep(
+        recent,
+        () -> {
+          List<ProvenPage> pages = provePages(checkpoint, covered);
+          return new WorkerQueue.Result(
+              pages.stream().mapToInt(page -> page.entries().getSerializedSize()).sum(),
+              () -> sendPages(checkpoint.statement(), pages));
+        });
   }
 
   /** Runs on any thread, and consumes {@code covered}. Only the last page can have a failure. */
@@ -155,7 +161,7 @@ final class ProofQueue {
     }
     if (startsBelow(ranges, checkpoint.size())) {
       // A backlog yields to ordering between steps.
-      var _ = environment.scheduler().schedule(0, this::continueDelivery);
+      var _ = scheduler.schedule(0, this::continueDelivery);
     } else {
       continueDelivery();
     }

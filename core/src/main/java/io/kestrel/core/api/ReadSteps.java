@@ -1,8 +1,7 @@
 package io.kestrel.core.api;
 
+import com.google.protobuf.Message;
 import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.TokenBucket;
-import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
@@ -24,15 +23,10 @@ import java.util.function.Supplier;
 final class ReadSteps {
   static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Keeps the reads of all principals together below a third of the replica thread. */
-  static final int MAX_READS_PER_SECOND = 8_000;
-
   private final ExecutedState state;
   private final CheckpointCertifier certifier;
   private final EntryStore store;
   private final Scheduler scheduler;
-  private final Workers workers;
-  private final TokenBucket reads;
   private final WaitList<ExecutedState> executionWaits = new WaitList<>();
 
   ReadSteps(
@@ -44,19 +38,6 @@ final class ReadSteps {
     this.certifier = certifier;
     this.store = store;
     this.scheduler = environment.scheduler();
-    this.workers = environment.workers();
-    this.reads = new TokenBucket(scheduler, MAX_READS_PER_SECOND);
-  }
-
-  /** Counts a read against the quotas of {@code principal} and of the replica. */
-  void admitRead(Principal principal) {
-    principal.countRead();
-    if (!reads.tryAcquire()) {
-      throw new CallException(
-          ErrorCode.OVERLOADED,
-          "this replica serves its limit of %d reads per second; use another replica"
-              .formatted(MAX_READS_PER_SECOND));
-    }
   }
 
   void onExecutionAdvanced() {
@@ -102,9 +83,15 @@ final class ReadSteps {
 
   /**
    * Has a worker fill a page under a checkpoint that covers all that has executed, so that every
-   * position that the caller took from the ledger's state can be proved.
+   * position that the caller took from the ledger's state can be proved. A call that names a
+   * checkpoint gets its proofs under that one instead.
    */
   void provePage(Call call, Consumer<ProofPage> fillPage, Consumer<ProvenEntries> onProved) {
+    long knownSize = call.getFrame().getCheckpointSize();
+    if (knownSize > 0) {
+      runOnWorker(call, () -> buildPage(new ProofPage(store, knownSize), fillPage, 0), onProved);
+      return;
+    }
     var _ = state.requireConfiguration();
     long size = state.getSize();
     long consistencySize = call.getFrame().getConsistencySize();
@@ -120,7 +107,7 @@ final class ReadSteps {
         checkpoint ->
             runOnWorker(
                 call,
-                () -> buildPage(checkpoint, fillPage, consistencySize),
+                () -> buildPage(new ProofPage(store, checkpoint), fillPage, consistencySize),
                 entries -> {
                   if (certifier.isCurrentEpoch(checkpoint.statement().epoch())) {
                     onProved.accept(entries);
@@ -137,22 +124,21 @@ final class ReadSteps {
 
   /** Runs {@code task}, which may throw {@link CallException}, on a worker. */
   <T> void runOnWorker(Call call, Supplier<T> task, Consumer<T> onResult) {
-    workers.<Runnable>submit(
-        Workers.Pool.READS,
+    call.submitTask(
         () -> {
           try {
             T result = task.get();
-            return () -> onResult.accept(result);
+            return new WorkerQueue.Result(
+                result instanceof Message answer ? answer.getSerializedSize() : 0,
+                () -> call.runStep(() -> onResult.accept(result)));
           } catch (CallException exception) {
-            return () -> call.fail(exception.getFailure());
+            return new WorkerQueue.Result(0, () -> call.fail(exception.getFailure()));
           }
-        },
-        call::runStep);
+        });
   }
 
-  private ProvenEntries buildPage(
-      Certified<Checkpoint> checkpoint, Consumer<ProofPage> fillPage, long consistencySize) {
-    ProofPage page = new ProofPage(store, checkpoint);
+  private static ProvenEntries buildPage(
+      ProofPage page, Consumer<ProofPage> fillPage, long consistencySize) {
     fillPage.accept(page);
     if (consistencySize > 0) {
       page.addConsistencyProof(consistencySize);

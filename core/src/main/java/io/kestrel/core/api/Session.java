@@ -7,8 +7,11 @@ public interface Session {
   /** Handles one call. Invalid input is answered with a failure and never throws. */
   void onFrame(ClientFrame frame);
 
-  /** Returns whether the session has a valid principal. */
-  boolean isAuthenticated();
+  /** Returns whom the stream's resources are charged to, or {@link HolderTable#ANONYMOUS}. */
+  String getHolderName();
+
+  /** Returns for how long the transport must read no call, because too many were wasted. */
+  long getPauseNanos();
 
   /** Reports that {@link FrameSink#isWritable} has turned true. */
   void onWritable();

@@ -27,7 +27,7 @@ final class SessionCredentials {
   private final SigningContext signing;
   private final SessionChallenge challenge;
   private final Ledger ledger;
-  private final Function<String, Principal> principalByName;
+  private final Function<Credential, Principal> getPrincipal;
   private final Map<Credential, Principal> credentials = new LinkedHashMap<>();
   private @Nullable Permissions permissions;
   private int invalidSignatureCount;
@@ -36,11 +36,11 @@ final class SessionCredentials {
       SigningContext signing,
       SessionChallenge challenge,
       Ledger ledger,
-      Function<String, Principal> principalByName) {
+      Function<Credential, Principal> getPrincipal) {
     this.signing = signing;
     this.challenge = challenge;
     this.ledger = ledger;
-    this.principalByName = principalByName;
+    this.getPrincipal = getPrincipal;
   }
 
   /** Adds the credential of {@code call} and returns it, or throws {@link CallException}. */
@@ -71,7 +71,7 @@ final class SessionCredentials {
               .formatted(key, credential.getPrincipalName()));
     }
     // Only a verified signature may use up the principal's quota.
-    Principal principal = principalByName.apply(credential.getPrincipalName());
+    Principal principal = getPrincipal.apply(credential);
     principal.addSession();
     credentials.put(credential, principal);
     permissions = null;
@@ -80,6 +80,20 @@ final class SessionCredentials {
 
   boolean isEmpty() {
     return credentials.isEmpty();
+  }
+
+  /** Returns the principal that the session's own resources are charged to: its first. */
+  @Nullable Principal findHolder() {
+    return credentials.isEmpty() ? null : credentials.values().iterator().next();
+  }
+
+  /** Returns whether the session has a principal that is not a suspended bank. */
+  boolean hasActivePrincipal() {
+    return credentials.keySet().stream()
+        .anyMatch(
+            credential ->
+                !(credential instanceof Credential.BankCredential bank
+                    && LedgerLookups.requireBank(ledger, bank.bankId()).suspended()));
   }
 
   boolean hasTooManyInvalidSignatures() {
@@ -93,9 +107,11 @@ final class SessionCredentials {
     return permissions;
   }
 
-  /** Drops the credentials that the ledger no longer lists. */
-  void removeRevoked() {
+  /** Drops the credentials that the ledger no longer lists, and returns whether there were any. */
+  boolean removeRevoked() {
+    int previousCount = credentials.size();
     removeIf(this::isRevoked);
+    return credentials.size() < previousCount;
   }
 
   void clear() {

@@ -1,6 +1,7 @@
 package io.kestrel.core.api;
 
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
@@ -11,17 +12,27 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SessionChallenge;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The open sessions of one replica, and the principals that they have authenticated. */
 final class SessionTable {
   static final int PROTOCOL_VERSION = 1;
   static final int MAX_SESSION_COUNT = 20_000;
+
+  /** About 20 MB, over all sessions. */
+  static final int MAX_UNSENT_RANGE_COUNT = 524_288;
+
+  /** Calls that fail or that no quota counts. One costs the replica thread about 5 µs per KiB. */
+  private static final int WASTED_CALLS_PER_SECOND = 5_000;
+
+  private static final long WASTE_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final PublicKey identityKey;
   private final SigningContext signing;
@@ -30,6 +41,8 @@ final class SessionTable {
   private final EntryStore store;
   private final Environment environment;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
+  private final HolderTable<ClientSession> holders = new HolderTable<>();
+  private final TokenBucket anonymousWastedCalls;
   private final StatePusher statePusher;
   private @Nullable String closeReason;
 
@@ -49,8 +62,13 @@ final class SessionTable {
     this.certifier = certifier;
     this.store = store;
     this.environment = environment;
+    this.anonymousWastedCalls = createWasteBudget(environment.scheduler());
     this.statePusher =
         new StatePusher(router.state(), environment.scheduler(), sessions, this::removeSession);
+  }
+
+  static TokenBucket createWasteBudget(Scheduler scheduler) {
+    return new TokenBucket(scheduler, WASTED_CALLS_PER_SECOND, WASTE_BURST_NANOS);
   }
 
   Session openSession(FrameSink sink) {
@@ -66,15 +84,15 @@ final class SessionTable {
             environment);
     if (closeReason != null) {
       session.outbox.closeWithFailure(ErrorCode.CATCHING_UP, closeReason);
-    } else if (sessions.size() == MAX_SESSION_COUNT) {
-      session.outbox.closeWithFailure(
-          ErrorCode.OVERLOADED,
-          "this replica has its limit of %d sessions; use another".formatted(MAX_SESSION_COUNT));
-    } else {
-      sessions.add(session);
-      session.outbox.send(ServerFrame.newBuilder().setHello(createHello(challenge)));
-      statePusher.pushFirstState(session);
+      return new TransportHandle(session);
     }
+    if (sessions.size() == MAX_SESSION_COUNT) {
+      evictSession(holders.selectByCount(), "sessions", MAX_SESSION_COUNT);
+    }
+    sessions.add(session);
+    updateHolder(session);
+    session.outbox.send(ServerFrame.newBuilder().setHello(createHello(challenge)));
+    statePusher.pushFirstState(session);
     return new TransportHandle(session);
   }
 
@@ -106,20 +124,48 @@ final class SessionTable {
   }
 
   void removeRevokedCredentials() {
-    sessions.forEach(session -> session.credentials.removeRevoked());
+    for (ClientSession session : List.copyOf(sessions)) {
+      if (session.credentials.removeRevoked()) {
+        session.failOrphanedReads();
+        updateHolder(session);
+      }
+    }
   }
 
   void onTick(boolean hasStateChanged) {
+    ClientSession largest;
+    while ((largest =
+            holders.selectBySize(ClientSession::getUnsentRangeCount, MAX_UNSENT_RANGE_COUNT))
+        != null) {
+      evictSession(largest, "unsent ranges", MAX_UNSENT_RANGE_COUNT);
+    }
     statePusher.onTick(hasStateChanged);
   }
 
-  private Principal getOrAddPrincipal(String name) {
-    return principals.computeIfAbsent(name, _ -> new Principal(name, environment.scheduler()));
+  private Principal getOrAddPrincipal(Credential credential) {
+    return principals.computeIfAbsent(
+        credential.getPrincipalName(), _ -> new Principal(credential, environment));
+  }
+
+  private void updateHolder(ClientSession session) {
+    if (sessions.contains(session)) {
+      holders.putItem(session, session.getHolderName());
+    }
+  }
+
+  private void evictSession(ClientSession session, String resource, int limit) {
+    session.outbox.closeWithFailure(
+        ErrorCode.OVERLOADED,
+        "this replica has its limit of %d %s, and holder %s has the most; use another replica"
+            .formatted(limit, resource, session.getHolderName()));
+    removeSession(session);
   }
 
   private void removeSession(ClientSession session) {
     sessions.remove(session);
+    holders.removeItem(session);
     session.credentials.clear();
+    session.failOrphanedReads();
   }
 
   private Hello createHello(SessionChallenge challenge) {
@@ -142,11 +188,30 @@ final class SessionTable {
     @Override
     public void onFrame(ClientFrame frame) {
       router.routeFrame(session, frame);
+      if (frame.hasAuthenticate()) {
+        updateHolder(session);
+      }
+      int wastedCount =
+          session.outbox.takeFailureCount()
+              + (frame.hasAuthenticate() || frame.hasUnsubscribe() ? 1 : 0);
+      if (wastedCount > 0) {
+        getWasteBudget().charge(wastedCount + frame.getSerializedSize() / 1024);
+      }
     }
 
     @Override
-    public boolean isAuthenticated() {
-      return !session.credentials.isEmpty();
+    public String getHolderName() {
+      return session.getHolderName();
+    }
+
+    @Override
+    public long getPauseNanos() {
+      return getWasteBudget().getDelayNanos();
+    }
+
+    private TokenBucket getWasteBudget() {
+      Principal holder = session.credentials.findHolder();
+      return holder == null ? anonymousWastedCalls : holder.wastedCalls;
     }
 
     @Override

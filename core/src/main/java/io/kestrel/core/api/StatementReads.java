@@ -5,22 +5,28 @@ import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetBalance;
+import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.ConfigurationStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The reads that this replica answers with its own signature: balances and confirmations. */
 final class StatementReads {
-  /** How many of an account's entries a balance read may undo to reach the requested size. */
+  /** How many entries one call may undo to reach the requested size. */
   static final int MAX_UNDO_COUNT = 8_192;
 
   /**
@@ -29,7 +35,19 @@ final class StatementReads {
    */
   static final int MAX_DISK_UNDO_COUNT = 128;
 
-  private record PastBalance(long balance, long lastPosition) {}
+  private record PastBalance(Account account, long balance, long lastPosition) {}
+
+  /** The entries that one call has undone. */
+  private final class UndoBudget {
+    private final long firstRecentPosition = store.getSize() - EntryStore.RECENT_ENTRY_COUNT;
+    private int undoCount;
+    private int diskUndoCount;
+
+    boolean tryCountEntry(long position) {
+      diskUndoCount += position < firstRecentPosition ? 1 : 0;
+      return ++undoCount <= MAX_UNDO_COUNT && diskUndoCount <= MAX_DISK_UNDO_COUNT;
+    }
+  }
 
   private final ExecutedState state;
   private final Ledger ledger;
@@ -51,7 +69,7 @@ final class StatementReads {
   }
 
   void confirmConfiguration(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireAny(call));
+    permissions.requireAuthenticated();
     Hash nonce =
         Call.decodeField(
             "nonce", call.getFrame().getConfirmConfiguration().getNonce(), Hash::decode);
@@ -66,40 +84,96 @@ final class StatementReads {
 
   private void readBalance(Call call, Permissions permissions, GetBalance read) {
     Account account = LedgerLookups.requireAccount(ledger, read.getAccountId());
-    steps.admitRead(permissions.requireBankReader(account.bankId()));
+    permissions.requireBankReader(account.bankId());
     long size = read.getLedgerSize();
-    Consumer<PastBalance> reply =
-        past ->
-            replySigned(
+    computeBalances(
+        call,
+        List.of(account),
+        size,
+        balances -> {
+          if (balances.isEmpty()) {
+            throw new CallException(
+                ErrorCode.SIZE_TOO_OLD,
+                "account=%d has too many entries after ledger_size=%d; ask at a newer checkpoint"
+                    .formatted(account.number(), size));
+          }
+          replySigned(call, balances.getFirst());
+        });
+  }
+
+  void getBalances(Call call, Permissions permissions) {
+    GetBalances read = call.getFrame().getGetBalances();
+    long size = Call.requireNonNegative("ledger_size", read.getLedgerSize());
+    if (read.getAccountIdsCount() > BalanceList.MAX_BALANCE_COUNT) {
+      throw new CallException(
+          ErrorCode.MALFORMED,
+          "account_ids has %d IDs, expected at most %d"
+              .formatted(read.getAccountIdsCount(), BalanceList.MAX_BALANCE_COUNT));
+    }
+    steps.awaitExecution(
+        call,
+        size,
+        0,
+        () ->
+            computeBalances(
                 call,
-                new BalanceStatement(
-                    state.getClusterId(),
-                    state.getEpoch(),
-                    size,
-                    account.number(),
-                    account.currency(),
-                    past.balance(),
-                    past.lastPosition()));
-    if (account.lastPosition() < size) {
-      reply.accept(new PastBalance(account.balance(), account.lastPosition()));
+                listAdmittedAccounts(read, permissions),
+                size,
+                balances ->
+                    replySigned(
+                        call, new BalanceList(state.getClusterId(), state.getEpoch(), balances))));
+  }
+
+  private List<Account> listAdmittedAccounts(GetBalances read, Permissions permissions) {
+    List<Account> accounts = new ArrayList<>();
+    for (long accountId : read.getAccountIdsList()) {
+      Account account = ledger.findAccount(accountId);
+      Principal reader = account == null ? null : permissions.findBankReader(account.bankId());
+      if (account != null && reader != null && reader.ownReads.tryCountListedBalance()) {
+        accounts.add(account);
+      }
+    }
+    return accounts;
+  }
+
+  /** Computes the balances at {@code size}, but those whose entries exceed the call's limits. */
+  private void computeBalances(
+      Call call, List<Account> accounts, long size, Consumer<List<BalanceStatement>> onComputed) {
+    Supplier<List<PastBalance>> undo =
+        () -> {
+          UndoBudget budget = new UndoBudget();
+          return accounts.stream()
+              .flatMap(account -> undoEntries(account, size, budget).stream())
+              .toList();
+        };
+    Consumer<List<PastBalance>> reply =
+        balances ->
+            onComputed.accept(balances.stream().map(past -> createStatement(past, size)).toList());
+    if (accounts.stream().allMatch(account -> account.lastPosition() < size)) {
+      reply.accept(undo.get());
     } else {
-      steps.runOnWorker(call, () -> undoEntries(account, size), reply);
+      steps.runOnWorker(call, undo, reply);
     }
   }
 
+  private BalanceStatement createStatement(PastBalance past, long size) {
+    return new BalanceStatement(
+        state.getClusterId(),
+        state.getEpoch(),
+        size,
+        past.account().number(),
+        past.account().currency(),
+        past.balance(),
+        past.lastPosition());
+  }
+
   /** Follows the account's links back to {@code size}, reversing each settled transfer. */
-  private PastBalance undoEntries(Account account, long size) {
+  private Optional<PastBalance> undoEntries(Account account, long size, UndoBudget budget) {
     long balance = account.balance();
     long position = account.lastPosition();
-    long firstRecentPosition = store.getSize() - EntryStore.RECENT_ENTRY_COUNT;
-    int diskUndoCount = 0;
-    for (int undoCount = 0; position >= size; undoCount++) {
-      diskUndoCount += position < firstRecentPosition ? 1 : 0;
-      if (undoCount == MAX_UNDO_COUNT || diskUndoCount > MAX_DISK_UNDO_COUNT) {
-        throw new CallException(
-            ErrorCode.SIZE_TOO_OLD,
-            "account=%d has over %d entries after ledger_size=%d; ask at a newer checkpoint"
-                .formatted(account.number(), undoCount, size));
+    while (position >= size) {
+      if (!budget.tryCountEntry(position)) {
+        return Optional.empty();
       }
       TransferEntry entry = (TransferEntry) Entry.fromBytes(ProofPage.readEntry(store, position));
       if (entry.result() == ResultCode.OK) {
@@ -109,7 +183,7 @@ final class StatementReads {
       }
       position = entry.getPreviousInStatement(position, account.number());
     }
-    return new PastBalance(balance, position);
+    return Optional.of(new PastBalance(account, balance, position));
   }
 
   void replySigned(Call call, Statement statement) {

@@ -1,5 +1,6 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.RequestPool;
@@ -14,9 +15,11 @@ import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -28,6 +31,9 @@ final class Submissions {
 
   /** Bounds the length of one ID's run of waits, which a look-up traverses. */
   static final int MAX_WAITS_PER_ID = 64;
+
+  /** A request that was certified before a suspension or revocation has executed by then. */
+  private static final long BARRED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final class Submission extends TransferKeyTable.KeyList implements SubmissionListener {
     final ClientSession session;
@@ -156,6 +162,24 @@ final class Submissions {
                 .formatted(executedTimeMillis)));
   }
 
+  /** Ends the calls of suspended banks and revoked keys, whose requests the pool has dropped. */
+  void failBarred() {
+    long lastArrivalNanos = scheduler.getMonotonicNanos() - BARRED_TIMEOUT_NANOS;
+    for (Submission submission :
+        openSubmissions.stream().takeWhile(open -> open.arrivalNanos < lastArrivalNanos).toList()) {
+      RequestHeader header = submission.request.getHeader();
+      Bank bank = ledger.findBank(header.bankId());
+      if (bank != null && (bank.suspended() || bank.isKeyRevoked(header.keyId()))) {
+        fail(
+            submission,
+            Failures.create(
+                bank.suspended() ? ErrorCode.BANK_SUSPENDED : ErrorCode.KEY_REVOKED,
+                "bankId=%d keyId=%d lost its right to submit while the request waited; look up its IDs"
+                    .formatted(header.bankId(), header.keyId())));
+      }
+    }
+  }
+
   /** Ends all calls, because a snapshot skipped batches that may have recorded their IDs. */
   void onRestored() {
     failIf(
@@ -182,7 +206,6 @@ final class Submissions {
         withinLimit &= otherCount < MAX_WAITS_PER_ID;
       }
     }
-    submission.bank.removeWaitingTransfers(transferCount - submission.getRowCount());
     openSubmissions.add(submission);
     return withinLimit;
   }
@@ -212,8 +235,9 @@ final class Submissions {
   }
 
   private void onWaitRemoved(Submission submission) {
-    submission.bank.removeWaitingTransfers(1);
     if (submission.getRowCount() == 0) {
+      // The whole request stays in memory until its last transfer is answered.
+      submission.bank.removeWaitingTransfers(submission.request.getTransferCount());
       openSubmissions.remove(submission);
     }
   }

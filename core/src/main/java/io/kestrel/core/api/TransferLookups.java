@@ -58,7 +58,7 @@ final class TransferLookups {
 
   void findTransfers(Call call, Permissions permissions) {
     FindTransfers read = call.getFrame().getFindTransfers();
-    steps.admitRead(permissions.requireBankReader(read.getBankId()));
+    permissions.requireBankReader(read.getBankId());
     List<TransferKey> keys = parseKeys(read);
     requireCompleteIndex(read.getBankId());
     long beforeMillis =

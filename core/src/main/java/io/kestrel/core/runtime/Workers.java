@@ -13,8 +13,10 @@ public interface Workers {
     /** Large certificates of other clusters. */
     CERTIFICATES,
 
-    /** Disk reads and proofs for clients and peers. */
+    /** Disk reads and proofs for peers, and for the receipts of new transfers. */
     READS,
+    /** Clients' reads, feeds and retries. */
+    CLIENT_READS,
     /** Snapshots, backfill and flushes. */
     MAINTENANCE
   }

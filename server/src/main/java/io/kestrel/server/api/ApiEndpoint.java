@@ -58,7 +58,8 @@ public final class ApiEndpoint implements AutoCloseable {
             .workerEventLoopGroup(connectionLoops)
             .channelFactory(this::createServerChannel)
             .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG_COUNT)
-            .withChildOption(ChannelOption.ALLOCATOR, limiter.getAllocator())
+            // Removes gRPC's default, which would replace the allocator that the limiter sets.
+            .withChildOption(ChannelOption.ALLOCATOR, null)
             .directExecutor()
             .sslContext(tls)
             .maxInboundMessageSize(SessionAcceptor.MAX_FRAME_BYTES)
@@ -89,6 +90,11 @@ public final class ApiEndpoint implements AutoCloseable {
 
   public int getConnectionCount() {
     return limiter.getConnectionCount();
+  }
+
+  /** Returns the size of the network buffers of all clients. */
+  public long getBufferBytes() {
+    return limiter.getBufferBytes();
   }
 
   /** Cancels every stream, so that clients turn to another replica at once. */

@@ -1,8 +1,10 @@
 package io.kestrel.server.api;
 
+import io.grpc.Attributes;
+import io.grpc.Grpc;
+import io.kestrel.core.api.HolderTable;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.server.runtime.OpenFileLimit;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
@@ -11,24 +13,23 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.net.SocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what clients take from ordering, which shares a thread with some of them and the process's
  * direct memory: the rate of handshakes, the number of connections, and the size of all their
- * buffers. It is a handler of the listening channel.
+ * buffers. At a limit it closes a connection of the principal that holds the most. It is a handler
+ * of the listening channel.
  */
 final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private static final int MAX_BUFFER_BYTES = 96 << 20;
-
-  /** Above this, connections without a principal are closed, so they never fill the rest. */
-  private static final int EVICTION_BUFFER_BYTES = 64 << 20;
 
   // The delay after each accepted connection, by its thread. Further ones wait in the kernel's
   // backlog.
@@ -37,48 +38,48 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final EventLoop replicaLoop;
   private final Diagnostics diagnostics;
-  private final long maxConnectionCount = OpenFileLimit.computeClientConnectionLimit();
-  private final AtomicInteger connectionCount = new AtomicInteger();
-  private final PooledByteBufAllocator allocator = new PooledByteBufAllocator(true);
+  private final long maxConnectionCount =
+      OpenFileLimit.computeClientConnectionLimit();
+  private final PooledByteBufAllocator pool = new PooledByteBufAllocator(true);
+  private final AtomicLong totalBufferBytes = new AtomicLong();
+  private final Map<Addresses, Connection> connections = new ConcurrentHashMap<>();
 
-  /** By remote address. */
-  private final Map<SocketAddress, Channel> unauthenticatedChannels = new ConcurrentHashMap<>();
+  /** The connections that are not evicted. Guarded by itself. */
+  private final HolderTable<Connection> holders = new HolderTable<>();
+
+  private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
   ConnectionLimiter(EventLoop replicaLoop, Diagnostics diagnostics) {
     this.replicaLoop = replicaLoop;
     this.diagnostics = diagnostics;
   }
 
-  /** Returns the allocator that every client connection must use. */
-  ByteBufAllocator getAllocator() {
-    return allocator;
-  }
-
-  /** Notes that a session of the connection from {@code remoteAddress} has a principal. */
-  void markAuthenticated(@Nullable SocketAddress remoteAddress) {
-    if (remoteAddress != null) {
-      unauthenticatedChannels.remove(remoteAddress);
-    }
+  /** Returns the connection of a stream with {@code attributes}, or null if it has closed. */
+  @Nullable Connection findConnection(Attributes attributes) {
+    return connections.get(
+        new Addresses(
+            attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+            attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
   }
 
   int getConnectionCount() {
-    return connectionCount.get();
+    return connections.size();
+  }
+
+  long getBufferBytes() {
+    return totalBufferBytes.get();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     ChannelConfig listenerConfig = context.channel().config().setAutoRead(false);
     Channel channel = (Channel) accepted;
-    if (connectionCount.get() >= maxConnectionCount) {
-      diagnostics.recordRejection(
-          "api_connection_refused", "connectionCount=%d is at its limit", maxConnectionCount);
-      channel.unsafe().closeForcibly();
-      resumeAccepting(listenerConfig, context.channel().eventLoop());
-      return;
+    synchronized (holders) {
+      if (holders.getItemCount() >= maxConnectionCount) {
+        holders.selectByCount().evict("connectionCount=" + maxConnectionCount + " is at its limit");
+      }
     }
-    connectionCount.incrementAndGet();
-    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    channel.pipeline().addFirst(new BufferLimiter());
+    new Connection(channel).register();
     context.fireChannelRead(channel);
     resumeAccepting(listenerConfig, channel.eventLoop());
   }
@@ -93,53 +94,103 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         loop.schedule(() -> listenerConfig.setAutoRead(true), delayMicros, TimeUnit.MICROSECONDS);
   }
 
-  /** Returns whether the clients' buffers exceed {@code limitBytes}. */
-  private boolean exceedsBuffers(int limitBytes) {
-    // The first figure is cheap, but includes the free part of each chunk of the pool.
-    return allocator.metric().usedDirectMemory() > limitBytes
-        && allocator.pinnedDirectMemory() > limitBytes;
-  }
-
-  private void closeForBuffers(Channel channel, int limitBytes) {
-    diagnostics.recordRejection(
-        "api_buffers_full",
-        "source=%s: bufferBytes=%d, expected at most %d",
-        channel.remoteAddress(),
-        allocator.pinnedDirectMemory(),
-        limitBytes);
-    // From the head of the pipeline: gRPC would wait for the open streams to end.
-    ChannelHandlerContext head = channel.pipeline().firstContext();
-    if (head != null) {
-      var _ = head.close();
+  /** Evicts connections until the others' buffers are within the limit. Runs on any thread. */
+  void enforceBufferLimit() {
+    if (totalBufferBytes.get() <= MAX_BUFFER_BYTES) {
+      return;
+    }
+    synchronized (holders) {
+      Connection largest;
+      while ((largest =
+              holders.selectBySize(connection -> connection.bufferBytes.get(), MAX_BUFFER_BYTES))
+          != null) {
+        largest.evict(
+            "all clients have bufferBytes=%d, expected at most %d"
+                .formatted(totalBufferBytes.get(), MAX_BUFFER_BYTES));
+      }
     }
   }
 
-  /**
-   * Checks the bounds on buffers whenever a connection receives data. The one that receives need
-   * not be the one that holds them, so all connections without a principal are closed first.
-   */
-  private final class BufferLimiter extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      Channel channel = context.channel();
-      SocketAddress address = channel.remoteAddress();
-      unauthenticatedChannels.put(address, channel);
-      channel.closeFuture().addListener(_ -> unauthenticatedChannels.remove(address, channel));
-      context.fireChannelActive();
+  /** One client's connection, and the first handler of its channel. */
+  final class Connection extends ChannelInboundHandlerAdapter {
+    private final Channel channel;
+    private final AtomicLong bufferBytes = new AtomicLong();
+
+    /** One name per authenticated stream; the first holds the connection. Guarded by holders. */
+    private final List<String> holderNames = new ArrayList<>(1);
+
+    private volatile boolean isEvicted;
+
+    private Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    private void register() {
+      Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
+      channel.config().setAllocator(new MeteredAllocator(pool, this::addBufferBytes));
+      channel.pipeline().addFirst(this);
+      connections.put(addresses, this);
+      synchronized (holders) {
+        holders.putItem(this, HolderTable.ANONYMOUS);
+      }
+      channel
+          .closeFuture()
+          .addListener(
+              _ -> {
+                connections.remove(addresses, this);
+                synchronized (holders) {
+                  holders.removeItem(this);
+                }
+              });
+    }
+
+    private void addBufferBytes(long addedBytes) {
+      bufferBytes.addAndGet(addedBytes);
+      totalBufferBytes.addAndGet(addedBytes);
+    }
+
+    /** Notes that the holder of one of the connection's streams has changed. */
+    void replaceHolder(String oldName, String newName) {
+      synchronized (holders) {
+        holderNames.remove(oldName);
+        if (!newName.equals(HolderTable.ANONYMOUS)) {
+          holderNames.add(newName);
+        }
+        if (holders.findHolder(this) != null) {
+          holders.putItem(
+              this, holderNames.isEmpty() ? HolderTable.ANONYMOUS : holderNames.getFirst());
+        }
+      }
+    }
+
+    /** Closes the socket, and drops what the client has not read. */
+    void evict(String reason) {
+      synchronized (holders) {
+        String holderName = holders.findHolder(this);
+        if (holderName == null) {
+          return;
+        }
+        diagnostics.recordRejection(
+            "api_connection_evicted",
+            "source=%s of holder %s with bufferBytes=%d: %s",
+            channel.remoteAddress(),
+            holderName,
+            bufferBytes.get(),
+            reason);
+        holders.removeItem(this);
+      }
+      isEvicted = true;
+      // Not through the pipeline, where TLS and gRPC would wait for the unsent data.
+      channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object buffer) {
-      if (!unauthenticatedChannels.isEmpty() && exceedsBuffers(EVICTION_BUFFER_BYTES)) {
-        List.copyOf(unauthenticatedChannels.values())
-            .forEach(channel -> closeForBuffers(channel, EVICTION_BUFFER_BYTES));
-      } else if (exceedsBuffers(MAX_BUFFER_BYTES)) {
-        closeForBuffers(context.channel(), MAX_BUFFER_BYTES);
-      }
-      if (context.channel().isOpen()) {
-        context.fireChannelRead(buffer);
-      } else {
+      enforceBufferLimit();
+      if (isEvicted) {
         ReferenceCountUtil.release(buffer);
+      } else {
+        context.fireChannelRead(buffer);
       }
     }
   }

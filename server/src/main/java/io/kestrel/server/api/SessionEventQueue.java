@@ -45,6 +45,12 @@ final class SessionEventQueue {
     scheduleSlice();
   }
 
+  /** Runs {@code task} on the replica thread after {@code delayNanos}. */
+  void scheduleEvent(long delayNanos, Runnable task) {
+    var _ =
+        replicaLoop.schedule(() -> replicaThread.dispatch(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
   /** Uses the loop itself, so that the queue of a stopped replica is still emptied. */
   private void scheduleSlice() {
     if (!events.isEmpty() && isSliceScheduled.compareAndSet(false, true)) {

@@ -1,31 +1,38 @@
 package io.kestrel.server.api;
 
-import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kestrel.core.api.FrameSink;
+import io.kestrel.core.api.HolderTable;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ServerFrame;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connects one gRPC stream to its session. gRPC calls the listener on the connection's thread, and
- * all else runs on the replica thread. Calls are read only while the client reads its answers;
- * otherwise the HTTP/2 window fills and stops the client.
+ * all else runs on the replica thread. Calls are read only while the client reads its answers and
+ * wastes few calls; otherwise the HTTP/2 window fills and stops the client.
  */
 final class SessionStream extends ServerCall.Listener<ClientFrame> implements FrameSink {
-  private static final int MAX_UNSENT_BYTES = 1 << 20;
+  private static final int MAX_UNSENT_BYTES = 256 << 10;
   private static final int FRAMES_PER_REQUEST = 16;
+
+  /** The end of a stream queues behind its unread frames. After this time they are dropped. */
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ServerCall<ClientFrame, ServerFrame> call;
   private final SessionEventQueue events;
   private final ConnectionLimiter limiter;
+  private final ConnectionLimiter.@Nullable Connection connection;
   private @Nullable Session session;
-  private boolean authenticated;
+  private String holderName = HolderTable.ANONYMOUS;
+  private boolean isPaused;
+  private volatile boolean isComplete;
   private int requestedFrameCount;
   private boolean ended;
 
@@ -34,6 +41,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
       SessionEventQueue events,
       ConnectionLimiter limiter) {
     this.limiter = limiter;
+    this.connection = limiter.findConnection(call.getAttributes());
     this.call = call;
     this.events = events;
   }
@@ -50,6 +58,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
         0,
         () -> {
           stream.session = acceptor.openSession(stream);
+          // Never paused: a newcomer must not wait for what other anonymous sessions have wasted.
           stream.requestFrames();
         });
     return stream;
@@ -62,8 +71,9 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
         () -> {
           requestedFrameCount--;
           if (!ended) {
-            notifySession(target -> deliverFrame(target, frame));
-            requestFrames();
+            notifySession(target -> target.onFrame(frame));
+            updateHolder();
+            resumeReading();
           }
         });
   }
@@ -75,7 +85,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
         () -> {
           if (!ended) {
             notifySession(Session::onWritable);
-            requestFrames();
+            resumeReading();
           }
         });
   }
@@ -92,11 +102,13 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
 
   @Override
   public void onComplete() {
+    isComplete = true;
     events.submitEvent(
         0,
         () -> {
           ended = true;
           notifySession(Session::close);
+          setHolder(HolderTable.ANONYMOUS);
         });
   }
 
@@ -104,6 +116,9 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
   public void send(ServerFrame frame) {
     if (!ended) {
       call.sendMessage(frame);
+      // A revocation changes the holder without a call of the client.
+      updateHolder();
+      limiter.enforceBufferLimit();
     }
   }
 
@@ -117,22 +132,46 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
     if (!ended) {
       ended = true;
       call.close(Status.OK, new Metadata());
+      events.scheduleEvent(
+          CLOSE_TIMEOUT_NANOS,
+          () -> {
+            if (!isComplete && connection != null) {
+              connection.evict("the client does not read the end of a closed session");
+            }
+          });
     }
   }
 
-  private void deliverFrame(Session target, ClientFrame frame) {
-    target.onFrame(frame);
-    if (!authenticated && target.isAuthenticated()) {
-      authenticated = true;
-      limiter.markAuthenticated(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+  private void updateHolder() {
+    if (session != null) {
+      setHolder(session.getHolderName());
+    }
+  }
+
+  private void setHolder(String name) {
+    if (!name.equals(holderName) && connection != null) {
+      connection.replaceHolder(holderName, name);
+      holderName = name;
+    }
+  }
+
+  private void resumeReading() {
+    if (requestedFrameCount > 0 || isPaused || session == null || !isWritable()) {
+      return;
+    }
+    long pauseNanos = session.getPauseNanos();
+    if (pauseNanos == 0) {
+      requestFrames();
+    } else {
+      isPaused = true;
+      events.scheduleEvent(pauseNanos, this::requestFrames);
     }
   }
 
   private void requestFrames() {
-    if (requestedFrameCount == 0 && isWritable()) {
-      requestedFrameCount = FRAMES_PER_REQUEST;
-      call.request(FRAMES_PER_REQUEST);
-    }
+    isPaused = false;
+    requestedFrameCount = FRAMES_PER_REQUEST;
+    call.request(FRAMES_PER_REQUEST);
   }
 
   private void notifySession(Consumer<Session> event) {

@@ -149,6 +149,8 @@ public final class ReplicaMetrics {
         "topic",
         mapConstants(Topic.values(), network::getReceivedBytes));
     text.add("kestrel_api_connections", "The open client connections.", api.getConnectionCount());
+    text.add(
+        "kestrel_api_buffer_bytes", "The network buffers of all clients.", api.getBufferBytes());
   }
 
   private void addProcessMetrics(PrometheusText text) {

@@ -30,6 +30,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
     addPool(Pool.VERIFICATION, verificationThreadCount);
     addPool(Pool.CERTIFICATES, CERTIFICATE_THREAD_COUNT);
     addPool(Pool.READS, READ_THREAD_COUNT);
+    addPool(Pool.CLIENT_READS, READ_THREAD_COUNT);
     addPool(Pool.MAINTENANCE, MAINTENANCE_THREAD_COUNT);
   }
 

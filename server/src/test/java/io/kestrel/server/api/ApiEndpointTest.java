@@ -14,6 +14,7 @@ import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.kestrel.core.api.FrameSink;
+import io.kestrel.core.api.HolderTable;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.protocol.api.ClientFrame;
@@ -41,6 +42,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -52,6 +54,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ApiEndpointTest {
   private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
   private static final long FAILING_CALL_ID = -1;
+
+  /** This and each lower call ID authenticates another principal. */
   private static final long AUTHENTICATING_CALL_ID = -2;
 
   private final EventLoops loops = new EventLoops();
@@ -228,6 +232,51 @@ class ApiEndpointTest {
     waitUntil(() -> endpoint.getConnectionCount() == 1);
   }
 
+  /** The other principal has the largest connection, and the one that passes the limit. */
+  @Test
+  void evictsFromThePrincipalThatHoldsTheMostBuffers() throws Exception {
+    for (int count = 0; count < 16; count++) {
+      fillBuffers(openChannel(), 1, AUTHENTICATING_CALL_ID - 1);
+    }
+
+    List<Stream> otherStreams = fillBuffers(channel, 11, AUTHENTICATING_CALL_ID);
+
+    assertThat(diagnostics.awaitEvent("api_connection_evicted")).contains("principal-3");
+    for (Stream stream : otherStreams) {
+      stream.call.request(1);
+      assertThat(takeNext(stream.frames).getCallId()).isEqualTo(AUTHENTICATING_CALL_ID);
+    }
+  }
+
+  @Test
+  void closingASessionReleasesItsUnreadAnswers() throws Exception {
+    new Stream().send(AUTHENTICATING_CALL_ID, 4_000_000);
+    EchoSession session = takeNext(sessions);
+    waitUntil(() -> session.frameCount.get() == 1 && endpoint.getBufferBytes() > 3_000_000);
+
+    thread.execute(session.sink::close);
+
+    waitUntil(() -> endpoint.getBufferBytes() == 0 && endpoint.getConnectionCount() == 0);
+  }
+
+  @Test
+  void readsOnlyTheFirstCallsOfAPausedSession() throws Exception {
+    Stream stream = new Stream();
+    stream.call.request(100);
+    EchoSession session = takeNext(sessions);
+    session.pauseNanos = TimeUnit.HOURS.toNanos(1);
+
+    for (int callId = 1; callId <= 100; callId++) {
+      stream.send(callId, 10);
+    }
+    Stream laterStream = new Stream();
+    laterStream.call.request(1);
+    laterStream.send(1, 10);
+    takeNext(laterStream.frames);
+
+    assertThat(session.frameCount).hasValue(16);
+  }
+
   /** Opens streams that each leave an answer of almost 4 MiB unread. */
   private List<Stream> fillBuffers(ManagedChannel connection, int streamCount, long callId)
       throws Exception {
@@ -265,7 +314,8 @@ class ApiEndpointTest {
     private final FrameSink sink;
     private final AtomicInteger frameCount = new AtomicInteger();
     private volatile boolean closed;
-    private boolean authenticated;
+    private String holderName = HolderTable.ANONYMOUS;
+    private volatile long pauseNanos;
 
     EchoSession(FrameSink sink) {
       this.sink = sink;
@@ -278,7 +328,9 @@ class ApiEndpointTest {
         throw new IllegalStateException("a defect");
       }
       assertThat(loops.getReplicaLoop().inEventLoop()).isTrue();
-      authenticated |= frame.getCallId() == AUTHENTICATING_CALL_ID;
+      if (frame.getCallId() <= AUTHENTICATING_CALL_ID) {
+        holderName = "principal" + frame.getCallId();
+      }
       frameCount.incrementAndGet();
       sink.send(
           ServerFrame.newBuilder()
@@ -288,8 +340,13 @@ class ApiEndpointTest {
     }
 
     @Override
-    public boolean isAuthenticated() {
-      return authenticated;
+    public String getHolderName() {
+      return holderName;
+    }
+
+    @Override
+    public long getPauseNanos() {
+      return pauseNanos;
     }
 
     @Override

@@ -17,8 +17,13 @@ public abstract class ForwardingSession implements Session {
   }
 
   @Override
-  public boolean isAuthenticated() {
-    return delegate.isAuthenticated();
+  public String getHolderName() {
+    return delegate.getHolderName();
+  }
+
+  @Override
+  public long getPauseNanos() {
+    return delegate.getPauseNanos();
   }
 
   @Override

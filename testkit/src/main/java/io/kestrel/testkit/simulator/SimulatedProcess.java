@@ -96,7 +96,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
     long maxNanos =
         switch (pool) {
           case VERIFICATION, CERTIFICATES -> MAX_VERIFICATION_NANOS;
-          case READS -> MAX_READ_NANOS;
+          case READS, CLIENT_READS -> MAX_READ_NANOS;
           case MAINTENANCE -> MAX_MAINTENANCE_NANOS;
         };
     schedule(

@@ -76,8 +76,7 @@ public final class TrafficPlanner {
     AnsweredRead.Kind[] kinds = AnsweredRead.Kind.values();
     List<ScheduledRead> reads = new ArrayList<>();
     for (long time :
-        PoissonArrivals.generateMicros(
-            workload, rate, traffic.regionShares().get(region), random)) {
+        PoissonArrivals.generateMicros(workload, rate, traffic.readShares().get(region), random)) {
       int bankId = generator.drawPayerBankId(region, random);
       int currencyIndex = random.nextInt(workload.population().currencies().size());
       long accountId = generator.drawAccount(bankId, currencyIndex, random);

@@ -6,6 +6,7 @@ import java.util.List;
  * The offered load. Retries and conflicts are extra submissions on top of {@code rate}.
  *
  * @param regionShares each genesis region's share of the rate, in topology order; the sum is 1
+ * @param readShares the same for {@code readsPerSecond}
  * @param feedShare the share of each region's banks that read their feed
  * @param connectionPerBank whether each bank has its own SDK connection
  */
@@ -21,6 +22,7 @@ public record Traffic(
     double conflictShare,
     double overdraftShare,
     double readsPerSecond,
+    List<Double> readShares,
     double feedShare,
     boolean connectionPerBank) {
 
@@ -48,6 +50,7 @@ public record Traffic(
         conflictShare,
         overdraftShare,
         readsPerSecond,
+        readShares,
         feedShare,
         connectionPerBank);
   }

@@ -171,13 +171,15 @@ public final class WorkloadParser {
             "conflict_share",
             "overdraft_share",
             "reads_per_s",
+            "read_share",
             "feed_share",
             "connection_per_bank"));
+    List<Double> regionShares = parseRegionShares(table.getChild("region_share"), topology);
     return new Traffic(
         table
             .getChild("rate")
             .readOrDefault(RateCurve.createConstant(40_000), WorkloadParser::parseRateCurve),
-        parseRegionShares(table.getChild("region_share"), topology),
+        regionShares,
         table.getChild("cross_region_share").getNumber(0, 1, 0.4),
         parseRange(
             table.getChild("reference_bytes"), new Range(0, 35), bound -> bound.getInt(0, 140)),
@@ -191,6 +193,9 @@ public final class WorkloadParser {
         table.getChild("conflict_share").getNumber(0, 1, 0),
         table.getChild("overdraft_share").getNumber(0, 1, 0),
         table.getChild("reads_per_s").getNumber(0, 1_000_000, 0),
+        table
+            .getChild("read_share")
+            .readOrDefault(regionShares, shares -> parseRegionShares(shares, topology)),
         table.getChild("feed_share").getNumber(0, 1, 0),
         table.getChild("connection_per_bank").readOrDefault(false, TomlValue::getBoolean));
   }

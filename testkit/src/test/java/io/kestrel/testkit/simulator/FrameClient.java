@@ -93,6 +93,10 @@ final class FrameClient implements FrameSink {
     }
   }
 
+  long getPauseNanos() {
+    return session.getPauseNanos();
+  }
+
   void disconnect() {
     process.runTask(session::close);
   }

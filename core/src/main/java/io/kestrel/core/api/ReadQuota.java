@@ -1,0 +1,117 @@
+package io.kestrel.core.api;
+
+import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/** What one principal's reads of one kind may take of this replica, over all its sessions. */
+final class ReadQuota {
+  /** A read costs this many tokens, and a balance in a list costs one. */
+  static final int TOKENS_PER_READ = 4;
+
+  /** A replica at its own limit still admits these, so no group of principals shuts out another. */
+  private static final int GUARANTEED_READS_PER_SECOND = 20;
+
+  private static final int MAX_HELD_BYTES = 4 << 20;
+  private static final int CALL_OVERHEAD_BYTES = 512;
+
+  /** Ordering gets a turn of the replica thread after this many reads, even in a burst. */
+  private static final int MAX_STARTS_PER_TURN = 16;
+
+  final WorkerQueue workerQueue;
+
+  private final String description;
+  private final Scheduler scheduler;
+  private final TokenBucket tokens;
+  private final TokenBucket guaranteedReads;
+  private final int readsPerSecond;
+  private final SequencedSet<Runnable> turnListeners = new LinkedHashSet<>();
+  private int heldBytes;
+  private int startCount;
+
+  /** Creates a quota; {@code description} names the principal and the kind in error messages. */
+  ReadQuota(
+      String description,
+      int readsPerSecond,
+      int burstCount,
+      WorkerQueue workerQueue,
+      Scheduler scheduler) {
+    this.description = description;
+    this.readsPerSecond = readsPerSecond;
+    this.workerQueue = workerQueue;
+    this.scheduler = scheduler;
+    this.tokens =
+        new TokenBucket(
+            scheduler,
+            (long) TOKENS_PER_READ * readsPerSecond,
+            TimeUnit.SECONDS.toNanos(burstCount) / readsPerSecond);
+    this.guaranteedReads = new TokenBucket(scheduler, GUARANTEED_READS_PER_SECOND);
+  }
+
+  void countRead() {
+    if (!tokens.tryAcquire(TOKENS_PER_READ)) {
+      throw createException(readsPerSecond + " per second");
+    }
+  }
+
+  boolean tryCountListedBalance() {
+    return tokens.tryAcquire();
+  }
+
+  boolean tryCountGuaranteedRead() {
+    return guaranteedReads.tryAcquire();
+  }
+
+  /** Charges the memory of {@code call} until {@link #releaseCall}. */
+  void holdCall(Call call) {
+    if (heldBytes + getSizeBytes(call) > MAX_HELD_BYTES) {
+      throw createException(MAX_HELD_BYTES + " waiting bytes");
+    }
+    heldBytes += getSizeBytes(call);
+  }
+
+  void releaseCall(Call call) {
+    heldBytes -= getSizeBytes(call);
+  }
+
+  /** Returns whether a read may start now. If not, {@code onNextTurn} runs when one may. */
+  boolean tryStartRead(Runnable onNextTurn) {
+    if (startCount < MAX_STARTS_PER_TURN) {
+      startCount++;
+      return true;
+    }
+    if (turnListeners.isEmpty()) {
+      var _ = scheduler.schedule(0, this::startTurn);
+    }
+    turnListeners.add(onNextTurn);
+    return false;
+  }
+
+  private void startTurn() {
+    startCount = 0;
+    // One listener may use up a turn, so each turn starts with another.
+    List<Runnable> listeners = new ArrayList<>(turnListeners);
+    Collections.rotate(listeners, -1);
+    turnListeners.clear();
+    listeners.forEach(Runnable::run);
+  }
+
+  private static int getSizeBytes(Call call) {
+    return call.getFrame().getSerializedSize() + CALL_OVERHEAD_BYTES;
+  }
+
+  private CallException createException(String limit) {
+    return new CallException(
+        ErrorCode.QUOTA_EXCEEDED,
+        description
+            + " have reached their limit of "
+            + limit
+            + " at this replica; read less often");
+  }
+}
