@@ -78,7 +78,8 @@ public abstract sealed class AccountReader extends PrincipalClient
 
   final CompletableFuture<Verified<Optional<TransferReceipt>>> findBankTransfer(
       int bankId, UUID id) {
-    return runRead((callContext, head) -> core.getReads().findTransfer(callContext, bankId, id));
+    return runRead(
+        (callContext, head) -> core.getReads().findTransfer(callContext, head, bankId, id));
   }
 
   final Feed openBankFeed(int bankId, long firstPosition) {

@@ -16,8 +16,6 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
-import io.kestrel.protocol.api.GetBalance;
-import io.kestrel.protocol.api.GetCheckpoint;
 import io.kestrel.protocol.api.GetEntries;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.ProvenEntries;
@@ -26,6 +24,7 @@ import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.BalanceStatement;
+import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -48,15 +47,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The verified reads, built from failover calls and polls. Runs on the connection's thread. */
 final class LedgerReads {
+  /** So many consecutive reads go to one voter, where they share system calls and a worker. */
+  private static final int SPREAD_RUN_LENGTH = 16;
+
   private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
   private final FreshnessCheck freshnessCheck;
   private final RetryBudget retryBudget = new RetryBudget();
+  private final BalanceReads balances;
+  private final ReadWindow window = new ReadWindow();
+  private int spreadReadCount;
 
   LedgerReads(SessionEnvironment environment, Router router, TrustedState trustedState) {
     this.scheduler = environment.scheduler();
     this.router = router;
+    this.balances = new BalanceReads(scheduler, router);
     this.trustedState = trustedState;
     this.freshnessCheck = new FreshnessCheck(environment, router, trustedState);
   }
@@ -71,7 +77,8 @@ final class LedgerReads {
         .readHead(callContext)
         .thenCompose(
             head ->
-                read.apply(head.value())
+                window
+                    .runRead(callContext, () -> read.apply(head.value()))
                     .handle(
                         (answer, failure) -> {
                           if (failure != null) {
@@ -121,19 +128,15 @@ final class LedgerReads {
     return new CompletionException(cause);
   }
 
-  private CompletableFuture<Checkpoint> readCheckpoint(CallContext callContext) {
-    return readEntries(
-            callContext,
-            ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance()),
-            entries -> entries)
-        .thenApply(Verified::checkpoint);
-  }
-
   /** Reads at least one and at most {@code maxCount} entries from {@code firstPosition}. */
   CompletableFuture<Verified<List<EntryReceipt>>> readRange(
       CallContext callContext, long firstPosition, int maxCount) {
     GetEntries.Builder call =
         GetEntries.newBuilder().setFirstPosition(firstPosition).setCount(maxCount);
+    Principal principal = callContext.getPrincipal();
+    if (principal != null) {
+      principal.findBankId().ifPresent(call::setBankId);
+    }
     return readEntries(
         callContext,
         ClientFrame.newBuilder().setGetEntries(call),
@@ -166,6 +169,20 @@ final class LedgerReads {
     return readEntries(
         callContext,
         ClientFrame.newBuilder().setGetLinkedEntries(call),
+        entries -> LinkedPage.verify(list, newestPosition, entries));
+  }
+
+  /** Does the same from {@code newestPosition}, which is below the size of {@code head}. */
+  CompletableFuture<Verified<LinkedPage>> readLinkedPage(
+      CallContext callContext, Checkpoint head, EntryList list, long newestPosition, int maxCount) {
+    return read(
+        callContext,
+        router::findReadSession,
+        head,
+        ClientFrame.newBuilder()
+            .setGetLinkedEntries(
+                list.createCall().setNewestPosition(newestPosition).setMaxCount(maxCount)),
+        ServerFrame::getEntries,
         entries -> LinkedPage.verify(list, newestPosition, entries));
   }
 
@@ -239,60 +256,29 @@ final class LedgerReads {
   CompletableFuture<Verified<BalanceStatement>> readBalance(
       CallContext callContext, Checkpoint head, long accountId) {
     Deque<Checkpoint> unusedHead = new ArrayDeque<>(List.of(head));
+    Function<Checkpoint, CompletableFuture<Optional<Verified<BalanceStatement>>>> poll =
+        checkpoint ->
+            balances
+                .pollBalance(callContext, accountId, checkpoint)
+                .thenApply(balance -> balance.map(value -> new Verified<>(value, checkpoint)));
     return repeatUntilPresent(
         callContext,
         () ->
             unusedHead.isEmpty()
-                ? readCheckpoint(callContext)
-                    .thenCompose(newer -> pollBalance(callContext, accountId, newer))
-                : pollBalance(callContext, accountId, unusedHead.remove()));
-  }
-
-  private CompletableFuture<Optional<Verified<BalanceStatement>>> pollBalance(
-      CallContext callContext, long accountId, Checkpoint checkpoint) {
-    ClusterSession session = router.findReadSession();
-    if (session == null) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    ClientFrame.Builder call =
-        ClientFrame.newBuilder()
-            .setMinSize(checkpoint.size())
-            .setMinEpoch(session.getConfiguration().epoch())
-            .setGetBalance(
-                GetBalance.newBuilder().setAccountId(accountId).setLedgerSize(checkpoint.size()));
-    List<BalanceStatement> answers = new ArrayList<>();
-    VoterPoll.Counter counter =
-        (link, reply) -> {
-          BalanceStatement answer =
-              session.verifyStatement(link, reply.getStatement(), BalanceStatement::decode);
-          if (answer.accountId() != accountId || answer.ledgerSize() != checkpoint.size()) {
-            throw new VerificationException(
-                "balance has accountId=%d ledgerSize=%d, expected accountId=%d ledgerSize=%d"
-                    .formatted(
-                        answer.accountId(), answer.ledgerSize(), accountId, checkpoint.size()));
-          }
-          answers.add(answer);
-          return Collections.frequency(answers, answer)
-              >= answer.getThreshold(session.getConfiguration());
-        };
-    int voterCount = session.getConfiguration().getWeakQuorumSize();
-    return VoterPoll.start(scheduler, callContext, session, call, voterCount, counter)
-        .thenApply(
-            isDecided ->
-                isDecided
-                    ? Optional.of(new Verified<>(answers.get(answers.size() - 1), checkpoint))
-                    : Optional.empty());
+                ? freshnessCheck.readHead(callContext).thenApply(Verified::value).thenCompose(poll)
+                : poll.apply(unusedHead.remove()));
   }
 
   /** Asks one voter for the ID's entry, and others only if that one shows none. */
   CompletableFuture<Verified<Optional<TransferReceipt>>> findTransfer(
-      CallContext callContext, int bankId, UUID id) {
+      CallContext callContext, Checkpoint head, int bankId, UUID id) {
     return repeatUntilPresent(
         callContext,
         () ->
             read(
                     callContext,
                     router::findSettledHomeSession,
+                    head,
                     TransferLookup.createCall(bankId, List.of(id), 0),
                     reply -> reply.getTransferStatuses().getRecorded(),
                     entries -> selectTransfer(entries, TransferKey.create(bankId, id)))
@@ -383,17 +369,23 @@ final class LedgerReads {
 
   private <T> CompletableFuture<Verified<T>> readEntries(
       CallContext callContext, ClientFrame.Builder call, Function<List<EntryReceipt>, T> check) {
-    return read(callContext, router::findReadSession, call, ServerFrame::getEntries, check);
+    return read(callContext, router::findReadSession, null, call, ServerFrame::getEntries, check);
   }
 
-  /** Makes a call whose answer is proved entries; {@code check} may reject them. */
+  /**
+   * Makes a call whose answer is proved entries; {@code check} may reject them. With a verified
+   * {@code head}, they are proved under it. No voter then needs to collect signatures, so such
+   * calls are spread over all voters.
+   */
   private <T> CompletableFuture<Verified<T>> read(
       CallContext callContext,
       Supplier<@Nullable ClusterSession> route,
+      @Nullable Checkpoint head,
       ClientFrame.Builder call,
       Function<ServerFrame, ProvenEntries> getAnswer,
       Function<List<EntryReceipt>, T> check) {
-    return readWithBasis(callContext, new ReadBasis(trustedState), route, call, getAnswer, check);
+    return readWithBasis(
+        callContext, new ReadBasis(trustedState), route, head, call, getAnswer, check);
   }
 
   /** Reads a checkpoint that provably extends {@code prefix}. */
@@ -404,6 +396,7 @@ final class LedgerReads {
             callContext,
             new ReadBasis(trustedState, prefix),
             router::findReadSession,
+            null,
             call,
             ServerFrame::getEntries,
             entries -> entries)
@@ -414,24 +407,37 @@ final class LedgerReads {
       CallContext callContext,
       ReadBasis basis,
       Supplier<@Nullable ClusterSession> route,
+      @Nullable Checkpoint head,
       ClientFrame.Builder call,
       Function<ServerFrame, ProvenEntries> getAnswer,
       Function<List<EntryReceipt>, T> check) {
+    if (head != null) {
+      callContext.setSpreadOffset(spreadReadCount++ / SPREAD_RUN_LENGTH);
+    }
     return FailoverCall.start(
         scheduler,
         callContext,
         route,
         FailoverCall.READ_TIMEOUT_NANOS,
         new FailoverCall.Exchange<Verified<T>>() {
+          private @Nullable Certified<Checkpoint> certifiedHead;
+
           @Override
           public ClientFrame.Builder createFrame(ClusterSession session) {
+            if (head != null && certifiedHead == null) {
+              certifiedHead = session.findVerifiedCheckpoint(head);
+              call.setCheckpointSize(certifiedHead == null ? 0 : head.size());
+            }
             return basis.addLimits(call, session);
           }
 
           @Override
           public Verified<T> verifyReply(ClusterSession session, ServerFrame reply) {
+            ProvenEntries answer = getAnswer.apply(reply);
             Verified<List<EntryReceipt>> entries =
-                basis.verifyEntries(session, getAnswer.apply(reply));
+                certifiedHead != null && answer.getCheckpoint().isEmpty()
+                    ? ReadBasis.verifyRanges(certifiedHead, answer)
+                    : basis.verifyEntries(session, answer);
             return entries.withValue(check.apply(entries.value()));
           }
         });

@@ -67,13 +67,20 @@ final class ReadBasis {
               .toList();
       new MerkleProof(hashes).verifyConsistency(previousHead, checkpoint.getTreeHead());
     }
+    Verified<List<EntryReceipt>> entries = verifyRanges(certified, answer);
+    trustedState.advanceReadHead(checkpoint.getTreeHead());
+    return entries;
+  }
+
+  /** Verifies the ranges of {@code answer} under a verified checkpoint. */
+  static Verified<List<EntryReceipt>> verifyRanges(
+      Certified<Checkpoint> certified, ProvenEntries answer) {
     List<EntryReceipt> entries = new ArrayList<>();
     ParentHashCache parents = new ParentHashCache();
     for (CallRange range : answer.getRangesList()) {
       entries.addAll(
           EntryReceipt.listEntries(CheckpointVerifier.verifyRange(certified, range, parents)));
     }
-    trustedState.advanceReadHead(checkpoint.getTreeHead());
-    return new Verified<>(entries, checkpoint);
+    return new Verified<>(entries, certified.statement());
   }
 }

@@ -60,19 +60,19 @@ final class StatementWalk {
         List.of());
   }
 
-  /** Walks to the end; {@code checkpoint} is reported if that needs no further read. */
+  /** Walks to the end, under {@code checkpoint}, which covers the start. */
   CompletableFuture<Verified<AccountStatement>> walk(Scheduler scheduler, Checkpoint checkpoint) {
     if (isComplete()) {
       return CompletableFuture.completedFuture(new Verified<>(createStatement(), checkpoint));
     }
-    return callContext.repeatUntilPresent(scheduler, 0, this::readPage);
+    return callContext.repeatUntilPresent(scheduler, 0, () -> readPage(checkpoint));
   }
 
-  private CompletableFuture<Optional<Verified<AccountStatement>>> readPage() {
+  private CompletableFuture<Optional<Verified<AccountStatement>>> readPage(Checkpoint checkpoint) {
     EntryList list = new EntryList.Account(accountId);
     int pageSize = position >= endPosition ? 0 : maxCount - entries.size();
     return reads
-        .readLinkedPage(callContext, list, position, 0, pageSize)
+        .readLinkedPage(callContext, checkpoint, list, position, pageSize)
         .thenApply(
             page -> {
               for (EntryReceipt entry : page.value().entries()) {

@@ -17,7 +17,8 @@ public final class CallContext {
   private static final int MAX_POLL_DOUBLINGS = 4;
 
   private final Supplier<? extends @Nullable Principal> principalSupplier;
-  private final int spreadOffset;
+  private int spreadOffset;
+  private Runnable finishListener = () -> {};
   private @Nullable Failure lastFailure;
   private boolean isFinished;
   private @Nullable RetryBudget retryBudget;
@@ -82,6 +83,14 @@ public final class CallContext {
     return result;
   }
 
+  public void setSpreadOffset(int spreadOffset) {
+    this.spreadOffset = spreadOffset;
+  }
+
+  public void setFinishListener(Runnable listener) {
+    finishListener = listener;
+  }
+
   int getSpreadIndex() {
     Principal principal = getPrincipal();
     return spreadOffset + (principal == null ? 0 : principal.getSpreadIndex());
@@ -107,6 +116,7 @@ public final class CallContext {
   /** Stops all retries. The futures of its open calls never complete. */
   public void finish() {
     isFinished = true;
+    finishListener.run();
   }
 
   /** Repeats {@code step}, {@code delayNanos} apart, until it gives a value or fails. */

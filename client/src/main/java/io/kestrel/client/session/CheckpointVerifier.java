@@ -15,6 +15,7 @@ import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.Statement;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies a cluster's checkpoints, each once however many replies carry it. */
 public final class CheckpointVerifier {
@@ -52,6 +53,10 @@ public final class CheckpointVerifier {
           "reply has epoch=%d, expected the newest verified epoch=%d"
               .formatted(statement.epoch(), configuration.epoch()));
     }
+  }
+
+  @Nullable Certified<Checkpoint> findVerified(Checkpoint checkpoint) {
+    return verified.get(checkpoint);
   }
 
   /**

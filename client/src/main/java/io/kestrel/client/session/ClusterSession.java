@@ -209,6 +209,11 @@ public final class ClusterSession {
     return checkpointVerifier.verify(bytes, getConfiguration());
   }
 
+  /** Returns {@code checkpoint} with its signatures, if this session has recently verified them. */
+  public @Nullable Certified<Checkpoint> findVerifiedCheckpoint(Checkpoint checkpoint) {
+    return checkpointVerifier.findVerified(checkpoint);
+  }
+
   /** Verifies a statement that the voter of {@code link} signed. Throws likewise. */
   public <T extends Statement> T verifyStatement(
       ReplicaLink link, ByteString bytes, Function<ByteReader, T> decoder) {

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SessionChallenge;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,5 +79,11 @@ public final class Principal {
         .setNetworkId(FrameBytes.encode(signing.networkId()))
         .setSignature(FrameBytes.encode(signature))
         .build();
+  }
+
+  public OptionalInt findBankId() {
+    return identity.getRole() == Role.ROLE_BANK
+        ? OptionalInt.of(identity.getBankId())
+        : OptionalInt.empty();
   }
 }

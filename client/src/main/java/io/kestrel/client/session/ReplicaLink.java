@@ -228,6 +228,16 @@ public final class ReplicaLink implements FrameListener {
     }
   }
 
+  /** Authenticates {@code principal} unless the stream has it, ahead of a call that it shares. */
+  public void announcePrincipal(Principal principal) {
+    if (authenticator != null && !authenticator.isAnnounced(principal)) {
+      startCall(
+          principal,
+          ClientFrame.newBuilder().setAuthenticate(Authenticate.getDefaultInstance()),
+          IGNORING_LISTENER);
+    }
+  }
+
   /** Sends a call whose answer does not matter. */
   public void sendNotification(Principal principal, ClientFrame.Builder frame) {
     cancelCall(startCall(principal, frame, IGNORING_LISTENER));

@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindTransfers;
 import io.kestrel.protocol.api.GetBalance;
+import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.api.GetConfigurationProofs;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.Hello;
@@ -35,6 +36,8 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.receipt.BalanceList;
+import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.ConfigurationStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProgressStatement;
@@ -167,7 +170,9 @@ public final class ScriptedSession {
           reply.setStatement(confirmConfiguration(call.getConfirmConfiguration()));
       case CONFIRM_PROGRESS -> reply.setStatement(confirmProgress(call.getConfirmProgress()));
       case FIND_TRANSFERS -> reply.setTransferStatuses(findTransfers(call));
-      case GET_BALANCE -> reply.setStatement(signBalance(call.getGetBalance()));
+      case GET_BALANCE ->
+          reply.setStatement(replica.signStatement(createBalance(call.getGetBalance())));
+      case GET_BALANCES -> reply.setStatement(signBalanceList(call.getGetBalances()));
       case SUBSCRIBE -> {
         int bankId = call.getSubscribe().getBankId();
         feedCallIds.put(bankId, call.getCallId());
@@ -251,7 +256,23 @@ public final class ScriptedSession {
             true));
   }
 
-  private ByteString signBalance(GetBalance call) {
+  private ByteString signBalanceList(GetBalances call) {
+    List<BalanceStatement> balances =
+        call.getAccountIdsList().stream()
+            .filter(accountId -> accountId >= 0)
+            .map(
+                accountId ->
+                    createBalance(
+                        GetBalance.newBuilder()
+                            .setAccountId(accountId)
+                            .setLedgerSize(call.getLedgerSize())
+                            .build()))
+            .toList();
+    return replica.signStatement(
+        new BalanceList(balances.get(0).clusterId(), balances.get(0).epoch(), balances));
+  }
+
+  private BalanceStatement createBalance(GetBalance call) {
     if (call.getAccountId() < 0) {
       throw new CallFailedException(ErrorCode.NOT_FOUND, "no such account");
     }
@@ -264,7 +285,7 @@ public final class ScriptedSession {
     if (!cluster.getVoters().contains(replica)) {
       throw new CallFailedException(ErrorCode.NOT_A_VOTER, "this replica was removed");
     }
-    return replica.signStatement(statement);
+    return statement;
   }
 
   private TransferStatuses findTransfers(ClientFrame call) {

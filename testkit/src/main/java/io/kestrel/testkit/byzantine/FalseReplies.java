@@ -84,7 +84,10 @@ final class FalseReplies {
     return new ForwardingSession(api.openSession(lyingSink)) {
       @Override
       public void onFrame(ClientFrame frame) {
-        if (frame.hasGetBalance() || frame.hasFindTransfers() || frame.hasConfirmProgress()) {
+        if (frame.hasGetBalance()
+            || frame.hasGetBalances()
+            || frame.hasFindTransfers()
+            || frame.hasConfirmProgress()) {
           openReads.put(frame.getCallId(), frame);
         }
         super.onFrame(frame);

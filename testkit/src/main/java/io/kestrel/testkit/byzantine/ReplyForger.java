@@ -28,6 +28,7 @@ import io.kestrel.protocol.merkle.MerkleHashes;
 import io.kestrel.protocol.merkle.MerkleNodeSource;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -92,7 +93,14 @@ final class ReplyForger {
     } else if (frame.hasStatement() && read != null && read.hasConfirmProgress()) {
       forged.setStatement(forgeProgress(frame.getStatement()));
     } else if (frame.hasStatement() && read != null) {
-      forged.setStatement(forgeBalance(frame.getStatement()));
+      forged.setStatement(
+          read.hasGetBalances()
+              ? forgeBalanceList(frame.getStatement())
+              : forgeBalance(frame.getStatement()));
+    } else if (frame.hasTransferStatuses()
+        && frame.getTransferStatuses().getRecorded().getCheckpoint().isEmpty()) {
+      // The client then asks for statements of absence, which the next case forges.
+      forged.getTransferStatusesBuilder().clearRecorded();
     } else if (frame.hasTransferStatuses() && read != null) {
       forged.setTransferStatuses(
           forgeAbsence(frame.getTransferStatuses(), read.getFindTransfers()));
@@ -138,7 +146,8 @@ final class ReplyForger {
                       range.firstPosition(),
                       range.entries().stream().map(ReplyForger::changeResult).toList(),
                       range.proof()));
-      case SIGN_OWN_LEDGER -> signOwnLedger(honest);
+      case SIGN_OWN_LEDGER ->
+          honest.getCheckpoint().isEmpty() ? firstAnswer : signOwnLedger(honest);
       case REPLAY_OLD_ANSWER -> firstAnswer;
       case OMIT_FIRST_RANGE -> honest.toBuilder().removeRanges(0).build();
     };
@@ -242,17 +251,38 @@ final class ReplyForger {
         FrameBytes.decode(
             bytes, reader -> SignedStatement.decode(reader, BalanceStatement::decode));
     BalanceStatement honest = signed.statement();
-    BalanceStatement forged =
-        new BalanceStatement(
-            honest.clusterId(),
-            honest.epoch(),
-            honest.ledgerSize(),
-            honest.accountId(),
-            honest.currency(),
-            honest.balance() + 1,
-            honest.lastPosition());
+    return signForgery(raiseBalance(honest), signed);
+  }
+
+  /** May repeat a false balance, as if several voters had stated it. */
+  private ByteString forgeBalanceList(ByteString bytes) {
+    SignedStatement<BalanceList> signed =
+        FrameBytes.decode(bytes, reader -> SignedStatement.decode(reader, BalanceList::decode));
+    BalanceList honest = signed.statement();
+    int copyCount = random.nextBoolean() ? 1 : 8;
+    List<BalanceStatement> balances =
+        honest.balances().stream()
+            .flatMap(balance -> Collections.nCopies(copyCount, raiseBalance(balance)).stream())
+            .limit(BalanceList.MAX_BALANCE_COUNT)
+            .toList();
+    return signForgery(new BalanceList(honest.clusterId(), honest.epoch(), balances), signed);
+  }
+
+  private static BalanceStatement raiseBalance(BalanceStatement honest) {
+    return new BalanceStatement(
+        honest.clusterId(),
+        honest.epoch(),
+        honest.ledgerSize(),
+        honest.accountId(),
+        honest.currency(),
+        honest.balance() + 1,
+        honest.lastPosition());
+  }
+
+  private ByteString signForgery(Statement forged, SignedStatement<?> honest) {
     return FrameBytes.encode(
-        new SignedStatement<>(forged, signAsSelf(forged, honest, List.of(signed.signature()))));
+        new SignedStatement<>(
+            forged, signAsSelf(forged, honest.statement(), List.of(honest.signature()))));
   }
 
   /** Confirms any ledger as current, or none that exists. */

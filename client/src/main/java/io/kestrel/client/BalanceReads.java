@@ -1,0 +1,216 @@
+package io.kestrel.client;
+
+import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.session.Principal;
+import io.kestrel.client.session.Router;
+import io.kestrel.client.session.VoterPoll;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.GetBalance;
+import io.kestrel.protocol.api.GetBalances;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.BalanceList;
+import io.kestrel.protocol.receipt.BalanceStatement;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has f + 1 voters state balances. The reads that share a checkpoint share one call, and so one
+ * signature, per voter. Runs on the connection's thread.
+ */
+final class BalanceReads {
+  /** A list does not say why it omits an account, so this many are then asked for singly. */
+  private static final int MAX_SINGLE_POLL_COUNT = 8;
+
+  private record Reader(
+      CallContext callContext,
+      long accountId,
+      CompletableFuture<Optional<BalanceStatement>> result) {}
+
+  private final Scheduler scheduler;
+  private final Router router;
+  private final Map<Checkpoint, List<Reader>> waitingReaders = new HashMap<>();
+
+  BalanceReads(Scheduler scheduler, Router router) {
+    this.scheduler = scheduler;
+    this.router = router;
+  }
+
+  /**
+   * Completes with the balance at {@code checkpoint}, or empty if the caller should try a newer
+   * one.
+   */
+  CompletableFuture<Optional<BalanceStatement>> pollBalance(
+      CallContext callContext, long accountId, Checkpoint checkpoint) {
+    Reader reader = new Reader(callContext, accountId, new CompletableFuture<>());
+    List<Reader> readers = waitingReaders.computeIfAbsent(checkpoint, key -> new ArrayList<>());
+    readers.add(reader);
+    if (readers.size() == 1) {
+      scheduler.schedule(0, () -> startPoll(checkpoint, readers));
+    } else if (readers.size() == BalanceList.MAX_BALANCE_COUNT) {
+      waitingReaders.remove(checkpoint);
+    }
+    return reader.result();
+  }
+
+  private void startPoll(Checkpoint checkpoint, List<Reader> readers) {
+    waitingReaders.remove(checkpoint, readers);
+    ClusterSession session = router.findReadSession();
+    if (session == null) {
+      readers.forEach(reader -> reader.result().complete(Optional.empty()));
+    } else if (readers.size() == 1) {
+      pollAccount(session, checkpoint, readers.get(0));
+    } else {
+      new ListPoll(session, checkpoint, readers).start();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void pollAccount(ClusterSession session, Checkpoint checkpoint, Reader reader) {
+    ClientFrame.Builder call =
+        ClientFrame.newBuilder()
+            .setGetBalance(
+                GetBalance.newBuilder()
+                    .setAccountId(reader.accountId())
+                    .setLedgerSize(checkpoint.size()));
+    Tally tally = new Tally(session, checkpoint, Set.of(reader.accountId()));
+    VoterPoll.Counter counter =
+        (link, reply) ->
+            tally.addAnswer(
+                List.of(
+                    session.verifyStatement(link, reply.getStatement(), BalanceStatement::decode)));
+    askVoters(session, reader.callContext(), call, counter)
+        .whenComplete(
+            (isDecided, failure) -> {
+              if (failure != null) {
+                reader.result().completeExceptionally(failure);
+              } else {
+                reader.result().complete(tally.findBalance(reader.accountId()));
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> askVoters(
+      ClusterSession session,
+      CallContext callContext,
+      ClientFrame.Builder call,
+      VoterPoll.Counter counter) {
+    Configuration configuration = session.getConfiguration();
+    return VoterPoll.start(
+        scheduler,
+        callContext,
+        session,
+        call.setMinEpoch(configuration.epoch()),
+        configuration.getWeakQuorumSize(),
+        counter);
+  }
+
+  private final class ListPoll {
+    private final ClusterSession session;
+    private final Checkpoint checkpoint;
+    private final List<Reader> readers;
+    private final Set<Long> accountIds = new LinkedHashSet<>();
+    private final CallContext callContext = new CallContext(() -> null);
+
+    ListPoll(ClusterSession session, Checkpoint checkpoint, List<Reader> readers) {
+      this.session = session;
+      this.checkpoint = checkpoint;
+      this.readers = readers;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void start() {
+      Set<Principal> principals = new HashSet<>();
+      for (Reader reader : readers) {
+        accountIds.add(reader.accountId());
+        Principal principal = reader.callContext().getPrincipal();
+        if (principal != null && principals.add(principal)) {
+          session.getLinks().forEach(link -> link.announcePrincipal(principal));
+        }
+      }
+      ClientFrame.Builder call =
+          ClientFrame.newBuilder()
+              .setGetBalances(
+                  GetBalances.newBuilder()
+                      .addAllAccountIds(accountIds)
+                      .setLedgerSize(checkpoint.size()));
+      Tally tally = new Tally(session, checkpoint, accountIds);
+      VoterPoll.Counter counter =
+          (link, reply) ->
+              tally.addAnswer(
+                  session
+                      .verifyStatement(link, reply.getStatement(), BalanceList::decode)
+                      .balances());
+      askVoters(session, callContext, call, counter)
+          .whenComplete((isDecided, failure) -> answerReaders(tally, failure != null));
+    }
+
+    private void answerReaders(Tally tally, boolean hasFailed) {
+      int singlePollCount = 0;
+      for (Reader reader : readers) {
+        Optional<BalanceStatement> balance = tally.findBalance(reader.accountId());
+        if (balance.isEmpty()
+            && (hasFailed || tally.isOmitted(reader.accountId()))
+            && singlePollCount++ < MAX_SINGLE_POLL_COUNT) {
+          pollAccount(session, checkpoint, reader);
+        } else {
+          reader.result().complete(balance);
+        }
+      }
+    }
+  }
+
+  /** Counts the answers of distinct voters. Statements of different epochs are not equal. */
+  private static final class Tally {
+    private final ClusterSession session;
+    private final Checkpoint checkpoint;
+    private final Set<Long> accountIds;
+    private final Map<BalanceStatement, Integer> signerCounts = new HashMap<>();
+    private final Map<Long, Integer> omissionCounts = new HashMap<>();
+    private final Map<Long, BalanceStatement> certifiedBalances = new HashMap<>();
+
+    Tally(ClusterSession session, Checkpoint checkpoint, Set<Long> accountIds) {
+      this.session = session;
+      this.checkpoint = checkpoint;
+      this.accountIds = accountIds;
+    }
+
+    /** Adds one voter's verified statements, and returns whether every account is decided. */
+    boolean addAnswer(List<BalanceStatement> balances) {
+      Set<Long> omittedIds = new HashSet<>(accountIds);
+      for (BalanceStatement balance : balances) {
+        if (!omittedIds.remove(balance.accountId()) || balance.ledgerSize() != checkpoint.size()) {
+          throw new VerificationException(
+              "balance has accountId=%d ledgerSize=%d, expected each requested account at most once, and ledgerSize=%d"
+                  .formatted(balance.accountId(), balance.ledgerSize(), checkpoint.size()));
+        }
+        if (signerCounts.merge(balance, 1, Integer::sum)
+            >= balance.getThreshold(session.getConfiguration())) {
+          certifiedBalances.put(balance.accountId(), balance);
+        }
+      }
+      omittedIds.forEach(accountId -> omissionCounts.merge(accountId, 1, Integer::sum));
+      return accountIds.stream()
+          .allMatch(accountId -> certifiedBalances.containsKey(accountId) || isOmitted(accountId));
+    }
+
+    Optional<BalanceStatement> findBalance(long accountId) {
+      return Optional.ofNullable(certifiedBalances.get(accountId));
+    }
+
+    boolean isOmitted(long accountId) {
+      return omissionCounts.getOrDefault(accountId, 0)
+          >= session.getConfiguration().getWeakQuorumSize();
+    }
+  }
+}

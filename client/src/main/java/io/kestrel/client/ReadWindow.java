@@ -1,0 +1,100 @@
+package io.kestrel.client;
+
+import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.Principal;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the reads that a connection has at the replicas. Their answers share the connection's
+ * thread with receipts and states, which so wait for at most one window of verification however
+ * many reads the application starts. Principals take turns. Runs on the connection's thread.
+ */
+final class ReadWindow {
+  static final int MAX_OPEN_COUNT = 512;
+
+  /** Leaves room for the others while one principal's reads wait at the replicas. */
+  static final int MAX_OPEN_COUNT_PER_PRINCIPAL = 256;
+
+  private record WaitingRead(CallContext callContext, CompletableFuture<Runnable> permit) {}
+
+  private static final class PrincipalReads {
+    final Queue<WaitingRead> waiting = new ArrayDeque<>();
+    int openCount;
+  }
+
+  private final Map<@Nullable Principal, PrincipalReads> readsByPrincipal = new HashMap<>();
+
+  /** Those with a waiting read that are below their own limit, in the order of their turns. */
+  private final Set<PrincipalReads> ready = new LinkedHashSet<>();
+
+  private int openCount;
+  private boolean isStarting;
+
+  /** Runs {@code read} in its turn, or never if {@code callContext} finishes first. */
+  <T> CompletableFuture<T> runRead(CallContext callContext, Supplier<CompletableFuture<T>> read) {
+    CompletableFuture<Runnable> permit = new CompletableFuture<>();
+    PrincipalReads reads =
+        readsByPrincipal.computeIfAbsent(callContext.getPrincipal(), key -> new PrincipalReads());
+    reads.waiting.add(new WaitingRead(callContext, permit));
+    startReads(reads);
+    return permit.thenCompose(
+        release -> read.get().whenComplete((value, failure) -> release.run()));
+  }
+
+  private void startReads(PrincipalReads changed) {
+    addIfReady(changed);
+    // A read that ends at once calls back into this method; the outer loop continues for it.
+    if (isStarting) {
+      return;
+    }
+    isStarting = true;
+    while (openCount < MAX_OPEN_COUNT && !ready.isEmpty()) {
+      PrincipalReads reads = ready.iterator().next();
+      ready.remove(reads);
+      WaitingRead read = reads.waiting.remove();
+      if (!read.callContext().isFinished()) {
+        Permit permit = new Permit(reads);
+        read.callContext().setFinishListener(permit);
+        read.permit().complete(permit);
+      }
+      addIfReady(reads);
+    }
+    isStarting = false;
+  }
+
+  private void addIfReady(PrincipalReads reads) {
+    if (!reads.waiting.isEmpty() && reads.openCount < MAX_OPEN_COUNT_PER_PRINCIPAL) {
+      ready.add(reads);
+    }
+  }
+
+  /** Counts one open read until it is first run. */
+  private final class Permit implements Runnable {
+    private final PrincipalReads reads;
+    private boolean isReleased;
+
+    Permit(PrincipalReads reads) {
+      this.reads = reads;
+      reads.openCount++;
+      openCount++;
+    }
+
+    @Override
+    public void run() {
+      if (!isReleased) {
+        isReleased = true;
+        reads.openCount--;
+        openCount--;
+        startReads(reads);
+      }
+    }
+  }
+}

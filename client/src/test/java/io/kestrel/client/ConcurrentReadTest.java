@@ -1,0 +1,106 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.receipt.BalanceList;
+import io.kestrel.protocol.receipt.BalanceStatement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many reads at once on one connection. */
+class ConcurrentReadTest extends ScriptedTestBase {
+  private final List<ClientFrame> balanceCalls = new ArrayList<>();
+
+  @Test
+  void balancesShareOneSignaturePerVoter() {
+    BankClient bank = openActiveBank();
+    recordBalanceCalls();
+
+    List<CompletableFuture<Verified<BalanceStatement>>> reads =
+        IntStream.range(0, 100)
+            .mapToObj(index -> bank.getBalance(index % 2 == 0 ? PAYER : PAYEE))
+            .toList();
+
+    for (int index = 0; index < reads.size(); index++) {
+      assertThat(await(reads.get(index)).value().balance()).isEqualTo(index % 2 == 0 ? -1 : 1);
+    }
+    assertThat(balanceCalls).hasSize(2);
+  }
+
+  @Test
+  void unknownAccountFailsOnlyItsOwnRead() {
+    BankClient bank = openActiveBank();
+
+    CompletableFuture<Verified<BalanceStatement>> unknown = bank.getBalance(-1);
+    CompletableFuture<Verified<BalanceStatement>> known = bank.getBalance(PAYER);
+
+    assertFails(unknown, ErrorCode.NOT_FOUND);
+    assertThat(await(known).value().balance()).isEqualTo(-1);
+  }
+
+  /** With 0 copies the liar omits the accounts, and with 2 it poses as f + 1 voters. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneVotersListDecidesNoBalance(int copyCount) {
+    BankClient bank = openActiveBank();
+    ScriptedReplica liar = getPreferredVoter();
+    liar.overrideCalls(
+        call -> {
+          BalanceStatement lie =
+              new BalanceStatement(
+                  0, 0, call.getGetBalances().getLedgerSize(), PAYER, "EUR", 999, 0);
+          BalanceList list = new BalanceList(0, 0, Collections.nCopies(copyCount, lie));
+          return call.hasGetBalances()
+              ? ServerFrame.newBuilder().setStatement(liar.signStatement(list)).build()
+              : null;
+        });
+
+    List<CompletableFuture<Verified<BalanceStatement>>> reads =
+        List.of(bank.getBalance(PAYER), bank.getBalance(PAYEE));
+
+    assertThat(reads).map(read -> await(read).value().balance()).containsExactly(-1L, 1L);
+  }
+
+  @Test
+  void unansweredReadsOfOneBankLeaveTheWindowOpenForAnother() {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection);
+    Set<Integer> requestedCounts = new HashSet<>();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            if (!call.hasGetEntries()) {
+              return null;
+            }
+            requestedCounts.add(call.getGetEntries().getCount());
+            return createFailure(ErrorCode.BEHIND);
+          });
+    }
+
+    var reads =
+        IntStream.rangeClosed(1, 1_000).mapToObj(count -> bank.getEntries(0, count)).toList();
+
+    assertThat(
+            await(openBank(connection, 2).getBalance(PAYEE), Duration.ofSeconds(1))
+                .value()
+                .balance())
+        .isEqualTo(1);
+    assertThat(requestedCounts).hasSize(ReadWindow.MAX_OPEN_COUNT_PER_PRINCIPAL);
+    assertFails(reads.get(reads.size() - 1), ErrorCode.DEADLINE_EXCEEDED);
+    assertThat(await(bank.getBalance(PAYER), Duration.ofSeconds(1)).value().balance())
+        .isEqualTo(-1);
+  }
+}
