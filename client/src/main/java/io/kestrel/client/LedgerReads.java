@@ -50,6 +50,9 @@ final class LedgerReads {
   /** So many consecutive reads go to one voter, where they share system calls and a worker. */
   private static final int SPREAD_RUN_LENGTH = 16;
 
+  /** A balance costs more the older its checkpoint is, so a read that has queued gets a new one. */
+  private static final long MAX_HEAD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
@@ -76,17 +79,29 @@ final class LedgerReads {
     return freshnessCheck
         .readHead(callContext)
         .thenCompose(
-            head ->
-                window
-                    .runRead(callContext, () -> read.apply(head.value()))
-                    .handle(
-                        (answer, failure) -> {
-                          if (failure != null) {
-                            throw explainFailure(failure, head.freshness());
-                          }
-                          return new Verified<>(
-                              answer.value(), answer.checkpoint(), head.freshness());
-                        }));
+            head -> {
+              long headNanos = scheduler.getMonotonicNanos();
+              return window.runRead(
+                  callContext,
+                  () ->
+                      scheduler.getMonotonicNanos() - headNanos <= MAX_HEAD_AGE_NANOS
+                          ? readAtHead(head, read)
+                          : freshnessCheck
+                              .readHead(callContext)
+                              .thenCompose(newer -> readAtHead(newer, read)));
+            });
+  }
+
+  private static <T> CompletableFuture<Verified<T>> readAtHead(
+      Verified<Checkpoint> head, Function<Checkpoint, CompletableFuture<Verified<T>>> read) {
+    return read.apply(head.value())
+        .handle(
+            (answer, failure) -> {
+              if (failure != null) {
+                throw explainFailure(failure, head.freshness());
+              }
+              return new Verified<>(answer.value(), answer.checkpoint(), head.freshness());
+            });
   }
 
   /** Does the same for the application, within the retry budget and the principal's quota. */

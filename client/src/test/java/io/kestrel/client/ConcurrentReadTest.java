@@ -22,12 +22,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many reads at once on one connection. */
 class ConcurrentReadTest extends ScriptedTestBase {
-  private final List<ClientFrame> balanceCalls = new ArrayList<>();
 
   @Test
   void balancesShareOneSignaturePerVoter() {
     BankClient bank = openActiveBank();
-    recordBalanceCalls();
+    List<ClientFrame> balanceCalls = new ArrayList<>();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            if (call.hasGetBalance() || call.hasGetBalances()) {
+              balanceCalls.add(call);
+            }
+            return null;
+          });
+    }
 
     List<CompletableFuture<Verified<BalanceStatement>>> reads =
         IntStream.range(0, 100)
@@ -102,5 +110,30 @@ class ConcurrentReadTest extends ScriptedTestBase {
     assertFails(reads.get(reads.size() - 1), ErrorCode.DEADLINE_EXCEEDED);
     assertThat(await(bank.getBalance(PAYER), Duration.ofSeconds(1)).value().balance())
         .isEqualTo(-1);
+  }
+
+  @Test
+  void readThatWaitedForTheWindowUsesANewCheckpoint() {
+    BankClient bank = openActiveBank();
+    getHome()
+        .getVoters()
+        .forEach(
+            voter ->
+                voter.overrideCalls(
+                    call -> call.hasGetEntries() ? createFailure(ErrorCode.BEHIND) : null));
+    var blockingReads =
+        IntStream.range(0, ReadWindow.MAX_OPEN_COUNT_PER_PRINCIPAL)
+            .mapToObj(index -> bank.getEntry(0))
+            .toList();
+    CompletableFuture<Verified<BalanceStatement>> queued = bank.getBalance(PAYER);
+    await(openActiveBank().getBalance(PAYER));
+    for (int count = 0; count < 20; count++) {
+      assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(1));
+    }
+
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+
+    assertThat(await(queued).value().balance()).isEqualTo(-22);
+    assertThat(blockingReads).anyMatch(CompletableFuture::isDone);
   }
 }

@@ -74,6 +74,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleHashes;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -319,6 +320,10 @@ final class FormatExamples {
         "signed_balance_statement",
         new BalanceStatement(0, 1, 5, 100, "EUR", -1250, 1),
         BalanceStatement::decode);
+    addStatement(
+        "signed_balance_list",
+        new BalanceList(0, 1, List.of(new BalanceStatement(0, 1, 5, 100, "EUR", -1250, 1))),
+        BalanceList::decode);
     addStatement(
         "signed_absence_statement",
         new AbsenceStatement(0, 1, 7, TIMESTAMP_MILLIS, List.of(createTransfer(1).id())),

@@ -170,8 +170,7 @@ public final class ScriptedSession {
           reply.setStatement(confirmConfiguration(call.getConfirmConfiguration()));
       case CONFIRM_PROGRESS -> reply.setStatement(confirmProgress(call.getConfirmProgress()));
       case FIND_TRANSFERS -> reply.setTransferStatuses(findTransfers(call));
-      case GET_BALANCE ->
-          reply.setStatement(replica.signStatement(createBalance(call.getGetBalance())));
+      case GET_BALANCE -> reply.setStatement(signAsVoter(createBalance(call.getGetBalance())));
       case GET_BALANCES -> reply.setStatement(signBalanceList(call.getGetBalances()));
       case SUBSCRIBE -> {
         int bankId = call.getSubscribe().getBankId();
@@ -268,7 +267,7 @@ public final class ScriptedSession {
                             .setLedgerSize(call.getLedgerSize())
                             .build()))
             .toList();
-    return replica.signStatement(
+    return signAsVoter(
         new BalanceList(balances.get(0).clusterId(), balances.get(0).epoch(), balances));
   }
 
@@ -276,16 +275,15 @@ public final class ScriptedSession {
     if (call.getAccountId() < 0) {
       throw new CallFailedException(ErrorCode.NOT_FOUND, "no such account");
     }
-    return signAsVoter(
-        getLedger()
-            .computeBalance(cluster.getConfiguration(), call.getAccountId(), call.getLedgerSize()));
+    return getLedger()
+        .computeBalance(cluster.getConfiguration(), call.getAccountId(), call.getLedgerSize());
   }
 
   private ByteString signAsVoter(Statement statement) {
     if (!cluster.getVoters().contains(replica)) {
       throw new CallFailedException(ErrorCode.NOT_A_VOTER, "this replica was removed");
     }
-    return statement;
+    return replica.signStatement(statement);
   }
 
   private TransferStatuses findTransfers(ClientFrame call) {

@@ -40,12 +40,20 @@ final class StatementReads {
   /** The entries that one call has undone. */
   private final class UndoBudget {
     private final long firstRecentPosition = store.getSize() - EntryStore.RECENT_ENTRY_COUNT;
+    private final int maxDiskUndoCount;
     private int undoCount;
     private int diskUndoCount;
 
+    /**
+     * A client with a list is busy, and is better served by a newer checkpoint than by the disk.
+     */
+    UndoBudget(int accountCount) {
+      this.maxDiskUndoCount = accountCount == 1 ? MAX_DISK_UNDO_COUNT : 0;
+    }
+
     boolean tryCountEntry(long position) {
       diskUndoCount += position < firstRecentPosition ? 1 : 0;
-      return ++undoCount <= MAX_UNDO_COUNT && diskUndoCount <= MAX_DISK_UNDO_COUNT;
+      return ++undoCount <= MAX_UNDO_COUNT && diskUndoCount <= maxDiskUndoCount;
     }
   }
 
@@ -141,7 +149,7 @@ final class StatementReads {
       Call call, List<Account> accounts, long size, Consumer<List<BalanceStatement>> onComputed) {
     Supplier<List<PastBalance>> undo =
         () -> {
-          UndoBudget budget = new UndoBudget();
+          UndoBudget budget = new UndoBudget(accounts.size());
           return accounts.stream()
               .flatMap(account -> undoEntries(account, size, budget).stream())
               .toList();
