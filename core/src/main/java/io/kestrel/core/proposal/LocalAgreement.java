@@ -61,6 +61,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private List<RestartNonce> appendedNonces = new ArrayList<>();
   private @Nullable AgreementEngine engine;
   private @Nullable PublicKey lastLeader;
+  private @Nullable Batch lastStoredBatch;
   private @Nullable Cancellable batchTimer;
   private long batchTimerNanos;
   private boolean started;
@@ -228,13 +229,17 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   @Override
   public void storeBatch(Batch batch, Runnable onStored) {
     log.storeProposal(batch);
+    lastStoredBatch = batch;
     recordImportClaims(batch.getHeader(), Objects.requireNonNull(findLeader()));
     storage.start(() -> validator.holdsImports(batch.getHeader()), onStored, _ -> {});
   }
 
   @Override
   public @Nullable Batch findStoredBatch(Hash headerHash) {
-    return log.findProposal(headerHash);
+    // Every current read asks for the locked batch, which the log would read and hash again.
+    return lastStoredBatch != null && lastStoredBatch.getHeaderHash().equals(headerHash)
+        ? lastStoredBatch
+        : log.findProposal(headerHash);
   }
 
   @Override

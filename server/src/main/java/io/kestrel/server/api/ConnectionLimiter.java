@@ -38,8 +38,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final EventLoop replicaLoop;
   private final Diagnostics diagnostics;
-  private final long maxConnectionCount =
-      OpenFileLimit.computeClientConnectionLimit();
+  private final long maxConnectionCount = OpenFileLimit.computeClientConnectionLimit();
   private final PooledByteBufAllocator pool = new PooledByteBufAllocator(true);
   private final AtomicLong totalBufferBytes = new AtomicLong();
   private final Map<Addresses, Connection> connections = new ConcurrentHashMap<>();
