@@ -103,8 +103,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 directory,
                 backend.evidence(),
                 backend.epochChanges(),
-                backend.rulesReport(),
-                steps));
+                backend.rulesReport()));
     this.sessions =
         new SessionTable(
             directory.getIdentityKey(), signing, router, certifier, store, environment);

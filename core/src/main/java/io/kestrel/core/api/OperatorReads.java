@@ -30,7 +30,6 @@ final class OperatorReads {
   private final EvidenceRecorder evidence;
   private final EpochChangeRules epochChanges;
   private final RulesReport rulesReport;
-  private final ReadSteps steps;
   private Supplier<String> statusDetails = () -> "{}";
 
   OperatorReads(
@@ -39,15 +38,13 @@ final class OperatorReads {
       PeerDirectory directory,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
-      RulesReport rulesReport,
-      ReadSteps steps) {
+      RulesReport rulesReport) {
     this.state = state;
     this.ledger = ledger;
     this.directory = directory;
     this.evidence = evidence;
     this.epochChanges = epochChanges;
     this.rulesReport = rulesReport;
-    this.steps = steps;
   }
 
   void setStatusDetails(Supplier<String> statusDetails) {
