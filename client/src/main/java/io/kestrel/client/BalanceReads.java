@@ -1,12 +1,15 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Principal;
+import io.kestrel.client.session.RetryBudget;
 import io.kestrel.client.session.Router;
 import io.kestrel.client.session.VoterPoll;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetBalance;
 import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.membership.Configuration;
@@ -14,22 +17,26 @@ import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has f + 1 voters state balances. The reads that share a checkpoint share one call, and so one
  * signature, per voter. Runs on the connection's thread.
  */
 final class BalanceReads {
-  /** A list does not say why it omits an account, so this many are then asked for singly. */
+  /** A list does not say why it omits an account, so this many principals then ask singly. */
   private static final int MAX_SINGLE_POLL_COUNT = 8;
 
   private record Reader(
@@ -39,9 +46,11 @@ final class BalanceReads {
 
   private final Scheduler scheduler;
   private final Router router;
+  private final RetryBudget retryBudget;
   private final Map<Checkpoint, List<Reader>> waitingReaders = new HashMap<>();
 
-  BalanceReads(Scheduler scheduler, Router router) {
+  BalanceReads(Scheduler scheduler, Router router, RetryBudget retryBudget) {
+    this.retryBudget = retryBudget;
     this.scheduler = scheduler;
     this.router = router;
   }
@@ -79,6 +88,7 @@ final class BalanceReads {
   private void pollAccount(ClusterSession session, Checkpoint checkpoint, Reader reader) {
     ClientFrame.Builder call =
         ClientFrame.newBuilder()
+            .setMinSize(checkpoint.size())
             .setGetBalance(
                 GetBalance.newBuilder()
                     .setAccountId(reader.accountId())
@@ -126,6 +136,7 @@ final class BalanceReads {
       this.session = session;
       this.checkpoint = checkpoint;
       this.readers = readers;
+      callContext.limitRetries(retryBudget);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -140,6 +151,7 @@ final class BalanceReads {
       }
       ClientFrame.Builder call =
           ClientFrame.newBuilder()
+              .setMinSize(checkpoint.size())
               .setGetBalances(
                   GetBalances.newBuilder()
                       .addAllAccountIds(accountIds)
@@ -156,17 +168,40 @@ final class BalanceReads {
     }
 
     private void answerReaders(Tally tally, boolean hasFailed) {
-      int singlePollCount = 0;
+      Map<@Nullable Principal, Queue<Reader>> omittedReaders = new LinkedHashMap<>();
       for (Reader reader : readers) {
         Optional<BalanceStatement> balance = tally.findBalance(reader.accountId());
+        Principal principal = reader.callContext().getPrincipal();
         if (balance.isEmpty()
             && (hasFailed || tally.isOmitted(reader.accountId()))
-            && singlePollCount++ < MAX_SINGLE_POLL_COUNT) {
-          pollAccount(session, checkpoint, reader);
+            && (omittedReaders.size() < MAX_SINGLE_POLL_COUNT
+                || omittedReaders.containsKey(principal))) {
+          omittedReaders.computeIfAbsent(principal, key -> new ArrayDeque<>()).add(reader);
         } else {
           reader.result().complete(balance);
         }
       }
+      omittedReaders.values().forEach(this::explainOmissions);
+    }
+
+    /** Asks for one principal's accounts in turn, for as long as each has a failure of its own. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void explainOmissions(Queue<Reader> omitted) {
+      Reader first = omitted.remove();
+      pollAccount(session, checkpoint, first);
+      first
+          .result()
+          .whenComplete(
+              (balance, failure) -> {
+                if (failure == null) {
+                  omitted.forEach(reader -> reader.result().complete(Optional.empty()));
+                } else if (failure instanceof CallFailedException failed
+                    && failed.getFailure().getCode() == ErrorCode.QUOTA_EXCEEDED) {
+                  omitted.forEach(reader -> reader.result().completeExceptionally(failure));
+                } else if (!omitted.isEmpty()) {
+                  explainOmissions(omitted);
+                }
+              });
     }
   }
 

@@ -16,6 +16,7 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.GetCheckpoint;
 import io.kestrel.protocol.api.GetEntries;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.ProvenEntries;
@@ -41,6 +42,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,7 @@ final class LedgerReads {
   LedgerReads(SessionEnvironment environment, Router router, TrustedState trustedState) {
     this.scheduler = environment.scheduler();
     this.router = router;
-    this.balances = new BalanceReads(scheduler, router);
+    this.balances = new BalanceReads(scheduler, router, retryBudget);
     this.trustedState = trustedState;
     this.freshnessCheck = new FreshnessCheck(environment, router, trustedState);
   }

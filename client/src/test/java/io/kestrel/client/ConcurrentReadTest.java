@@ -136,4 +136,28 @@ class ConcurrentReadTest extends ScriptedTestBase {
     assertThat(await(queued).value().balance()).isEqualTo(-22);
     assertThat(blockingReads).anyMatch(CompletableFuture::isDone);
   }
+
+  @Test
+  void balancesBeyondTheQuotaAllFailAtOnce() {
+    BankClient bank = openActiveBank();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      ServerFrame emptyList =
+          ServerFrame.newBuilder()
+              .setStatement(voter.signStatement(new BalanceList(0, 0, List.of())))
+              .build();
+      voter.overrideCalls(
+          call ->
+              switch (call.getCallCase()) {
+                case GET_BALANCES -> emptyList;
+                case GET_BALANCE -> createFailure(ErrorCode.QUOTA_EXCEEDED);
+                default -> null;
+              });
+    }
+
+    var reads = IntStream.range(0, 100).mapToObj(bank::getBalance).toList();
+
+    scheduler.waitUntil(
+        () -> reads.stream().allMatch(CompletableFuture::isDone), Duration.ofMillis(20));
+    reads.forEach(read -> assertFails(read, ErrorCode.QUOTA_EXCEEDED));
+  }
 }
