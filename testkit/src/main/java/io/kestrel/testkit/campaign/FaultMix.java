@@ -38,6 +38,7 @@ final class FaultMix {
     lies = new LieInjector(simulation, timeline, faultyReplicas);
     changes = new ChangeInjector(simulation);
     simulation.start().getBanks().startTraffic(minCallsPerSecond << random.nextInt(3));
+    simulation.getBanks().startRestartingClients();
     faults = new FaultInjector(simulation, timeline, faultyReplicas);
     List<FaultKind> shuffled = new ArrayList<>(allowedKinds);
     Collections.shuffle(shuffled, random);
