@@ -6,7 +6,7 @@ import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
 import { createClients, HOME_REGION, type Client, type Outcome } from "./conformance/clients.js";
-import { findFreeAddress, Sandbox } from "./conformance/sandbox.js";
+import { findFreeAddress, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
 
 /** How often the last scenario replaces every voter. */
 const ROTATION_COUNT = Number(process.env.KESTREL_ROTATION_COUNT ?? 1);
@@ -210,3 +210,33 @@ test("dev up, status and region add need no replica of the genesis", async () =>
     /nairobi-4/,
   );
 });
+
+test(
+  "a restarted client reads no ledger that lacks its receipt",
+  { timeout: 300_000 },
+  async (context) => {
+    const numbers = [1, 2, 3, 4].map((number) => number + 4 * ROTATION_COUNT);
+    const readers = listReaders().slice(0, 3);
+    await stopReplicas("lagos", numbers);
+    for (const client of readers) {
+      await client.killProcess();
+      await assertStatus(client.submitTransfer(randomUUID(), 1), "saved");
+      await client.killProcess();
+    }
+    await stopReplicas(HOME_REGION, numbers);
+    await stopReplicas("nairobi");
+    for (const number of numbers) {
+      sandbox.startProcess(LAUNCHER, ["server", "--config", `lagos-${number}/replica.toml`]);
+    }
+    // A client without those receipts shows that Lagos answers.
+    const control = clients.at(-1)!;
+    while ((await control.readBalance!()).stale !== true) {
+      context.signal.throwIfAborted();
+    }
+    await runForEach(
+      context,
+      async (client) => assert.equal((await client.readBalance!()).ledger_size, undefined),
+      readers,
+    );
+  },
+);

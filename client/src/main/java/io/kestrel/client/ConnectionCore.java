@@ -95,7 +95,7 @@ final class ConnectionCore {
         new OutcomeReporter(
             trustedState,
             stateStore == null ? SentIds.createInMemory() : stateStore.getSentIds(),
-            statistics);
+            runtime.diagnostics());
     RefusalCheck refusals = new RefusalCheck(scheduler, router, trustedState, reporter);
     RequestResolver resolver = new RequestResolver(scheduler, trustedState, reporter, refusals);
     RequestTracker tracker =

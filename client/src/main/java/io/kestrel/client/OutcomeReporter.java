@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The one path by which an outcome reaches the application. It refuses no ID that an earlier
@@ -20,6 +21,7 @@ final class OutcomeReporter {
   private final SentIds sentIds;
   private final Diagnostics diagnostics;
   private final AtomicInteger outstandingCount = new AtomicInteger();
+  private final AtomicReference<String> lastLoggedFailure = new AtomicReference<>("");
 
   OutcomeReporter(TrustedState trustedState, SentIds sentIds, Diagnostics diagnostics) {
     this.trustedState = trustedState;
@@ -133,6 +135,8 @@ final class OutcomeReporter {
   }
 
   private void logSaveFailure(Throwable failure) {
-    diagnostics.recordEvent("state_not_saved", "%s", failure);
+    if (!failure.toString().equals(lastLoggedFailure.getAndSet(failure.toString()))) {
+      diagnostics.recordRejection("state_not_saved", "%s", failure);
+    }
   }
 }

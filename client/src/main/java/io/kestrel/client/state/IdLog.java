@@ -3,6 +3,7 @@ package io.kestrel.client.state;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.file.DurableDirectories;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -80,15 +81,20 @@ final class IdLog implements IdMap {
     private ByteBuffer firstRecord = ByteBuffer.allocate(0);
     private IdTable table = new IdTable();
     private long offset;
+    private long readMillis;
 
     LogReader(Path file) {
       this.file = file;
     }
 
     void readNewRecords() throws IOException {
-      if (!Files.isRegularFile(file)) {
+      // During an outage every transfer causes a look-up, which should not open a file.
+      File named = file.toFile();
+      long modifiedMillis = named.lastModified();
+      if ((modifiedMillis == readMillis && named.length() == offset) || !named.isFile()) {
         return;
       }
+      readMillis = modifiedMillis;
       try (FileChannel channel = FileChannel.open(file)) {
         ByteBuffer first = readBytes(channel, 0, RECORD_BYTES);
         if (!first.equals(firstRecord)) {

@@ -50,6 +50,23 @@ final class MutationCatalog {
             singleExecutor,
             "includes the receipt"),
         new Mutation(
+            "read confirmed despite a commit vote",
+            "core.api.ProgressReads",
+            "agreement.findLockedHeader()",
+            "null",
+            Detector.create(
+                "simulator.ApiProgressTest",
+                "isNotDrainedWhileItLacksTheCertificateOfABatchThatItVotedToCommit"),
+            "drained with a lock"),
+        new Mutation(
+            "read confirmed by a restarted voter's size",
+            "core.api.ProgressReads",
+            "state.getExecutedHeight() >= restartHeight",
+            "true",
+            Detector.create(
+                "simulator.ApiProgressTest", "isNotMonotonicAfterARestartUntilItHasCaughtUp"),
+            "monotonic after a restart"),
+        new Mutation(
             "read confirmed before the voter has drained",
             "core.api.ProgressReads",
             "long height = getNewestHeader().height();",
