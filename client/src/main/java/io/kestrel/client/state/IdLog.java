@@ -3,8 +3,10 @@ package io.kestrel.client.state;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.file.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,13 +42,10 @@ final class IdLog implements IdMap {
     for (long key : keys) {
       records.putLong(key).putLong(value);
     }
-    records.flip();
     DurableDirectories.createDirectories(requireNonNull(path.getParent()));
-    try (FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      while (records.hasRemaining()) {
-        channel.write(records);
-      }
+    try (OutputStream output =
+        PrivateFiles.openOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      output.write(records.array());
     }
     hasUnsyncedRecords.set(true);
   }

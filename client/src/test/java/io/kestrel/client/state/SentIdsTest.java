@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -52,6 +53,8 @@ class SentIdsTest {
     }
 
     assertThat(reader.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
+    assertThat(Files.getPosixFilePermissions(directory.resolve("state.sent")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(
             Files.size(directory.resolve("state.sent"))
                 + Files.size(directory.resolve("state.sent.old")))

@@ -33,6 +33,7 @@ final class ApiProgressTest extends ApiScenario {
       assertThat(certified).as("drained with a lock").noneMatch(Payload::hasLedgerRecords);
     }
 
+    simulation.getReplicas(HOME).forEach(replica -> replica.setDiskDelayFactor(1));
     ProgressStatement drained = readProgress(reader, true);
     assertThat(drained.isDrained()).isTrue();
     assertThat(drained.ledgerSize()).isGreaterThan(initialSize);
