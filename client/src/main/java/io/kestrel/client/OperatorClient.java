@@ -2,17 +2,21 @@ package io.kestrel.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.CheckpointVerifier;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.FailoverCall;
 import io.kestrel.client.session.Principal;
+import io.kestrel.client.session.VoterPoll;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.GetMembership;
+import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.ProvenEntries;
+import io.kestrel.protocol.api.RegistryPage;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.command.SignedCommand;
@@ -23,8 +27,11 @@ import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Receipt;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -33,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits commands, and reads status and membership. */
 public final class OperatorClient extends PrincipalClient {
+  private static final long POLL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long COMMAND_FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Principal principal;
@@ -112,6 +120,40 @@ public final class OperatorClient extends PrincipalClient {
     return runRead(
         (callContext, head) ->
             core.getReads().readNewestEntries(callContext, head, list, 0, maxCount));
+  }
+
+  /** Reads a page of banks or accounts on which f + 1 voters agree, at or after the checkpoint. */
+  public CompletableFuture<Verified<RegistryPage>> listRegistry(ListRegistry query) {
+    return runRead(
+        (callContext, head) ->
+            callContext
+                .repeatUntilPresent(
+                    core.getScheduler(),
+                    POLL_RETRY_NANOS,
+                    () -> pollRegistry(callContext, head, query))
+                .thenApply(page -> new Verified<>(page, head)));
+  }
+
+  private CompletableFuture<Optional<RegistryPage>> pollRegistry(
+      CallContext callContext, Checkpoint head, ListRegistry query) {
+    ClusterSession session = core.getRouter().findReadSession();
+    if (session == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    int weakQuorumSize = session.getConfiguration().getWeakQuorumSize();
+    List<RegistryPage> pages = new ArrayList<>();
+    return VoterPoll.start(
+            core.getScheduler(),
+            callContext,
+            session,
+            ClientFrame.newBuilder().setListRegistry(query).setMinSize(head.size()),
+            weakQuorumSize,
+            (link, reply) -> {
+              pages.add(reply.getRegistryPage());
+              return Collections.frequency(pages, reply.getRegistryPage()) >= weakQuorumSize;
+            })
+        .thenApply(
+            isDecided -> isDecided ? Optional.of(pages.get(pages.size() - 1)) : Optional.empty());
   }
 
   @Override

@@ -228,8 +228,8 @@ public final class ReplicaServer implements AutoCloseable {
         .setStatusDetails(
             () ->
                 Json.format(
-                    Json.addField(
-                        created.getStatus(), "software_version", SoftwareVersion.getVersion())));
+                    Json.createTree(created.getStatus())
+                        .put("software_version", SoftwareVersion.getVersion())));
     hooks.onReplicaCreated(created);
     if (repair != null) {
       created.applyRepair(repair);

@@ -60,7 +60,8 @@ final class ExportCommand implements Callable<Integer> {
     try (file;
         FileChannel channel = FileChannel.open(partialFile);
         ProgressBar progress = output.startProgressBar("export")) {
-      LedgerCsvWriter csv = new LedgerCsvWriter(ledger.genesis(), file);
+      LedgerCsvWriter csv =
+          new LedgerCsvWriter(ledger.genesis(), file, /* hasCommandColumns= */ true);
       entryCount = writeRows(ledger, csv, progress);
       csv.flush();
       channel.force(true);

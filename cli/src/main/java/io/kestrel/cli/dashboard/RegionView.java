@@ -93,7 +93,9 @@ record RegionView(
 
   private static String describeChange(RequestedChange change) {
     String action;
-    if (change.getAddedName().isEmpty()) {
+    if (!change.getMovedName().isEmpty()) {
+      action = "Changing the addresses of " + change.getMovedName();
+    } else if (change.getAddedName().isEmpty()) {
       action = "Removing " + change.getRemovedName();
     } else if (change.getRemovedName().isEmpty()) {
       action = "Adding " + change.getAddedName();

@@ -10,8 +10,10 @@ import picocli.CommandLine.Option;
 /** {@code kestrel bank}. */
 @Command(
     name = "bank",
-    description = "Admit, suspend and limit banks, and manage their keys and accounts.",
+    description = "List, admit, suspend and limit banks, and manage their keys and accounts.",
     subcommands = {
+      BankListCommand.class,
+      AccountListCommand.class,
       BankCommand.Admit.class,
       BankCommand.Suspend.class,
       BankCommand.Resume.class,
@@ -114,8 +116,8 @@ public final class BankCommand {
       return new RegistryOperation.LimitBank(
           bankId,
           currency,
-          LimitParser.parseLimit(maxTransferAmount, currency),
-          LimitParser.parseLimit(maxDailyAmount, currency));
+          Limits.parseLimit(maxTransferAmount, currency),
+          Limits.parseLimit(maxDailyAmount, currency));
     }
   }
 

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
       MemberCommand.Add.class,
       MemberCommand.Remove.class,
       MemberCommand.Replace.class,
+      MemberCommand.SetAddresses.class,
       MemberCommand.Cancel.class
     })
 public final class MemberCommand {
@@ -90,11 +91,32 @@ public final class MemberCommand {
   }
 
   @Command(
+      name = "set-addresses",
+      description = {
+        "Change the addresses of a replica, which keeps its identity and its data.",
+        "A voter's change takes effect once its region reaches it at both."
+      },
+      footer =
+          "%nExample:%n  kestrel member set-addresses lagos-2/member.toml --profile operator.toml")
+  static final class SetAddresses extends MemberChange {
+    @Parameters(
+        paramLabel = "MEMBER_FILE",
+        description = "Its member.toml, with the new addresses.")
+    private Path memberFile;
+
+    @Override
+    Operation createOperation(OperatorSession session) {
+      return new MemberOperation.SetMemberAddresses(
+          OperatorSession.readMemberFile(memberFile, session.getRegion()).member());
+    }
+  }
+
+  @Command(
       name = "cancel",
       description = "Withdraw a requested change that has not taken effect.",
       footer = "%nExample:%n  kestrel member cancel lagos-5 --region lagos --profile operator.toml")
   static final class Cancel extends MemberChange {
-    @Parameters(paramLabel = "NAME", description = "The replica that the change adds or removes.")
+    @Parameters(paramLabel = "NAME", description = "The replica that the change concerns.")
     private String name;
 
     @Override

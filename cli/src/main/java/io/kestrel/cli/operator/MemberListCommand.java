@@ -31,7 +31,8 @@ final class MemberListCommand implements Callable<Integer> {
       String apiAddress,
       PublicKey identityKey) {}
 
-  private record ChangeRow(long position, String added, String removed, String waitReason) {}
+  private record ChangeRow(
+      long position, String added, String removed, String moved, String waitReason) {}
 
   private record Result(
       String region, long epoch, List<MemberRow> members, List<ChangeRow> requestedChanges) {}
@@ -76,6 +77,7 @@ final class MemberListCommand implements Callable<Integer> {
         change.getPosition(),
         change.getAddedName(),
         change.getRemovedName(),
+        change.getMovedName(),
         change.getWaitReason());
   }
 
@@ -90,9 +92,9 @@ final class MemberListCommand implements Callable<Integer> {
           row.peerAddress(),
           row.apiAddress());
     }
-    Table changes = new Table("REQUESTED AT", "ADDS", "REMOVES", "WAITS BECAUSE");
+    Table changes = new Table("REQUESTED AT", "ADDS", "REMOVES", "MOVES", "WAITS BECAUSE");
     for (ChangeRow row : result.requestedChanges()) {
-      changes.addRow(row.position(), row.added(), row.removed(), row.waitReason());
+      changes.addRow(row.position(), row.added(), row.removed(), row.moved(), row.waitReason());
     }
     return "Region %s, epoch %d\n%s\n%s"
         .formatted(

@@ -48,10 +48,6 @@ final class OpenAccountsCommand extends BankChange {
   @Override
   Operation createOperation(OperatorSession session) {
     return new RegistryOperation.OpenAccounts(
-        bankId,
-        firstAccount,
-        accountCount,
-        currency,
-        LimitParser.parseLimit(creditLimit, currency));
+        bankId, firstAccount, accountCount, currency, Limits.parseLimit(creditLimit, currency));
   }
 }

@@ -1,13 +1,17 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.cli.client.ClientProfile;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
+import io.kestrel.client.Verified;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.MembershipViews;
+import io.kestrel.protocol.api.ListRegistry;
+import io.kestrel.protocol.api.RegistryPage;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
@@ -86,6 +90,22 @@ final class OperatorSession implements AutoCloseable {
   /** Returns the scope of a region's operators, or of the network's for null. */
   Scope getScope(@Nullable String regionName) {
     return regionName == null ? Scope.NETWORK : new Scope.RegionScope(getClusterId(regionName));
+  }
+
+  /** Returns all pages of {@code query} as one. */
+  RegistryPage readRegistry(ListRegistry.Builder query) {
+    RegistryPage.Builder pages = RegistryPage.newBuilder();
+    do {
+      Verified<RegistryPage> page = timeout.await(operator.listRegistry(query.build()));
+      if (page.freshness().isStale()) {
+        throw new CommandFailure(
+            "region %s cannot confirm that its answer is current; use another with --region"
+                .formatted(region));
+      }
+      pages.mergeFrom(page.value());
+      query.setFirstIndex(page.value().getNextIndex());
+    } while (query.getFirstIndex() != 0);
+    return pages.clearNextIndex().build();
   }
 
   Hash getNetworkId() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,8 +69,17 @@ class AuditCommandTest {
 
     assertThat(runOnLedger("ledger", "export", "--output", csv).exitCode()).isZero();
 
-    assertThat(csv)
-        .hasContent(
+    List<String> rows = Files.readAllLines(csv);
+    assertThat(rows.get(0)).endsWith(",scope,command_hash,expiry_ms,signers,operations");
+    assertThat(rows.get(1).replaceAll("\\p{XDigit}{64}", "HEX"))
+        .contains(
+            ",network,HEX,,HEX HEX,admit_bank(bank_id=1 name=",
+            " open_accounts(bank_id=1 first_account=0 ",
+            " currency=EUR credit_limit=");
+    assertThat(rows.get(2)).endsWith(",,,,,,");
+    assertThat(rows.get(3)).contains(",replica of lagos,", ",replace_epoch_keys(keys=[");
+    assertThat(Files.readString(csv).replaceAll("(,[^,\n]*){5}\n", "\n"))
+        .isEqualTo(
             """
             position,kind,region,epoch,timestamp_ms,result,bank,transfer_id,payer_account,payee_account,amount,currency,reference_hex,detail
             0,command,lagos,0,1800000000000,ok,,,,,,,,admit_bank open_accounts

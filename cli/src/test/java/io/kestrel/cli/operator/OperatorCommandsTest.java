@@ -8,12 +8,15 @@ import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.config.GenesisFile;
+import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.monitoring.Json;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.network.Polling;
+import io.kestrel.testkit.network.PortReservations;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.io.IOException;
 import java.net.URI;
@@ -141,6 +144,97 @@ class OperatorCommandsTest {
     Path secondProfile = network.writeProfile("second", "lagos", "bank_id = 7\nkey_id = 1");
     assertThat(submitTransfer(secondProfile, "1")).contains("result ok");
     assertThat(submitTransfer(profile, "1")).containsIgnoringCase("key_revoked");
+  }
+
+  @Test
+  void listsBanksKeysLimitsAndAccounts() throws IOException {
+    admitBank("lagos");
+    String key = network.createKey("second");
+    network.runApprovedCommand("bank", "add-key", 7, "--key", key);
+    network.runApprovedCommand("bank", "revoke-key", 7, "--key-id=0");
+    network.runApprovedCommand("bank", "suspend", 7);
+    network.runApprovedCommand(
+        "bank", "limit", 7, "--currency=EUR", "--per-transfer=5", "--per-day=unlimited");
+    network.admitBank(8, "large", "lagos", "--account=100", "--count=140000");
+    network.runApprovedCommand("bank", "open-account", 7, "--account=3", "--currency=JPY");
+    network.runApprovedCommand("bank", "credit-limit", 2, "--credit-limit=250");
+    network.runApprovedCommand("bank", "credit-limit", 3, "--credit-limit=250");
+
+    assertThat(runCommand(network.addProfile("bank", "list")).replaceAll(" +", " "))
+        .contains(
+            "7 bank lagos suspended",
+            "8 large lagos active",
+            "7 0 revoked",
+            "7 1 valid " + key,
+            "7 EUR 5.00 unlimited");
+    assertThat(
+            runCommand(network.addProfile("bank", "accounts", 7))
+                .replaceAll(" +", " ")
+                .lines()
+                .skip(1))
+        .containsExactly("1 7 EUR 100.00", "2 7 EUR 250.00", "3 7 JPY 250");
+    assertThat(runCommand(network.addProfile("bank", "accounts")).lines().distinct().count())
+        .isEqualTo(1 + 140_003);
+    assertFailure(2, "bankId=9 is unknown", network.addProfile("bank", "accounts", 9));
+    assertFailure(
+        2,
+        "at most 0 decimals",
+        network.addProfile("bank", "credit-limit", 3, "--credit-limit=2.50"));
+  }
+
+  @Test
+  void changesAddressesOfAVoterOnceItIsReachedThere() throws Exception {
+    Path memberFile = network.getFile("lagos-2/member.toml");
+    try (PortReservations ports = new PortReservations()) {
+      Member member = MemberFile.read(memberFile).member();
+      String peerAddress = ports.reserveAddress();
+      String apiAddress = ports.reserveAddress();
+      for (Path file : List.of(memberFile, network.getFile("lagos-2/replica.toml"))) {
+        Files.writeString(
+            file,
+            Files.readString(file)
+                .replace(member.peerAddress(), peerAddress)
+                .replace(member.apiAddress(), apiAddress));
+      }
+      network.runApprovedCommand("member", "set-addresses", memberFile, "--no-wait");
+      waitUntil(() -> listMembers().contains("fewer than 2 voters reach lagos-2"));
+      assertThat(listMembers()).contains(member.apiAddress());
+      network.runApprovedCommand("member", "cancel", "lagos-2");
+
+      network.stopReplica("lagos-2");
+      network.startReplica("lagos-2");
+      assertThat(network.runApprovedCommand("member", "set-addresses", memberFile))
+          .contains("lagos-2 has its new addresses");
+
+      assertThat(listMembers())
+          .contains(peerAddress, apiAddress)
+          .doesNotContain(member.apiAddress());
+      assertThat(runCommand(network.addProfile("status", "--wait=2m")))
+          .contains("4 of 4 voters answer");
+      network.stopReplica("lagos-3");
+      assertThat(submitTransfer(admitBank("lagos"), "1")).contains("result ok");
+    }
+  }
+
+  @Test
+  void correctsTheAddressOfAWaitingLearner() throws Exception {
+    Path memberFile = startLearner("lagos-5");
+    try (PortReservations ports = new PortReservations()) {
+      Path mistyped =
+          Files.writeString(
+              network.getFile("mistyped.toml"),
+              Files.readString(memberFile)
+                  .replace(
+                      MemberFile.read(memberFile).member().apiAddress(), ports.reserveAddress()));
+      network.runApprovedCommand("member", "add", mistyped, "--no-wait");
+      waitUntil(() -> listMembers().contains("fewer than 2 voters reach lagos-5"));
+
+      network.runApprovedCommand("member", "set-addresses", memberFile);
+    }
+
+    waitUntil(() -> listMembers().matches("(?s).*lagos-5 +voter.*"));
+    assertThat(runCommand(network.addProfile("status", "--wait=2m")))
+        .contains("5 of 5 voters answer");
   }
 
   @Test
@@ -395,6 +489,10 @@ class OperatorCommandsTest {
 
   private static JsonNode showProposal(Path file) {
     return Json.parseLeniently(runCommand("proposal", "show", file, "--json"));
+  }
+
+  private String listMembers() {
+    return runCommand(network.addProfile("member", "list"));
   }
 
   private Path startLearner(String name) throws IOException {

@@ -9,10 +9,12 @@ import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation.AddMember;
 import io.kestrel.protocol.command.MemberOperation.RemoveMember;
 import io.kestrel.protocol.command.MemberOperation.ReplaceMember;
+import io.kestrel.protocol.command.MemberOperation.SetMemberAddresses;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation.AddRegion;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -54,6 +56,8 @@ final class ChangeAssessor {
       return assessAddition(cluster, addition.member().name());
     } else if (operation instanceof RemoveMember removal) {
       return assessRemoval(cluster, removal.name());
+    } else if (operation instanceof SetMemberAddresses change) {
+      return assessAddresses(cluster, change.member());
     } else if (operation instanceof ReplaceMember replacement) {
       ChangeProgress addition = assessAddition(cluster, replacement.replacement().name());
       return addition.state() == State.COMPLETED
@@ -70,6 +74,16 @@ final class ChangeAssessor {
     return MembershipViews.findMember(cluster, name).isPresent()
         ? describeWait(cluster, name)
         : new ChangeProgress(State.CANCELLED, "The admission of " + name + " was cancelled.");
+  }
+
+  private ChangeProgress assessAddresses(ClusterMembership cluster, Member member) {
+    String name = member.name();
+    if (!isVoter(cluster, name) || configurationVerifier.apply(cluster).hasMember(member)) {
+      return new ChangeProgress(State.COMPLETED, name + " has its new addresses.");
+    }
+    return findRequest(cluster, name).isPresent()
+        ? describeWait(cluster, name)
+        : new ChangeProgress(State.CANCELLED, "The change of " + name + " was cancelled.");
   }
 
   private ChangeProgress assessRemoval(ClusterMembership cluster, String name) {
@@ -127,7 +141,10 @@ final class ChangeAssessor {
   private static Optional<RequestedChange> findRequest(ClusterMembership cluster, String name) {
     return cluster.getRequestedChangesList().stream()
         .filter(
-            change -> change.getAddedName().equals(name) || change.getRemovedName().equals(name))
+            change ->
+                change.getAddedName().equals(name)
+                    || change.getRemovedName().equals(name)
+                    || change.getMovedName().equals(name))
         .findFirst();
   }
 }

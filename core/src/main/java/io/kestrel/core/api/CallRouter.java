@@ -74,6 +74,7 @@ record CallRouter(
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);
       case SUBMIT_COMMAND -> queueRead(session, call, commands::submitCommand);
       case GET_OPERATOR_STATUS -> queueRead(session, call, operatorReads::getOperatorStatus);
+      case LIST_REGISTRY -> queueRead(session, call, operatorReads::listRegistry);
       case GET_MEMBERSHIP -> queueRead(session, call, operatorReads::getMembership);
       case CALL_NOT_SET ->
           throw new CallException(

@@ -67,6 +67,13 @@ final class OperatorReads {
     call.reply(ServerFrame.newBuilder().setOperatorStatus(status));
   }
 
+  void listRegistry(Call call, Permissions permissions) {
+    steps.admitRead(permissions.requireOperatorOrAuditor());
+    call.reply(
+        ServerFrame.newBuilder()
+            .setRegistryPage(RegistryPages.createPage(ledger, call.getFrame().getListRegistry())));
+  }
+
   void getMembership(Call call, Permissions permissions) {
     permissions.requireOperatorOrAuditor();
     OperatorState networkOperators =
@@ -107,6 +114,7 @@ final class OperatorReads {
               .setPosition(change.position())
               .setAddedName(Objects.requireNonNullElse(change.addedName(), ""))
               .setRemovedName(Objects.requireNonNullElse(change.removedName(), ""))
+              .setMovedName(change.movedMember() == null ? "" : change.movedMember().name())
               .setWaitReason(epochChanges.explainWait(cluster, change)));
     }
     return description.build();

@@ -88,7 +88,9 @@ public final class ClusterState {
     state.retirementPosition = reader.readLong();
     state.members.addAll(
         reader.readList(MAX_MEMBER_COUNT, source -> MemberState.decode(source, formatVersion)));
-    state.pendingChanges.addAll(reader.readList(MAX_STORED_CHANGE_COUNT, PendingChange::decode));
+    state.pendingChanges.addAll(
+        reader.readList(
+            MAX_STORED_CHANGE_COUNT, source -> PendingChange.decode(source, formatVersion)));
     if (formatVersion >= 2) {
       state.decisions.addAll(
           reader.readList(
@@ -298,7 +300,8 @@ public final class ClusterState {
     writer.writeInt(successorId).writeLong(retirementPosition);
     writer.writeInt(members.size());
     members.forEach(member -> member.encode(writer, formatVersion));
-    writer.writeList(pendingChanges);
+    writer.writeInt(pendingChanges.size());
+    pendingChanges.forEach(change -> change.encode(writer, formatVersion));
     if (formatVersion >= 2) {
       writer.writeList(decisions);
     }

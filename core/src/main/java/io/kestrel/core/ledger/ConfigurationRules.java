@@ -4,6 +4,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,10 +44,21 @@ final class ConfigurationRules {
     }
     for (PendingChange change : cluster.pendingChanges) {
       if (cluster.findDecision(change) == null && findUnmetCondition(cluster, change) == null) {
-        cluster.decisions.add(
-            new Decision(createConfiguration(cluster, listVoters(cluster, change), null), null));
+        cluster.decisions.add(new Decision(applyChange(cluster, change), null));
       }
     }
+  }
+
+  private static Configuration applyChange(ClusterState cluster, PendingChange change) {
+    List<MemberState> voters = new ArrayList<>(listVoters(cluster, change));
+    Member movedMember = change.movedMember();
+    if (movedMember != null) {
+      MemberState current = cluster.requireMember(movedMember.name());
+      MemberState moved = current.copy();
+      moved.member = movedMember;
+      voters.set(voters.indexOf(current), moved);
+    }
+    return createConfiguration(cluster, voters, null);
   }
 
   /** Returns why {@code change} cannot follow the latest configuration, or null if it can. */
@@ -168,7 +180,9 @@ final class ConfigurationRules {
     cluster.decisions.clear();
     cluster.epochStartPosition = position;
     for (MemberState member : List.copyOf(cluster.members)) {
-      if (next.findVoter(member.getIdentityKey()) != null) {
+      Voter voter = next.findVoter(member.getIdentityKey());
+      if (voter != null) {
+        member.member = voter.member();
         member.role = MemberRole.VOTER;
       } else if (member.role == MemberRole.VOTER) {
         retireMember(cluster, member);
@@ -199,12 +213,10 @@ final class ConfigurationRules {
   }
 
   static List<MemberState> listVoters(ClusterState cluster, PendingChange change) {
-    // A change involves a voter only to remove it, and a learner only to add it.
     return cluster.members.stream()
         .filter(
             member ->
-                (cluster.findLatestVoter(member) != null)
-                    != change.involvesMember(member.getName()))
+                (cluster.findLatestVoter(member) != null) != change.changesVoteOf(member.getName()))
         .toList();
   }
 

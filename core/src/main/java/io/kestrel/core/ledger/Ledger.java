@@ -26,6 +26,9 @@ import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +183,24 @@ public final class Ledger {
     for (int row = 0; row < registry.accounts.rows.getRowCount(); row++) {
       visitor.accept(registry.getAccount(row));
     }
+  }
+
+  public int getAccountCount() {
+    return registry.accounts.rows.getRowCount();
+  }
+
+  /** Returns the accounts of the selected banks in a range of the order of opening. */
+  public Stream<Account> streamAccounts(int firstIndex, int endIndex, IntPredicate bankIdFilter) {
+    return IntStream.range(firstIndex, endIndex)
+        .filter(
+            row ->
+                bankIdFilter.test(
+                    registry.banks.getBank(registry.accounts.getBankRow(row)).bankId()))
+        .mapToObj(registry::getAccount);
+  }
+
+  public List<BankLimit> listLimits(IntPredicate bankIdFilter) {
+    return registry.limits.listLimits(bankIdFilter);
   }
 
   public @Nullable Bank findBank(int bankId) {

@@ -2,7 +2,11 @@ package io.kestrel.core.ledger;
 
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.CurrencyCodes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * The limits of banks, one row per bank and currency, with what each has paid on its latest day.
@@ -30,6 +34,23 @@ final class LimitTable {
 
   int findRow(int bankId, int currencyCode) {
     return rows.findRow(computeKey(bankId, currencyCode));
+  }
+
+  List<BankLimit> listLimits(IntPredicate bankIdFilter) {
+    List<BankLimit> limits = new ArrayList<>();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      long key = rows.getValue(row, RowTable.KEY);
+      int bankId = (int) (key >>> Integer.SIZE);
+      if (bankIdFilter.test(bankId)) {
+        limits.add(
+            new BankLimit(
+                bankId,
+                CurrencyCodes.format((int) key),
+                rows.getValue(row, MAX_TRANSFER_AMOUNT),
+                rows.getValue(row, MAX_DAILY_AMOUNT)));
+      }
+    }
+    return limits;
   }
 
   ResultCode checkPayment(int row, long amount, long timestampMillis) {

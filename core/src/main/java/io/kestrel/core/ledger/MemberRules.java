@@ -31,11 +31,12 @@ final class MemberRules {
     switch (operation) {
       case MemberOperation.AddMember(Member member) -> queueLearner(member, null);
       case MemberOperation.ReplaceMember(String name, Member replacement) -> {
-        requireRemovable(cluster.requireMember(name));
+        requireVoterWithoutChange(cluster.requireMember(name));
         queueLearner(replacement, name);
       }
       case MemberOperation.RemoveMember(String name, boolean allowLowerFaultTolerance) ->
           removeMember(cluster.requireMember(name), allowLowerFaultTolerance);
+      case MemberOperation.SetMemberAddresses(Member member) -> setAddresses(member);
       case MemberOperation.CancelChange(String name) -> cancelChange(name);
     }
   }
@@ -50,12 +51,12 @@ final class MemberRules {
       cluster.members.remove(member);
       return;
     }
-    requireRemovable(member);
+    requireVoterWithoutChange(member);
     // Queued removals count as done. Queued additions do not, since a learner may never be ready.
     List<MemberState> voters = new ArrayList<>(cluster.listLatestVoters());
     for (PendingChange change : cluster.pendingChanges) {
       if (change.addedName() == null) {
-        voters.removeIf(voter -> change.involvesMember(voter.getName()));
+        voters.removeIf(voter -> change.changesVoteOf(voter.getName()));
       }
     }
     int voterCount = voters.size();
@@ -63,13 +64,38 @@ final class MemberRules {
     ConfigurationRules.requireSafeVoters(voterCount, voters, allowLowerFaultTolerance);
     // Any of them may be decided first, though, and the removal would then wait for ever.
     for (PendingChange change : cluster.pendingChanges) {
-      if (change.removedName() == null) {
+      if (change.addedName() != null && change.removedName() == null) {
         voterCount++;
         ConfigurationRules.requireFaultTolerance(
             voterCount, voterCount - 1, allowLowerFaultTolerance);
       }
     }
     queueChange(new PendingChange(position, null, member.getName(), allowLowerFaultTolerance));
+  }
+
+  private void setAddresses(Member moved) {
+    MemberState member = cluster.requireMember(moved.name());
+    if (!member.getIdentityKey().equals(moved.identityKey())) {
+      throw new CommandRejection(
+          ResultCode.UNKNOWN_MEMBER,
+          "identityKey=%s, expected %s of member %s; replace the member to change its key",
+          moved.identityKey(),
+          member.getIdentityKey(),
+          moved.name());
+    }
+    if (moved.equals(member.member)) {
+      throw new CommandRejection(
+          ResultCode.WRONG_MEMBER_STATE, "member %s has these addresses already", moved.name());
+    }
+    CommandRejection.requireValidAddresses(moved);
+    if (member.role == MemberRole.LEARNER) {
+      member.member = moved;
+      cluster.decisions.removeIf(
+          decision -> decision.configuration().findVoter(moved.identityKey()) != null);
+    } else {
+      requireVoterWithoutChange(member);
+      queueChange(new PendingChange(position, null, null, false, moved));
+    }
   }
 
   private void cancelChange(String name) {
@@ -98,7 +124,7 @@ final class MemberRules {
         "pendingChangeCount", cluster.pendingChanges.size(), ClusterState.MAX_PENDING_CHANGE_COUNT);
   }
 
-  private void requireRemovable(MemberState member) {
+  private void requireVoterWithoutChange(MemberState member) {
     PendingChange change = findPendingChange(member.getName());
     if (change != null) {
       throw new CommandRejection(

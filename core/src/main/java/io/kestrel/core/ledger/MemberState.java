@@ -13,7 +13,7 @@ import java.util.List;
  * publishes it, so callers may keep one and read it on any thread.
  */
 public final class MemberState implements Encodable {
-  private final Member member;
+  Member member;
   MemberRole role;
   boolean ready;
   boolean complete;

@@ -11,9 +11,9 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.genesis.RulesVersions;
 
 /**
- * Identifies the commands that can remove a {@link Decision}: a cancellation, and a replacement of
- * epoch keys. They count only in the chain of the cluster concerned, which so orders them against
- * the end of its epoch.
+ * Identifies the commands that can remove a {@link Decision}: a cancellation, a change of
+ * addresses, and a replacement of epoch keys. They count only in the chain of the cluster
+ * concerned, which so orders them against the end of its epoch.
  */
 public final class Withdrawals {
   public static final int NO_CLUSTER = -1;
@@ -51,6 +51,7 @@ public final class Withdrawals {
 
   private static boolean isWithdrawal(Operation operation) {
     return operation instanceof MemberOperation.CancelChange
+        || operation instanceof MemberOperation.SetMemberAddresses
         || operation instanceof ReplicaOperation.ReplaceEpochKeys;
   }
 }

@@ -19,6 +19,7 @@ import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -73,12 +74,15 @@ public final class ReadinessProver {
     }
     for (Decision decision : cluster.getDecisions()) {
       addedMembers.addAll(decision.configuration().listMembersNotIn(cluster.getConfiguration()));
-      addClaim(claims, decision.configuration(), self, self.getMember());
+      Voter listed = decision.configuration().findVoter(self.getIdentityKey());
+      if (listed != null) {
+        addClaim(claims, decision.configuration(), self, listed.member());
+      }
     }
     if (!mayVote) {
       claims.clear();
     }
-    addedMembers.remove(self.getMember());
+    addedMembers.removeIf(member -> member.identityKey().equals(self.getIdentityKey()));
     reachedMembers = addresses.probeMembers(addedMembers, onProgress);
     reachedMembers.forEach(member -> addClaim(claims, cluster.findConfiguration(), self, member));
     publishClaims(claims);

@@ -129,12 +129,18 @@ public final class ReadinessPool {
   private boolean isExpected(ReadinessProof proof) {
     ClusterState cluster = ledger.findCluster(clusterId);
     MemberState member = ledger.findMember(clusterId, proof.member().identityKey());
-    if (cluster == null || member == null || !member.getMember().equals(proof.member())) {
+    if (cluster == null || member == null) {
+      return false;
+    }
+    boolean isMoved =
+        cluster.getPendingChanges().stream()
+            .anyMatch(change -> proof.member().equals(change.movedMember()));
+    if (!isMoved && !member.getMember().equals(proof.member())) {
       return false;
     }
     Configuration current = cluster.findConfiguration();
     return cluster.listKeys(member).contains(proof.signingKey())
-        || (member.getRole() == MemberRole.LEARNER
+        || ((isMoved || member.getRole() == MemberRole.LEARNER)
             && current != null
             && current.voters().stream()
                 .map(Voter::signingKey)

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       whose key it renews, is among them.
  *   <li>f + 1 current voters prove that they have reached the added voter at both its addresses.
  * </ol>
+ *
+ * <p>A voter with new addresses counts as added.
  */
 final class Activation {
   private final Configuration current;
@@ -97,7 +99,7 @@ final class Activation {
   }
 
   private void collectProofs(Voter voter) {
-    boolean isAdded = current.findVoter(voter.getIdentityKey()) == null;
+    boolean isAdded = !current.hasMember(voter.member());
     if (!collectProof(voter.signingKey(), voter.member())) {
       unprovenVoters.add(voter.member());
       if (isAdded || voter.getIdentityKey().equals(decision.renewedVoter())) {
@@ -112,7 +114,9 @@ final class Activation {
   private int collectAddressProofs(Member added) {
     int proofCount = 0;
     for (Voter voter : current.voters()) {
-      proofCount += collectProof(voter.signingKey(), added) ? 1 : 0;
+      if (!voter.getIdentityKey().equals(added.identityKey())) {
+        proofCount += collectProof(voter.signingKey(), added) ? 1 : 0;
+      }
     }
     return proofCount;
   }

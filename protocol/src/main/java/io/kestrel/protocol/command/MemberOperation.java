@@ -84,7 +84,30 @@ public sealed interface MemberOperation extends Operation {
     }
   }
 
-  /** Withdraws the pending change that adds or removes the member {@code name}. */
+  /**
+   * Gives a member the addresses of {@code member}: a learner at once, a voter with a new epoch.
+   */
+  record SetMemberAddresses(Member member) implements MemberOperation {
+    public SetMemberAddresses {
+      Names.validateMember(member);
+    }
+
+    static SetMemberAddresses decodeFields(ByteReader reader) {
+      return new SetMemberAddresses(Member.decode(reader));
+    }
+
+    @Override
+    public OperationType getType() {
+      return OperationType.SET_MEMBER_ADDRESSES;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {
+      writer.write(member);
+    }
+  }
+
+  /** Withdraws the pending change that involves the member {@code name}. */
   record CancelChange(String name) implements MemberOperation {
 
     public CancelChange {

@@ -30,6 +30,7 @@ public enum OperationType {
   REMOVE_MEMBER(49, MemberOperation.RemoveMember::decodeFields),
   REPLACE_MEMBER(50, MemberOperation.ReplaceMember::decodeFields),
   CANCEL_CHANGE(51, MemberOperation.CancelChange::decodeFields),
+  SET_MEMBER_ADDRESSES(56, MemberOperation.SetMemberAddresses::decodeFields, RulesVersions.V2),
   REGISTER_EPOCH_KEYS(64, ReplicaOperation.RegisterEpochKeys::decodeFields),
   REPLACE_EPOCH_KEYS(65, ReplicaOperation.ReplaceEpochKeys::decodeFields),
   REPORT_READY(66, reader -> new ReplicaOperation.ReportReady()),

@@ -75,12 +75,15 @@ public record Configuration(int clusterId, long epoch, List<Voter> voters, int f
     return index < 0 ? null : voters.get(index);
   }
 
-  /** Returns the voters that {@code other} does not list. */
+  /** Returns whether {@code member} is a voter, with the same addresses. */
+  public boolean hasMember(Member member) {
+    Voter voter = findVoter(member.identityKey());
+    return voter != null && voter.member().equals(member);
+  }
+
+  /** Returns the voters that {@code other} does not list, or lists with other addresses. */
   public List<Member> listMembersNotIn(Configuration other) {
-    return voters.stream()
-        .map(Voter::member)
-        .filter(member -> other.findVoter(member.identityKey()) == null)
-        .toList();
+    return voters.stream().map(Voter::member).filter(member -> !other.hasMember(member)).toList();
   }
 
   /** Returns this epoch's key of the voter with {@code identityKey}, or null if it lists none. */

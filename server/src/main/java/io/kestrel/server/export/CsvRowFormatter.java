@@ -12,34 +12,39 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
  * Formats one CSV row per ledger entry. No cell needs quoting or can be a spreadsheet formula:
- * names are restricted by {@link Names}, and a reference, the only free content, is written in
- * hexadecimal.
+ * names and addresses are restricted by {@link Names}, and a reference, the only free content, is
+ * written in hexadecimal.
  */
 final class CsvRowFormatter {
   static final String HEADER =
       "position,kind,region,epoch,timestamp_ms,result,bank,transfer_id,payer_account,payee_account,"
-          + "amount,currency,reference_hex,detail\n";
+          + "amount,currency,reference_hex,detail";
   private static final String EMPTY_TRANSFER_CELLS = ",,,,,,,,";
   private static final int TYPICAL_ROW_BYTES = 192;
 
   private final Map<Integer, String> regionNames;
+  private final boolean hasCommandColumns;
   private final StringBuilder rows;
 
-  private CsvRowFormatter(Map<Integer, String> regionNames, int rowCount) {
+  private CsvRowFormatter(
+      Map<Integer, String> regionNames, boolean hasCommandColumns, int rowCount) {
+    this.hasCommandColumns = hasCommandColumns;
     this.regionNames = regionNames;
     this.rows = new StringBuilder(rowCount * TYPICAL_ROW_BYTES);
   }
 
   /** Returns the rows of consecutive encoded entries. {@code regionNames} is by cluster ID. */
   static byte[] formatRows(
-      long firstPosition, List<byte[]> entries, Map<Integer, String> regionNames) {
-    CsvRowFormatter formatter = new CsvRowFormatter(regionNames, entries.size());
+      long firstPosition,
+      List<byte[]> entries,
+      Map<Integer, String> regionNames,
+      boolean hasCommandColumns) {
+    CsvRowFormatter formatter = new CsvRowFormatter(regionNames, hasCommandColumns, entries.size());
     for (int index = 0; index < entries.size(); index++) {
       formatter.appendRow(firstPosition + index, Entry.fromBytes(entries.get(index)));
     }
@@ -57,6 +62,12 @@ final class CsvRowFormatter {
       case MembershipEntry membership -> appendOther(ResultCode.OK, describeMembership(membership));
       case TopologyEntry topology ->
           appendOther(ResultCode.OK, describeTopology(topology.topology()));
+    }
+    if (hasCommandColumns) {
+      rows.append(
+          entry instanceof CommandEntry command
+              ? CommandCells.formatCells(command.signedCommand(), this::getRegionName)
+              : CommandCells.EMPTY_CELLS);
     }
     rows.append('\n');
   }
@@ -76,7 +87,7 @@ final class CsvRowFormatter {
 
   private static String describeCommand(CommandEntry entry) {
     return entry.getCommand().operations().stream()
-        .map(operation -> operation.getType().name().toLowerCase(Locale.ROOT))
+        .map(CommandCells::getOperationName)
         .distinct()
         .collect(Collectors.joining(" "));
   }

@@ -26,17 +26,26 @@ public final class LedgerCsvWriter {
   private static final int MAX_PENDING_CHUNK_COUNT = 32;
 
   private final OutputStream output;
+  private final boolean hasCommandColumns;
   private final Map<Integer, String> regionNames = new HashMap<>();
   private final Queue<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
   private List<byte[]> chunk = new ArrayList<>();
   private int chunkBytes;
   private long chunkPosition;
 
-  /** Writes the header row. The caller calls {@link #flush}, and closes {@code output}. */
-  public LedgerCsvWriter(Genesis genesis, OutputStream output) throws IOException {
+  /**
+   * Writes the header row. The caller calls {@link #flush}, and closes {@code output}.
+   *
+   * @param hasCommandColumns whether to add the parameters and signers of commands. A cell with
+   *     thousands of operations exceeds the default limit of some CSV readers.
+   */
+  public LedgerCsvWriter(Genesis genesis, OutputStream output, boolean hasCommandColumns)
+      throws IOException {
+    this.hasCommandColumns = hasCommandColumns;
     this.output = output;
     genesis.getClusters().forEach(cluster -> regionNames.put(regionNames.size(), cluster.name()));
-    output.write(CsvRowFormatter.HEADER.getBytes(StandardCharsets.UTF_8));
+    String header = CsvRowFormatter.HEADER + (hasCommandColumns ? CommandCells.HEADER : "") + "\n";
+    output.write(header.getBytes(StandardCharsets.UTF_8));
   }
 
   /**
@@ -69,7 +78,7 @@ public final class LedgerCsvWriter {
     Map<Integer, String> names = Map.copyOf(regionNames);
     pendingChunks.add(
         CompletableFuture.supplyAsync(
-            () -> CsvRowFormatter.formatRows(firstPosition, entries, names)));
+            () -> CsvRowFormatter.formatRows(firstPosition, entries, names, hasCommandColumns)));
     chunkPosition += entries.size();
     chunk = new ArrayList<>(entries.size());
     chunkBytes = 0;

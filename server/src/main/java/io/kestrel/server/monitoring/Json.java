@@ -36,9 +36,9 @@ public final class Json {
     }
   }
 
-  /** Returns the record {@code value} with one further field. */
-  public static JsonNode addField(Object value, String name, String text) {
-    return MAPPER.<ObjectNode>valueToTree(value).put(name, text);
+  /** Returns the fields of the record {@code value}. */
+  public static ObjectNode createTree(Object value) {
+    return MAPPER.valueToTree(value);
   }
 
   /** Returns {@code value}, which is built of records, collections and scalars, on one line. */

@@ -62,7 +62,7 @@ record StoredLedger(LedgerTable table, Map<Long, String> rootsBySize) {
                 new BufferedOutputStream(
                     Files.newOutputStream(outputDirectory.resolve("ledger.bin"))))) {
       writeWithLength(binary, genesis.toBytes());
-      LedgerCsvWriter csv = new LedgerCsvWriter(genesis, output);
+      LedgerCsvWriter csv = new LedgerCsvWriter(genesis, output, /* hasCommandColumns= */ false);
       StoredLedger ledger =
           read(
               source,

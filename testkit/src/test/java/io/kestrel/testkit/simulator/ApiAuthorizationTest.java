@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.command.RegistryOperation;
@@ -49,6 +50,10 @@ final class ApiAuthorizationTest extends ApiScenario {
     }
     assertThat(operator.makeCall(Calls.getMembership()).getMembership().getClustersCount())
         .isEqualTo(3);
+    assertThat(
+            bank.getErrorCode(
+                ClientFrame.newBuilder().setListRegistry(ListRegistry.getDefaultInstance())))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(bank.getErrorCode(Calls.getMembership())).isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(bank.getErrorCode(Calls.getEntries(0, 1))).isEqualTo(ErrorCode.PERMISSION_DENIED);
   }

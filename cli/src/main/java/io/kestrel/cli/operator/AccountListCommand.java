@@ -1,0 +1,36 @@
+package io.kestrel.cli.operator;
+
+import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.cli.common.Table;
+import io.kestrel.protocol.api.ListRegistry;
+import io.kestrel.protocol.api.RegisteredAccount;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code kestrel bank accounts}. */
+@Command(
+    name = "accounts",
+    description = "List accounts with their currencies and credit limits.",
+    footer = "%nExample:%n  kestrel bank accounts 7 --profile operator.toml")
+final class AccountListCommand extends RegistryListing {
+  private record AccountRow(long account, int bankId, String currency, String creditLimit) {}
+
+  @Override
+  void printListing(OperatorSession session, ListRegistry.Builder query, OutputOptions output) {
+    List<AccountRow> rows =
+        session.readRegistry(query.setAccounts(true)).getAccountsList().stream()
+            .map(AccountListCommand::createRow)
+            .toList();
+    Table table = new Table("ACCOUNT", "BANK", "CURRENCY", "CREDIT LIMIT");
+    rows.forEach(row -> table.addRow(row.account, row.bankId, row.currency, row.creditLimit));
+    output.print(rows, table.toString());
+  }
+
+  private static AccountRow createRow(RegisteredAccount account) {
+    return new AccountRow(
+        account.getAccountId(),
+        account.getBankId(),
+        account.getCurrency(),
+        Limits.formatLimit(account.getCreditLimit(), account.getCurrency()));
+  }
+}

@@ -1,0 +1,65 @@
+package io.kestrel.server.export;
+
+import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.server.monitoring.Json;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Formats who signed a command, and its operations as {@code name(field=value ...)}. */
+final class CommandCells {
+  static final String HEADER = ",scope,command_hash,expiry_ms,signers,operations";
+  static final String EMPTY_CELLS = ",,,,,";
+
+  private CommandCells() {}
+
+  /** Returns the cells of {@link #HEADER}, each after a comma. */
+  static String formatCells(SignedCommand signed, IntFunction<String> regionNames) {
+    Command command = signed.command();
+    String scope =
+        switch (command.scope()) {
+          case Scope.NetworkScope _ -> "network";
+          case Scope.RegionScope region -> "region " + regionNames.apply(region.clusterId());
+          case Scope.ReplicaScope replica -> "replica of " + regionNames.apply(replica.clusterId());
+        };
+    return ",%s,%s,%s,%s,%s"
+        .formatted(
+            scope,
+            command.computeHash(),
+            command.expiryMillis() == Command.NO_EXPIRY ? "" : command.expiryMillis(),
+            signed.signatures().stream()
+                .map(signature -> signature.key().toString())
+                .collect(Collectors.joining(" ")),
+            command.operations().stream()
+                .map(CommandCells::formatOperation)
+                .collect(Collectors.joining(" ")));
+  }
+
+  static String getOperationName(Operation operation) {
+    return operation.getType().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String formatOperation(Operation operation) {
+    return getOperationName(operation) + formatValue(Json.createTree(operation).without("type"));
+  }
+
+  private static String formatValue(JsonNode value) {
+    if (value.isObject()) {
+      return value
+          .propertyStream()
+          .filter(field -> !field.getKey().equals("signature"))
+          .map(field -> field.getKey() + "=" + formatValue(field.getValue()))
+          .collect(Collectors.joining(" ", "(", ")"));
+    }
+    return value.isArray()
+        ? value
+            .valueStream()
+            .map(CommandCells::formatValue)
+            .collect(Collectors.joining(" ", "[", "]"))
+        : value.asString();
+  }
+}
