@@ -34,6 +34,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Ledger and storage
 
+- [Versions of the ledger rules](rules-versions.md)
+- [What a signed command may still do](pending-commands.md)
+- [A lower bound on chain time](chain-time.md)
 - [What a transfer entry holds](entry-format.md)
 - [Accounts in copy-on-write pages](ledger-state-layout.md)
 - [Telling a torn write from damage in the log](write-ahead-log.md)

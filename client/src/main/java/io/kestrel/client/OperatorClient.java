@@ -57,7 +57,9 @@ public final class OperatorClient extends PrincipalClient {
 
   /**
    * Has the connection's region order {@code command}. The receipt holds its result. After a missed
-   * deadline it may still take effect; submitting it again is safe.
+   * deadline it may still take effect; submitting it again is safe. A replica can keep a rejected
+   * command, and have it ordered if its preconditions hold before its expiry, so check it without
+   * signatures first.
    */
   public CompletableFuture<CommandReceipt> submitCommand(SignedCommand command) {
     byte[] expectedBytes = command.command().toBytes();

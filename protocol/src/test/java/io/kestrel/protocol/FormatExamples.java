@@ -14,6 +14,7 @@ import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation.AddMember;
 import io.kestrel.protocol.command.MemberOperation.CancelChange;
@@ -38,9 +39,11 @@ import io.kestrel.protocol.command.ReplicaOperation.ReplaceEpochKeys;
 import io.kestrel.protocol.command.ReplicaOperation.ReportComplete;
 import io.kestrel.protocol.command.ReplicaOperation.ReportKeysErased;
 import io.kestrel.protocol.command.ReplicaOperation.ReportReady;
+import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SetOperators;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
@@ -193,6 +196,24 @@ final class FormatExamples {
             new ReportComplete(),
             new ReportKeysErased());
     addExample("network_command", networkCommand, SignedCommand::decode);
+    addExample(
+        "expiring_command",
+        new Command(
+            Scope.NETWORK,
+            5,
+            4096,
+            1_800_000_000_000L,
+            List.of(
+                new WithdrawCommand(Hash.ZERO),
+                new ActivateRules(
+                    3,
+                    List.of(
+                        new RulesReport(
+                            1,
+                            PublicKey.parseHex("11".repeat(32)),
+                            4,
+                            Signature.fromBytes(new byte[Signature.SIZE])))))),
+        Command::decode);
     addExample("region_command", regionCommand, SignedCommand::decode);
     addExample("replica_command", replicaCommand, SignedCommand::decode);
   }

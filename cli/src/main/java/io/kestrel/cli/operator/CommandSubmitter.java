@@ -29,22 +29,6 @@ final class CommandSubmitter {
       description = "How long to follow a change of members or regions. Default: ${DEFAULT-VALUE}.")
   private Duration waitTimeout;
 
-  /** Has the voters refuse {@code command} before any of them holds its signatures. */
-  static void checkUnsigned(OperatorSession session, Command command, OperatorOptions options) {
-    SignedCommand unsigned = SignedCommand.createUnsigned(command);
-    if (unsigned.toBytes().length > SignedCommand.MAX_UNSIGNED_CHECK_BYTES) {
-      return;
-    }
-    try {
-      options.timeout.await(session.getOperator().checkCommand(unsigned));
-    } catch (CommandFailure failure) {
-      // Submitting a command that has executed returns its entry.
-      if (!isRejectedWith(failure, ResultCode.SEQUENCE_USED)) {
-        throw failure;
-      }
-    }
-  }
-
   private static boolean isRejectedWith(CommandFailure failure, ResultCode... codes) {
     return failure.getCause() instanceof KestrelException cause
         && Stream.of(codes).anyMatch(cause::isRejectedWith);

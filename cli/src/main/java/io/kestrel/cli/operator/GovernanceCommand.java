@@ -78,7 +78,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
       Scope scope = getScope(session);
       Operators operators = session.getAdministrator().getOperators(scope);
       Command command = createCommand(session, scope, operations);
-      CommandSubmitter.checkUnsigned(session, command, options);
+      session.getAdministrator().checkUnsigned(command);
       List<PublicKey> newKeys = listNewKeys(session);
       SignedCommand signed =
           session.getAdministrator().signCommand(command, collectKeys(session, operators, newKeys));

@@ -77,7 +77,7 @@ public final class ProposalCommand {
       }
       // Under rules version 1, a dry run does not recognize a command that has executed.
       if (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2) {
-        CommandSubmitter.checkUnsigned(session, proposal.getCommand(), options);
+        session.getAdministrator().checkUnsigned(proposal.getCommand());
       }
       submitter.submitAndFollow(session, proposal.signedCommand(), options);
     }

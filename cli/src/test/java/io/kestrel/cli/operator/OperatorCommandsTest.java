@@ -407,6 +407,7 @@ class OperatorCommandsTest {
                 "--of-region=lagos",
                 "--operator",
                 network.createKey("regional"),
+                "--sign-with=" + network.getFile("regional.key"),
                 "--threshold=1"))
         .contains("Recorded");
     assertThat(
@@ -415,6 +416,7 @@ class OperatorCommandsTest {
                 "rotate",
                 "--operator",
                 network.createKey("successor"),
+                "--sign-with=" + network.getFile("successor.key"),
                 "--threshold=1"))
         .contains("Recorded");
   }

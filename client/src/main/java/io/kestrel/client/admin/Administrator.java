@@ -95,8 +95,28 @@ public final class Administrator {
   /** Creates, signs and submits a command. The receipt holds its result. */
   public CommandReceipt executeCommand(
       Scope scope, List<Operation> operations, List<PrivateKey> keys) {
-    return Futures.joinUnwrapped(
-        operator.submitCommand(signCommand(createCommand(scope, operations), keys)));
+    Command command = createCommand(scope, operations);
+    checkUnsigned(command);
+    return Futures.joinUnwrapped(operator.submitCommand(signCommand(command, keys)));
+  }
+
+  /**
+   * Has the voters reject {@code command} before any of them holds its signatures, so that the
+   * rejection is final. A command that has executed passes, and so does one that is too large for
+   * the check.
+   */
+  public void checkUnsigned(Command command) {
+    SignedCommand unsigned = SignedCommand.createUnsigned(command);
+    if (unsigned.toBytes().length > SignedCommand.MAX_UNSIGNED_CHECK_BYTES) {
+      return;
+    }
+    try {
+      var unused = Futures.joinUnwrapped(operator.checkCommand(unsigned));
+    } catch (KestrelException exception) {
+      if (!exception.isRejectedWith(ResultCode.SEQUENCE_USED)) {
+        throw exception;
+      }
+    }
   }
 
   /**

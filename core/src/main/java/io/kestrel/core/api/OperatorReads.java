@@ -68,7 +68,7 @@ final class OperatorReads {
   }
 
   void listRegistry(Call call, Permissions permissions) {
-    steps.admitRead(permissions.requireOperatorOrAuditor());
+    permissions.requireOperatorOrAuditor();
     call.reply(
         ServerFrame.newBuilder()
             .setRegistryPage(RegistryPages.createPage(ledger, call.getFrame().getListRegistry())));

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Builds the answers to {@link ListRegistry}. They hold no balance, which operators may not see.
@@ -45,9 +44,7 @@ final class RegistryPages {
           page,
           ledger,
           query.getFirstIndex(),
-          query.hasBankId()
-              ? Stream.ofNullable(ledger.findBank(query.getBankId())).toList()
-              : ledger.listBanks());
+          ledger.listBanks().stream().filter(bank -> bankIdFilter.test(bank.bankId())).toList());
     }
     return page.build();
   }

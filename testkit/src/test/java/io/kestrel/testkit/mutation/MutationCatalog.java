@@ -28,6 +28,7 @@ final class MutationCatalog {
             listMergeMutations(),
             listNetworkEpochMutations(),
             MembershipMutations.listMutations(),
+            CommandMutations.listMutations(),
             listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TransferReceipt;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,25 @@ class ClockStepTest extends MembershipScenario {
 
     simulation.finish(Duration.ofSeconds(1));
     assertThat(getEventCount("outcome_refused")).isZero();
+    assertThat(getEventCount("view_changed")).isZero();
+  }
+
+  /**
+   * The leader's step completes the quorum, and makes it forget the reports that would show that.
+   */
+  @Test
+  void clocksThatStepOneAfterAnotherCostNoView() {
+    startNetwork(4);
+    simulation.getBanks().startTraffic(300);
+    for (int hourCount = 1; hourCount <= 5; hourCount++) {
+      List<SimulatedReplica> voters = new ArrayList<>(listFollowers(FRANKFURT));
+      voters.add(2, getLeader(FRANKFURT));
+      for (SimulatedReplica voter : voters) {
+        voter.setClockOffsetMillis(hourCount * HOUR_MILLIS);
+        simulation.runFor(Duration.ofMillis(1_030));
+      }
+    }
+
     assertThat(getEventCount("view_changed")).isZero();
   }
 
