@@ -17,3 +17,9 @@ Proofs stay in the file while they fit in 4 KiB, so a young network needs only i
 A retired region's keys may be stolen, and offline nothing tells a forgery from a genuine old receipt. Rejecting both would void every old receipt,
 so a verifier that knows of the retirement asks a live region for a consistency proof. Reading the entry was tried first, and failed
 in the disaster drill: an operator may read no transfer.
+
+## At 60,000 epochs of 13 voters
+
+Two runs of `EpochCatchUpBenchmark` on 2 busy cores: 651 bytes instead of 139 MB, in a ledger of one entry. The first verification took 29.8 and 30.6 s,
+and later ones 11 and 18 ms. The command took 0.76 to 0.98 s without the JVM's start-up cache and 0.58 to 0.83 s with it, six runs each.
+For that, the scripted genesis named the `linear` engine, since the command accepts no other kind.
