@@ -29,6 +29,7 @@ final class ApiProgressTest extends ApiScenario {
     var _ = bank.submit(0, List.of(createTransfer(1, 5)));
 
     for (boolean isDrained = true; isDrained; ) {
+      simulation.runFor(Duration.ofMillis(1));
       isDrained = readProgress(reader, false).isDrained();
       assertThat(certified).as("drained with a lock").noneMatch(Payload::hasLedgerRecords);
     }
@@ -68,6 +69,7 @@ final class ApiProgressTest extends ApiScenario {
             .setNonce(FrameBytes.encode(Hash.ZERO))
             .setAwaitDrained(awaitsDrained);
     ServerFrame reply = reader.makeCall(ClientFrame.newBuilder().setConfirmProgress(call));
+    assertThat(reply.hasStatement()).as("%s", reply).isTrue();
     return reader.verifyStatement(reply.getStatement(), ProgressStatement::decode);
   }
 }
