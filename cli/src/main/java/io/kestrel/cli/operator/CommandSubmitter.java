@@ -5,6 +5,7 @@ import io.kestrel.cli.common.DurationConverter;
 import io.kestrel.client.CommandReceipt;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.ChangeProgress;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -48,9 +49,17 @@ final class CommandSubmitter {
           ResultCode.NEW_KEY_UNSIGNED)) {
         throw failure;
       }
+      if (failure.getCause() instanceof KestrelException cause
+          && (cause.getCode() == ErrorCode.UNAUTHENTICATED
+              || cause.getCode() == ErrorCode.UNKNOWN_KEY)) {
+        throw new CommandFailure(
+            "%s%nThe outcome is unknown, because the command may have removed this key. Submit it again, or run 'kestrel operator list', with a current operator's profile."
+                .formatted(failure.getMessage()),
+            failure);
+      }
       Command command = signed.command();
       throw new CommandFailure(
-          "%s%nA replica may hold the signed command, which can take effect if its preconditions hold before %s."
+          "%s%nA replica may hold the signed command. If it has not taken effect, it can once its preconditions hold before %s."
               .formatted(
                   failure.getMessage(),
                   command.expiryMillis() == Command.NO_EXPIRY

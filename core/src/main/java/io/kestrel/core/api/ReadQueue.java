@@ -42,6 +42,8 @@ final class ReadQueue {
     for (QuotaQueue queue : List.copyOf(queues.values())) {
       if (condition.test(queue.quota)) {
         List<Call> calls = new ArrayList<>(queue.activeCalls);
+        // A command can revoke the key that submits it, and its entry is still the answer.
+        calls.removeIf(call -> call.getFrame().hasSubmitCommand());
         queue.waitingReads.forEach(read -> calls.add(read.call()));
         queue.waitingReads.clear();
         calls.forEach(call -> call.fail(failure));
