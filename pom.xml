@@ -26,6 +26,7 @@
     <module>server</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>tools</module>
   </modules>
 
   <properties>
@@ -101,6 +102,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,15 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
+    <kestrel.home>${project.basedir}/../..</kestrel.home>
   </properties>
+
+  <repositories>
+    <repository>
+      <id>kestrel-distribution</id>
+      <url>file://${kestrel.home}/sdk/maven</url>
+    </repository>
+  </repositories>
 
   <dependencies>
     <dependency>

@@ -6,7 +6,7 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.KestrelException;
 import io.kestrel.core.ledger.UnsupportedRulesException;
 import io.kestrel.server.config.InputException;
-import io.kestrel.testkit.network.RunFailure;
+import io.kestrel.server.local.RunFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -13,11 +13,6 @@ import io.kestrel.cli.dashboard.DashboardCommand;
 import io.kestrel.cli.gateway.GatewayCommand;
 import io.kestrel.cli.genesis.GenesisCommand;
 import io.kestrel.cli.genesis.KeygenCommand;
-import io.kestrel.cli.local.BenchCommand;
-import io.kestrel.cli.local.BenchHostCommand;
-import io.kestrel.cli.local.BenchMergeCommand;
-import io.kestrel.cli.local.DemoCommand;
-import io.kestrel.cli.local.DevCommand;
 import io.kestrel.cli.operator.AuditorCommand;
 import io.kestrel.cli.operator.BankCommand;
 import io.kestrel.cli.operator.EvidenceCommand;
@@ -29,12 +24,13 @@ import io.kestrel.cli.operator.RulesCommand;
 import io.kestrel.cli.operator.StatusCommand;
 import io.kestrel.cli.server.InitCommand;
 import io.kestrel.cli.server.ServerCommand;
-import io.kestrel.cli.simulate.SimulateCommand;
 import io.kestrel.server.runtime.DnsCache;
 import io.kestrel.server.runtime.SoftwareVersion;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -56,8 +52,6 @@ public final class Main {
   /** The subcommands, in the order of the help text. */
   private static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
-          DevCommand.class,
           KeygenCommand.class,
           GenesisCommand.class,
           InitCommand.class,
@@ -80,11 +74,7 @@ public final class Main {
           GatewayCommand.class,
           LedgerCommand.class,
           AuditCommand.class,
-          BackupCommand.class,
-          BenchCommand.class,
-          BenchHostCommand.class,
-          BenchMergeCommand.class,
-          SimulateCommand.class);
+          BackupCommand.class);
 
   private static final Set<String> CONNECTING_COMMANDS =
       Set.of(
@@ -141,13 +131,23 @@ public final class Main {
 
   /** Returns only the named subcommand, if any: reflection on all would dominate the start time. */
   private static List<Class<?>> selectCommands(String[] arguments) {
-    for (Class<?> command : COMMANDS) {
+    List<Class<?>> commands = new ArrayList<>(COMMANDS);
+    // The search for a provider opens every jar of the class path.
+    if (selectNamed(commands, arguments).size() > 1) {
+      ServiceLoader.load(CommandProvider.class)
+          .forEach(provider -> commands.addAll(provider.listCommands()));
+    }
+    return selectNamed(commands, arguments);
+  }
+
+  private static List<Class<?>> selectNamed(List<Class<?>> commands, String[] arguments) {
+    for (Class<?> command : commands) {
       if (arguments.length > 0
           && command.getAnnotation(Command.class).name().equals(arguments[0])) {
         return List.of(command);
       }
     }
-    return COMMANDS;
+    return commands;
   }
 
   static final class VersionProvider implements IVersionProvider {

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.server.config.ReplicaConfiguration;
-import io.kestrel.testkit.network.Polling;
-import io.kestrel.testkit.network.PortReservations;
+import io.kestrel.server.local.Polling;
+import io.kestrel.server.local.PortReservations;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

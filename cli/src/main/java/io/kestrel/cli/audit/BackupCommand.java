@@ -12,11 +12,14 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.ReplicaConfiguration;
+import io.kestrel.server.local.Polling;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import picocli.CommandLine.Command;
@@ -26,6 +29,8 @@ import picocli.CommandLine.Parameters;
 /** {@code kestrel backup}. */
 @Command(name = "backup", description = "Create, verify and restore backups of the ledger.")
 public final class BackupCommand {
+  private static final Duration FIRST_SNAPSHOT_TIMEOUT = Duration.ofSeconds(15);
+
   /** The ledger that a backup holds. {@code time} is the chain time of its snapshot. */
   private record Result(Path directory, long ledgerSize, Hash ledgerRoot, String time) {
     static Result create(Path directory, Snapshot snapshot) {
@@ -59,6 +64,7 @@ public final class BackupCommand {
     ReplicaConfiguration configuration = replica.readConfiguration();
     new DataOwnership(configuration.dataDirectory())
         .requireNetwork(GenesisFile.read(configuration.genesisFile()).getNetworkId());
+    awaitFirstSnapshot(configuration.dataDirectory());
     Backup backup = Backup.open(configuration.dataDirectory());
     Result result = copyBackup(backup, directory, output);
     output.print(result, result.formatText("Wrote the backup to " + directory + "."));
@@ -114,6 +120,16 @@ public final class BackupCommand {
       backup.copyTo(target, count -> progress.update(count, result.ledgerSize()));
     }
     return result;
+  }
+
+  /** A new replica commits a few seconds before it writes its first snapshot. */
+  private static void awaitFirstSnapshot(Path dataDirectory) throws InterruptedIOException {
+    try {
+      var _ = Polling.waitUntil(() -> Backup.find(dataDirectory) != null, FIRST_SNAPSHOT_TIMEOUT);
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException(
+          "interrupted while waiting for a snapshot in " + dataDirectory);
+    }
   }
 
   private static Backup openVerified(

@@ -5,10 +5,10 @@ import io.kestrel.server.ReplicaDirectory;
 import io.kestrel.server.ReplicaServer;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.ReplicaConfiguration;
+import io.kestrel.server.local.Polling;
+import io.kestrel.server.local.PortReservations;
 import io.kestrel.server.monitoring.EventLog;
 import io.kestrel.server.monitoring.LibraryLogHandler;
-import io.kestrel.testkit.network.Polling;
-import io.kestrel.testkit.network.PortReservations;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -55,12 +54,6 @@ public final class EmbeddedNetwork implements AutoCloseable {
 
   /** Creates and starts {@code regions}, and waits until every replica accepts writes. */
   public void start(String... regions) throws IOException, InterruptedException {
-    start(_ -> ServerHooks.NONE, regions);
-  }
-
-  /** Starts the network with the hooks that {@code hooksFactory} gives for each replica's name. */
-  void start(Function<String, ServerHooks> hooksFactory, String... regions)
-      throws IOException, InterruptedException {
     List<Object> arguments =
         new ArrayList<>(List.of("genesis", "--name", "embedded", "--output", getGenesisFile()));
     arguments.addAll(
@@ -76,7 +69,7 @@ public final class EmbeddedNetwork implements AutoCloseable {
     // Without a state file, a command could read from a replica that lacks the previous command.
     writeProfile("operator", regions[0], "state_file = 'operator.state'");
     for (String name : names) {
-      startReplica(name, hooksFactory.apply(name));
+      startReplica(name);
     }
     if (!Polling.waitUntil(this::acceptsWrites, START_TIMEOUT)) {
       throw new IllegalStateException("the replicas refuse writes after " + START_TIMEOUT);

@@ -1,8 +1,6 @@
 package io.kestrel.cli.training;
 
 import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.server.ServerHooks;
-import io.kestrel.testkit.agent.ReplicaMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,15 +20,7 @@ public final class TrainingRun {
   /** Takes an empty directory, which the caller deletes, and the file for the commands' cache. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     try (EmbeddedNetwork network = new EmbeddedNetwork(Path.of(arguments[0]))) {
-      // The cache serves both the replicas of a real network and those of a local one.
-      network.start(
-          name ->
-              name.endsWith("-4")
-                  ? ServerHooks.NONE
-                  : ReplicaMain.createIdleAgent(network.readConfiguration(name)),
-          "east",
-          "west",
-          "south");
+      network.start("east", "west", "south");
       Path firstProfile = admitBank(network, 0);
       Path secondProfile = admitBank(network, 1);
       try (TrainingTraffic first = new TrainingTraffic(ClientProfile.read(firstProfile), 0, 1);

@@ -6,7 +6,7 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.testkit.network.Polling;
+import io.kestrel.server.local.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Random;

@@ -2,7 +2,7 @@ package io.kestrel.cli.bootstrap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.testkit.network.PortReservations;
+import io.kestrel.server.local.PortReservations;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
-import io.kestrel.cli.KestrelProcess;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

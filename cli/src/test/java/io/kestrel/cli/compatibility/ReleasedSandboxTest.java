@@ -4,11 +4,11 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
-import io.kestrel.cli.KestrelProcess;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.StateFile;
 import io.kestrel.server.config.GenesisFile;
-import io.kestrel.testkit.network.PortReservations;
+import io.kestrel.server.local.PortReservations;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;

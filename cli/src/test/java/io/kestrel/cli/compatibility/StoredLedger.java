@@ -1,7 +1,7 @@
 package io.kestrel.cli.compatibility;
 
-import io.kestrel.cli.KestrelProcess;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -2,8 +2,8 @@ package io.kestrel.cli.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.KestrelProcess;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.EnumSet;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.kestrel.cli.KestrelProcess;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.config.InputException;
 import io.kestrel.testkit.fixture.ByteMutator;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.kestrel.cli.gateway;
 
-import io.kestrel.cli.KestrelProcess;
+import io.kestrel.server.local.PortReservations;
 import io.kestrel.server.monitoring.Json;
-import io.kestrel.testkit.network.PortReservations;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

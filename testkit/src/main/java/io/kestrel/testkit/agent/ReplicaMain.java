@@ -5,18 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.ReplicaProcess;
-import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.baseline.MergeProtocols;
 import io.kestrel.testkit.byzantine.Liar;
-import io.kestrel.testkit.emulation.LinkConditions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -47,14 +44,6 @@ public final class ReplicaMain {
         .daemon()
         .start(() -> serveRunner(channel, first, agent, process));
     process.awaitTermination();
-  }
-
-  /** Returns the hooks of a replica that no runner controls. */
-  public static ServerHooks createIdleAgent(ReplicaConfiguration configuration) {
-    return createAgent(
-        configuration,
-        ServerHooks.NONE.getMergeProtocol(),
-        new Impairments(LinkConditions.UNIMPAIRED, 0, Set.of()));
   }
 
   private static ReplicaAgent createAgent(

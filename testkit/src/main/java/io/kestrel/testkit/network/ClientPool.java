@@ -12,6 +12,7 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.fixture.SeededNetwork;
 import java.time.Duration;
 import java.util.Arrays;

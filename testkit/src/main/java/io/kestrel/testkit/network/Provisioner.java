@@ -8,6 +8,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.fixture.CommandSigner;
 import io.kestrel.testkit.fixture.SeededNetwork;
 import io.kestrel.testkit.traffic.BankDirectory;

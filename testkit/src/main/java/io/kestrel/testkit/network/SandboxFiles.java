@@ -12,6 +12,7 @@ import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.config.TomlValue;
+import io.kestrel.server.local.PortReservations;
 import io.kestrel.testkit.fixture.SeededNetwork;
 import io.kestrel.testkit.traffic.BankDirectory;
 import io.kestrel.testkit.workload.WorkloadParser;

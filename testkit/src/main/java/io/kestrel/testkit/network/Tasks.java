@@ -1,5 +1,6 @@
 package io.kestrel.testkit.network;
 
+import io.kestrel.server.local.RunFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.kestrel.testkit.runner;
 
+import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.history.EventRecord;
-import io.kestrel.testkit.network.RunFailure;
 import io.kestrel.testkit.workload.Action;
 import java.io.IOException;
 import java.util.ArrayList;

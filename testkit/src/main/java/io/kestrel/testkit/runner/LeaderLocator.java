@@ -1,10 +1,10 @@
 package io.kestrel.testkit.runner;
 
+import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.agent.Observation;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.ReplicaPlan;
-import io.kestrel.testkit.network.RunFailure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.kestrel.testkit.runner;
 
 import io.kestrel.protocol.membership.HostPort;
+import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.network.ReplicaPlan;
-import io.kestrel.testkit.network.RunFailure;
 import io.kestrel.testkit.workload.Action.OnReplicas;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package io.kestrel.testkit.runner;
 
-import io.kestrel.testkit.network.PortReservations;
-import io.kestrel.testkit.network.RunFailure;
+import io.kestrel.server.local.PortReservations;
+import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.report.Report;
 import io.kestrel.testkit.workload.Workload;
 import java.io.IOException;

@@ -1,0 +1,5 @@
+/** The commands that need the test kit. */
+@NullMarked
+package io.kestrel.tools;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,140 @@
+package io.kestrel.tools;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.kestrel");
+
+  private static final String[] DETERMINISTIC_PACKAGES = {
+    "io.kestrel.core..", "io.kestrel.consensus.."
+  };
+
+  /** Each package of core uses only those before it. */
+  private static final List<String> CORE_PACKAGE_ORDER =
+      List.of(
+          "runtime",
+          "store",
+          "ledger",
+          "chain",
+          "merge",
+          "pool",
+          "proposal",
+          "exchange",
+          "membership",
+          "sync",
+          "divergence",
+          "api",
+          "replica");
+
+  private static final Map<String, Set<String>> NONDETERMINISTIC_MEMBERS =
+      Map.of(
+          "java.lang.System",
+              Set.of("currentTimeMillis", "nanoTime", "identityHashCode", "getenv", "getProperty"),
+          "java.lang.Math", Set.of("random"),
+          "java.time.Instant", Set.of("now"),
+          "java.util.UUID", Set.of("randomUUID"),
+          "java.util.Collection", Set.of("parallelStream"),
+          "java.util.List", Set.of("parallelStream"),
+          "java.util.random.RandomGenerator", Set.of("getDefault", "of"));
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, protocol",
+    "consensus, protocol|consensus",
+    "core, protocol|consensus|core",
+    "storage, protocol|core|storage",
+    "client, protocol|client",
+    "server, protocol|consensus|core|storage|server",
+    "cli, protocol|consensus|core|storage|server|client|cli",
+    "testkit, protocol|consensus|core|storage|server|client|testkit"
+  })
+  void moduleUsesOnlyLowerModules(String module, String allowedModules) {
+    noClasses()
+        .that()
+        .resideInAPackage("io.kestrel." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.kestrel\\.(?!(" + allowedModules + ")\\.).*")
+        .allowEmptyShould(true)
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.kestrel.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void corePackagesUseOnlyEarlierOnes() {
+    for (int index = 1; index < CORE_PACKAGE_ORDER.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(getCorePackages(CORE_PACKAGE_ORDER.subList(0, index)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(getCorePackages(CORE_PACKAGE_ORDER.subList(index, index + 1)))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void stateMachinesUseNoThreadsFilesSocketsOrOwnRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.nio.file..",
+            "java.nio.channels..",
+            "java.net..",
+            "io.netty..",
+            "io.grpc..",
+            "org.rocksdb..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(lang\\.Thread|io\\.(File.*|RandomAccessFile)|time\\.Clock|security\\.SecureRandom"
+                + "|util\\.(Timer|Random|SplittableRandom|IdentityHashMap|WeakHashMap)"
+                + "|util\\.concurrent\\.(.*Executor.*|ForkJoin.*|ThreadLocalRandom|CompletableFuture))")
+        .check(CLASSES);
+  }
+
+  @Test
+  void stateMachinesReadNoClockAndNoEnvironment() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the target is nondeterministic", ArchitectureTest::isNondeterministic))
+        .check(CLASSES);
+  }
+
+  private static boolean isNondeterministic(JavaAccess<?> access) {
+    return NONDETERMINISTIC_MEMBERS
+        .getOrDefault(access.getTargetOwner().getName(), Set.of())
+        .contains(access.getName());
+  }
+
+  private static String[] getCorePackages(List<String> names) {
+    return names.stream().map(name -> "io.kestrel.core." + name + "..").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,91 @@
+package io.kestrel.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.testkit.fixture.KestrelProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * Runs a page's {@code sh} blocks as one script that stops at the first failure. Commands that
+ * cannot run here go in a block of another language, such as {@code bash}.
+ */
+final class Guide {
+  private static final Pattern BLOCK = Pattern.compile("(?ms)^ *```sh\n(.*?)^ *```$");
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /** Waits for the page's processes, which would otherwise write while JUnit deletes files. */
+  private static final String PROLOGUE =
+      """
+      stop_processes() {
+        for job in $(jobs -pr); do kill "$job" || true; done
+        wait
+        for file in */sandbox.toml; do
+          if [[ -f $file ]]; then kestrel dev down --directory "$(dirname "$file")"; fi
+        done
+      }
+      trap stop_processes EXIT
+      export PATH=$PWD/bin:$PATH
+      set -euxo pipefail
+      """;
+
+  private Guide() {}
+
+  /**
+   * Returns what the commands of {@code page} printed. They run in {@code directory}, which gets
+   * {@code bin/kestrel}, also on the PATH, and copies of the checkout's sample files.
+   */
+  static String runCommands(String page, Path directory, Map<String, String> environment)
+      throws IOException, InterruptedException {
+    String script =
+        BLOCK
+            .matcher(Files.readString(KestrelProcess.CHECKOUT.resolve(page)))
+            .results()
+            .map(block -> block.group(1).stripIndent())
+            .collect(Collectors.joining());
+    assertThat(script).as("the sh blocks of " + page).isNotEmpty();
+    prepareDirectory(directory);
+    Path outputFile = directory.resolve("guide.output");
+    Path traceFile = directory.resolve("guide.trace");
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-c", PROLOGUE + script)
+            .directory(directory.toFile())
+            .redirectOutput(outputFile.toFile())
+            .redirectError(traceFile.toFile());
+    builder.environment().keySet().removeIf(name -> name.startsWith("KESTREL_"));
+    builder.environment().putAll(environment);
+    Process shell = builder.start();
+    shell.getOutputStream().close();
+    if (!shell.waitFor(TIMEOUT)) {
+      shell.descendants().forEach(ProcessHandle::destroy);
+      shell.destroy();
+    }
+    int exitCode = shell.waitFor();
+    String output = Files.readString(outputFile);
+    assertThat(exitCode)
+        .as("%s printed:%n%s%n%s", page, output, Files.readString(traceFile))
+        .isZero();
+    return output;
+  }
+
+  private static void prepareDirectory(Path directory) throws IOException {
+    String command =
+        KestrelProcess.createCommand().stream()
+            .map(word -> "'" + word.replace("'", "'\\''") + "'")
+            .collect(Collectors.joining(" "));
+    Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("kestrel");
+    Files.writeString(launcher, "#!/bin/sh\nexec " + command + " \"$@\"\n");
+    Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+    for (String name : List.of("examples", "workloads")) {
+      PathUtils.copyDirectory(KestrelProcess.CHECKOUT.resolve(name), directory.resolve(name));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.kestrel.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.server.local.PortReservations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows each guide as a new user would. */
+class GuideTest {
+  @TempDir private Path directory;
+
+  @Test
+  void followsReadme() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("README.md", directory, Map.of()))
+        .contains("result ok", "Valid: 2 voters of frankfurt");
+  }
+
+  @Test
+  void followsGuideForBanks() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("docs/banks.md", directory, Map.of()))
+        .contains(
+            "12.50 EUR from account 1 to 11, result ok",
+            "3 of 3 transfers are settled",
+            "2 of 2 transfers are settled",
+            "Valid: 2 voters of frankfurt");
+  }
+
+  @Test
+  void followsGuideForOperators() throws IOException, InterruptedException {
+    assertThat(runOnOwnAddress("docs/operations.md"))
+        .contains(
+            "4 of 4 voters answer",
+            "5000.00 EUR from account 1001 to 7001, result ok",
+            "lagos-1 has left",
+            "The backup is valid",
+            "kestrel_ready 1");
+  }
+
+  @Test
+  void followsGuideForAuditors() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("docs/auditors.md", directory, Map.of()))
+        .containsSubsequence("checkpoints:     1 matched", "checkpoints:     1 matched", "Wrote ");
+  }
+
+  @Test
+  void followsRunbooks() throws IOException, InterruptedException {
+    assertThat(runOnOwnAddress("docs/runbooks.md"))
+        .containsSubsequence(
+            "Restored ",
+            "2 of 4 voters answer",
+            "4 of 4 voters answer",
+            "lagos-5 is a voter",
+            "Audit passed",
+            "KEY_REVOKED",
+            "closing balance");
+  }
+
+  @Test
+  void followsDisasterRecovery() throws IOException, InterruptedException {
+    String output = runOnOwnAddress("docs/disaster-recovery.md");
+
+    assertThat(output)
+        .containsSubsequence(
+            "0 of 4 voters answer", "Valid: 2 voters of lagos", "nairobi is active");
+    assertThat(
+            output
+                .lines()
+                .filter(line -> line.contains("12.50 EUR from account"))
+                .map(line -> line.replaceAll(".*position (\\d+).*", "$1")))
+        .as("the position of the payment, of its retry and of its receipt")
+        .hasSizeGreaterThanOrEqualTo(3)
+        .satisfies(positions -> assertThat(Set.copyOf(positions)).hasSize(1));
+  }
+
+  @Test
+  void followsGuideForGateway() throws IOException, InterruptedException {
+    try (PortReservations ports = new PortReservations()) {
+      assertThat(
+              Guide.runCommands(
+                  "docs/gateway.md", directory, Map.of("GATEWAY_ADDRESS", ports.reserveAddress())))
+          .contains(
+              "\"result\":\"ok\"",
+              "\"settled_count\":2",
+              "\"next_position\":",
+              "Valid: 2 voters of frankfurt");
+    }
+  }
+
+  /** Keeps the page's fixed ports apart from others' on Linux, where all of 127/8 is loopback. */
+  private String runOnOwnAddress(String page) throws IOException, InterruptedException {
+    RandomGenerator random = RandomGenerator.getDefault();
+    String host = "127.%d.%d.1".formatted(random.nextInt(1, 256), random.nextInt(256));
+    return Guide.runCommands(
+        page, directory, OS.LINUX.isCurrentOs() ? Map.of("IP", host) : Map.of());
+  }
+}

@@ -1,0 +1,106 @@
+package io.kestrel.tools.local;
+
+import static io.kestrel.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs workloads on real replica processes. Exit code 0 means that the checker found nothing. */
+class BenchCommandTest {
+  @TempDir private Path directory;
+
+  @Test
+  void smokeWorkloadKeepsEveryPromiseAndLeavesNothingBehind() throws IOException {
+    JsonNode report = runWorkload(Path.of("../workloads/smoke.toml"));
+
+    assertThat(report.get("regions").propertyNames())
+        .containsExactly("frankfurt", "singapore", "lagos");
+    for (JsonNode region : report.get("regions")) {
+      assertThat(region.get("saved").asLong()).isPositive();
+      assertThat(region.get("unknown").asLong()).isZero();
+    }
+    assertThat(report.at("/events/0/completed_s").isNumber()).isTrue();
+    long ledgerSize = Files.readAllLines(directory.resolve("output/ledger.csv")).size() - 1L;
+    assertThat(report.get("replicas"))
+        .hasSize(12)
+        .allMatch(replica -> replica.get("ledger_size").asLong() == ledgerSize);
+    assertThat(directory.resolve("data")).isEmptyDirectory();
+    assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  @Test
+  void everyReceiptHoldsAfterSigkillOfEveryReplicaUnderLoad() throws IOException {
+    JsonNode report =
+        runWorkload(
+            writeWorkload(
+                """
+                warmup_s = 10
+                duration_s = 3
+                topology.replicas = { frankfurt = 4, lagos = 4 }
+                population.banks = 6
+                traffic = { rate = [[0, 100]], retry_share = 0.1, reads_per_s = 10, feed_share = 0.5 }
+                events = [
+                  { at_s = 1, action = "kill", region = "frankfurt", count = 4, duration_s = 1 },
+                  { at_s = 1, action = "kill", region = "lagos", count = 4, duration_s = 1 },
+                ]
+                """));
+
+    assertThat(report.get("events")).allMatch(event -> event.get("replicas").size() == 4);
+    assertThat(report.get("feeds"))
+        .isNotEmpty()
+        .allMatch(feed -> feed.get("delivered").equals(feed.get("expected")));
+    long killMicros = (long) (report.at("/events/0/started_s").asDouble() * 1e6);
+    List<String[]> history =
+        Files.readAllLines(directory.resolve("output/history.csv")).stream()
+            .skip(1)
+            .map(line -> line.split(",", -1))
+            .toList();
+    assertThat(history)
+        .anyMatch(row -> row[7].equals("saved") && Long.parseLong(row[6]) < killMicros)
+        .noneMatch(row -> row[7].equals("unknown"));
+  }
+
+  @Test
+  void rejectsAnInvalidWorkloadWithExitCode2() throws IOException {
+    Path file = writeWorkload("traffic.rates = 5");
+    CommandResult result = runCommand("bench", file, "--output-directory", directory);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("unknown key traffic.rates");
+  }
+
+  @Test
+  void refusesARunWhoseRecordCannotFitInMemory() throws IOException {
+    Path file = writeWorkload("duration_s = 86400");
+    CommandResult result = runCommand("bench", file, "--output-directory", directory);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("lower traffic.rate or duration_s");
+  }
+
+  private Path writeWorkload(String text) throws IOException {
+    return Files.writeString(directory.resolve("workload.toml"), text);
+  }
+
+  private JsonNode runWorkload(Path file) {
+    Path output = directory.resolve("output");
+    CommandResult result =
+        runCommand(
+            "bench",
+            file,
+            "--output-directory",
+            output,
+            "--data-directory",
+            directory.resolve("data"));
+    assertThat(result.exitCode()).as("%s%s", result.output(), result.errorOutput()).isZero();
+    return new JsonMapper().readTree(output.resolve("report.json"));
+  }
+}

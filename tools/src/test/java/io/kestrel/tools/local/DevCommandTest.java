@@ -1,0 +1,78 @@
+package io.kestrel.tools.local;
+
+import static io.kestrel.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DevCommandTest {
+  @TempDir private Path directory;
+
+  @AfterEach
+  void stopSandbox() {
+    runCommand("dev", "down", "--directory", directory);
+  }
+
+  @Test
+  void restartsTheSameNetworkWithItsData() {
+    Path payer = directory.resolve("clients/bank-1.toml");
+    Path payee = directory.resolve("clients/bank-2.toml");
+    runSuccessfully("dev", "up", "--directory", directory, "--replicas", "lagos=4");
+    runSuccessfully(
+        "transfer",
+        "submit",
+        "--profile",
+        payer,
+        "--from",
+        1,
+        "--to",
+        3,
+        "--amount",
+        "12.50",
+        "--currency",
+        "EUR");
+    runSuccessfully("dev", "up", "--directory", directory);
+
+    assertThat(runSuccessfully("dev", "down", "--directory", directory))
+        .contains("Stopped 4 replicas");
+    assertThat(runSuccessfully("dev", "down", "--directory", directory))
+        .contains("Stopped 0 replicas");
+    assertThat(
+            runCommand("dev", "up", "--directory", directory, "--replicas", "lagos=5").exitCode())
+        .isEqualTo(2);
+
+    runSuccessfully("dev", "up", "--directory", directory);
+    assertThat(runSuccessfully("account", "balance", 3, "--profile", payee))
+        .contains("1000012.50 EUR");
+  }
+
+  @Test
+  void leavesADirectoryWithOtherFilesAlone() throws IOException {
+    Path file = Files.writeString(directory.resolve("notes.txt"), "text");
+
+    assertThat(runCommand("dev", "up", "--directory", directory).exitCode()).isEqualTo(2);
+    assertThat(runCommand("dev", "down", "--directory", directory).exitCode()).isEqualTo(2);
+    assertThat(directory.toFile().listFiles()).containsExactly(file.toFile());
+  }
+
+  @Test
+  void rejectsARegionWithTooFewReplicas() {
+    CommandResult result =
+        runCommand("dev", "up", "--directory", directory, "--replicas", "lagos=3");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("lagos=3, expected an integer from 4");
+  }
+
+  private static String runSuccessfully(Object... arguments) {
+    CommandResult result = runCommand(arguments);
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    return result.output();
+  }
+}
