@@ -22,3 +22,4 @@ three times as fast. Treating a short response as invalid was rejected: a correc
 | A region never returned after another was destroyed. | It had seen the destroyed region's newer snapshot certified, and never accepted an older one. | A download without progress discards the offers. |
 | 7 missing entries took over 90 s. | A blocked backfill had doubled every timeout to 32 s, and each destroyed voter held the range in turn. | A timeout grows only when a response arrives late. |
 | The same, after that fix. | Paused peers answered late, and were then destroyed. | A long timeout expires, and near and far sources alternate. |
+| A region was never heard again after a partition during the replacement of all its voters. | Leaving voters relay nothing, and a stalled chain skips the leader, which left no sender. | With fewer than f + 2 relays, every voter is one. |

@@ -120,7 +120,7 @@ public final class PeerDirectory implements ChainListener {
     return votersByClusterId.values().stream().mapToInt(List::size).reduce(1, Math::max);
   }
 
-  /** Returns the voters that relay batches: those that neither backfill nor leave, if any. */
+  /** Returns the voters that relay batches: those that neither backfill nor leave, if enough. */
   public List<PublicKey> getRelays(int clusterId) {
     refresh();
     return relaysByClusterId.getOrDefault(clusterId, List.of());
@@ -253,7 +253,10 @@ public final class PeerDirectory implements ChainListener {
           MemberState member = ledger.findMember(clusterId, voter);
           return member != null && (!member.isComplete() || isLeaving(clusterId, member));
         });
-    return relays.isEmpty() ? voters : List.copyOf(relays);
+    // A stalled chain is requested from a relay other than the leader, and f may withhold it.
+    return relays.size() < Configuration.computeFaultTolerance(voters.size()) + 2
+        ? voters
+        : List.copyOf(relays);
   }
 
   private boolean isLeaving(int clusterId, MemberState voter) {

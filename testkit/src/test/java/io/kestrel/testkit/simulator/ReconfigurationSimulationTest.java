@@ -92,6 +92,25 @@ class ReconfigurationSimulationTest extends MembershipScenario {
   }
 
   @Test
+  void chainResumesAfterAPartitionWhileEveryFollowerIsLeaving() {
+    startNetwork(4, 4, 4);
+    for (SimulatedReplica follower : listFollowers(SINGAPORE)) {
+      replaceMember(follower).kill();
+    }
+    runUntil("the replacements are pending", simulation.getOperator()::isIdle);
+    Cancellable partition =
+        simulation
+            .getLinks()
+            .cutLinks(
+                (from, to) -> from.region().equals("singapore") != to.region().equals("singapore"));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    partition.cancel();
+
+    assertThat(measureTimeToReceipt(SINGAPORE)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
   void threeReplacementsAtOnceNeverExceedOneIncompleteVoter() {
     startNetworkWithHistory(4, 4, 4);
     interceptor.blockBackfill();
