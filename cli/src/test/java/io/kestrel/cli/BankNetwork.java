@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
@@ -32,6 +33,7 @@ import io.kestrel.testkit.fixture.CommandSigner;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.NetworkPlan;
+import io.kestrel.testkit.preload.PreloadedLedger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Real replica processes, four a region, with banks and their profiles. Bank b owns the account 100
@@ -59,6 +62,12 @@ public final class BankNetwork implements AutoCloseable {
   /** Starts a network whose bank b, from 1, has its home in {@code homeRegions.get(b - 1)}. */
   public BankNetwork(Path directory, List<String> homeRegions)
       throws IOException, InterruptedException {
+    this(directory, homeRegions, null);
+  }
+
+  /** Does the same, with {@code history} in the ledger unless it is null. */
+  public BankNetwork(Path directory, List<String> homeRegions, @Nullable PaymentHistory history)
+      throws IOException, InterruptedException {
     this.directory = directory;
     SequencedMap<String, Integer> replicaCounts = new LinkedHashMap<>();
     homeRegions.forEach(region -> replicaCounts.put(region, 4));
@@ -68,13 +77,33 @@ public final class BankNetwork implements AutoCloseable {
     commandSigner = plan.getKeys().createCommandSigner(plan.getGenesis());
     network = new LocalNetwork(plan, Files.createDirectory(directory.resolve("replicas")), null);
     network.createReplicas(plan.getGenesisVoters());
+    List<RegistryOperation> admissions = createBanks(homeRegions);
+    if (history != null) {
+      preloadLedger(admissions, history);
+    }
     network.startReplicas(plan.getGenesisVoters());
     network.awaitReadiness(plan.getGenesisVoters(), START_TIMEOUT);
     GenesisFile.write(getGenesisFile(), plan.getGenesis());
-    admitBanks(homeRegions);
+    if (history == null) {
+      executeCommand(admissions);
+    }
   }
 
-  private void admitBanks(List<String> homeRegions) throws IOException {
+  private void preloadLedger(List<RegistryOperation> admissions, PaymentHistory history)
+      throws IOException {
+    List<EncodedCommand> commands =
+        Stream.of(admissions, PaymentHistory.FURTHER_ACCOUNTS)
+            .map(
+                operations ->
+                    commandSigner.signCommand(Scope.NETWORK, operations).toEncodedCommand())
+            .toList();
+    PreloadedLedger ledger = history.buildLedger(plan, commands, network.createScratchDirectory());
+    for (LocalReplica replica : network.getReplicas()) {
+      ledger.install(replica.getPlan().clusterId(), replica.getDataDirectory());
+    }
+  }
+
+  private List<RegistryOperation> createBanks(List<String> homeRegions) throws IOException {
     List<RegistryOperation> operations = new ArrayList<>();
     for (int bankId = 1; bankId <= homeRegions.size(); bankId++) {
       String region = homeRegions.get(bankId - 1);
@@ -88,7 +117,7 @@ public final class BankNetwork implements AutoCloseable {
       operations.add(new RegistryOperation.OpenAccounts(bankId, 100L * bankId, 1, "EUR", 1000_00));
       writeProfile("bank-" + bankId, region, key, "bank_id = " + bankId);
     }
-    executeCommand(operations);
+    return operations;
   }
 
   public Path writeProfile(String name, String region, PrivateKey key, String furtherLine)

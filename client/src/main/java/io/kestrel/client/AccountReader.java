@@ -1,8 +1,12 @@
 package io.kestrel.client;
 
+import io.kestrel.client.session.CallContext;
 import io.kestrel.protocol.receipt.BalanceStatement;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.ClosedDay;
 import io.kestrel.protocol.receipt.ProvenRange;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -41,8 +45,8 @@ public abstract sealed class AccountReader extends PrincipalClient
 
   /**
    * Reads an account's last {@code maxCount} entries before {@code endPosition}, and its balances
-   * around them. With {@code maxCount} 0 that is the balance at a position. The cost grows with the
-   * number of the account's entries after {@code endPosition}.
+   * around them. With {@code maxCount} 0 that is the balance at a position. The cost does not
+   * depend on the length of the history.
    *
    * @param endPosition {@code Long.MAX_VALUE} for the current end of the ledger
    */
@@ -52,8 +56,7 @@ public abstract sealed class AccountReader extends PrincipalClient
     requireStatementSize(maxCount);
     return runRead(
         (callContext, head) ->
-            core.getReads()
-                .readBalance(callContext, head, accountId)
+            readBalanceBefore(callContext, head, accountId, endPosition)
                 .thenCompose(
                     balance ->
                         new StatementWalk(
@@ -76,6 +79,41 @@ public abstract sealed class AccountReader extends PrincipalClient
                 .walk(core.getScheduler(), head));
   }
 
+  /**
+   * Reads the positions at which a day (UTC) began and ended. Fails with {@code DAY_NOT_CLOSED}
+   * until a majority of the regions has passed the next midnight.
+   */
+  public final CompletableFuture<Verified<ClosedDay>> getClosedDay(LocalDate date) {
+    requireDate(date);
+    return runRead(
+        (callContext, head) ->
+            new DayReader(core, callContext, head)
+                .readDay(date)
+                .thenApply(day -> new Verified<>(day, head)));
+  }
+
+  /**
+   * Reads an account's opening and closing balance of a {@linkplain #getClosedDay closed day}, and
+   * up to {@code maxCount} of its entries of that day. With {@code maxCount} 0 it reads only the
+   * balances.
+   *
+   * @param firstPosition 0 for the first page, and then {@link DayStatement#nextPosition}
+   */
+  public final CompletableFuture<Verified<DayStatement>> getDayStatement(
+      long accountId, LocalDate date, long firstPosition, int maxCount) {
+    requireDate(date);
+    requirePosition("firstPosition", firstPosition);
+    requireStatementSize(maxCount);
+    return runRead(
+        (callContext, head) -> {
+          DayReader reader = new DayReader(core, callContext, head);
+          return reader
+              .readDay(date)
+              .thenCompose(day -> reader.readStatement(day, accountId, firstPosition, maxCount))
+              .thenApply(statement -> new Verified<>(statement, head));
+        });
+  }
+
   final CompletableFuture<Verified<Optional<TransferReceipt>>> findBankTransfer(
       int bankId, UUID id) {
     return runRead(
@@ -95,6 +133,23 @@ public abstract sealed class AccountReader extends PrincipalClient
             firstPosition);
     core.execute(reader::startProbes);
     return new Feed(core, this, reader);
+  }
+
+  private CompletableFuture<Verified<BalanceStatement>> readBalanceBefore(
+      CallContext callContext, Checkpoint head, long accountId, long endPosition) {
+    LedgerReads reads = core.getReads();
+    return endPosition >= head.size()
+        ? reads.readBalance(callContext, head, accountId)
+        : reads
+            .readPastBalance(callContext, accountId, endPosition)
+            .thenApply(balance -> new Verified<>(balance, head));
+  }
+
+  private static void requireDate(LocalDate date) {
+    if (!ClosedDay.isValidDate(date)) {
+      throw new IllegalArgumentException(
+          "date=%s, expected %s to %s".formatted(date, ClosedDay.MIN_DATE, ClosedDay.MAX_DATE));
+    }
   }
 
   private static void requirePosition(String name, long position) {

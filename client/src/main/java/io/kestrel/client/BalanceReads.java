@@ -15,7 +15,6 @@ import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
-import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has f + 1 voters state balances. The reads that share a checkpoint share one call, and so one
+ * Has f + 1 voters state balances. The reads that share a ledger size share one call, and so one
  * signature, per voter. Runs on the connection's thread.
  */
 final class BalanceReads {
@@ -47,7 +46,7 @@ final class BalanceReads {
   private final Scheduler scheduler;
   private final Router router;
   private final RetryBudget retryBudget;
-  private final Map<Checkpoint, List<Reader>> waitingReaders = new HashMap<>();
+  private final Map<Long, List<Reader>> waitingReaders = new HashMap<>();
 
   BalanceReads(Scheduler scheduler, Router router, RetryBudget retryBudget) {
     this.retryBudget = retryBudget;
@@ -56,44 +55,52 @@ final class BalanceReads {
   }
 
   /**
-   * Completes with the balance at {@code checkpoint}, or empty if the caller should try a newer
+   * Completes with the balance at {@code ledgerSize}, or empty if the caller should try a newer
    * one.
    */
   CompletableFuture<Optional<BalanceStatement>> pollBalance(
-      CallContext callContext, long accountId, Checkpoint checkpoint) {
+      CallContext callContext, long accountId, long ledgerSize) {
     Reader reader = new Reader(callContext, accountId, new CompletableFuture<>());
-    List<Reader> readers = waitingReaders.computeIfAbsent(checkpoint, key -> new ArrayList<>());
+    List<Reader> readers = waitingReaders.computeIfAbsent(ledgerSize, key -> new ArrayList<>());
     readers.add(reader);
     if (readers.size() == 1) {
-      scheduler.schedule(0, () -> startPoll(checkpoint, readers));
+      scheduler.schedule(0, () -> startPoll(ledgerSize, readers));
     } else if (readers.size() == BalanceList.MAX_BALANCE_COUNT) {
-      waitingReaders.remove(checkpoint);
+      waitingReaders.remove(ledgerSize);
     }
     return reader.result();
   }
 
-  private void startPoll(Checkpoint checkpoint, List<Reader> readers) {
-    waitingReaders.remove(checkpoint, readers);
+  /**
+   * Completes with the balance after {@code ledgerSize} entries, or empty if the poll is undecided.
+   */
+  CompletableFuture<Optional<BalanceStatement>> pollPastBalance(
+      CallContext callContext, long accountId, long ledgerSize) {
+    Reader reader = new Reader(callContext, accountId, new CompletableFuture<>());
+    startPoll(ledgerSize, List.of(reader));
+    return reader.result();
+  }
+
+  private void startPoll(long ledgerSize, List<Reader> readers) {
+    waitingReaders.remove(ledgerSize, readers);
     ClusterSession session = router.findReadSession();
     if (session == null) {
       readers.forEach(reader -> reader.result().complete(Optional.empty()));
     } else if (readers.size() == 1) {
-      pollAccount(session, checkpoint, readers.get(0));
+      pollAccount(session, ledgerSize, readers.get(0));
     } else {
-      new ListPoll(session, checkpoint, readers).start();
+      new ListPoll(session, ledgerSize, readers).start();
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void pollAccount(ClusterSession session, Checkpoint checkpoint, Reader reader) {
+  private void pollAccount(ClusterSession session, long ledgerSize, Reader reader) {
     ClientFrame.Builder call =
         ClientFrame.newBuilder()
-            .setMinSize(checkpoint.size())
+            .setMinSize(ledgerSize)
             .setGetBalance(
-                GetBalance.newBuilder()
-                    .setAccountId(reader.accountId())
-                    .setLedgerSize(checkpoint.size()));
-    Tally tally = new Tally(session, checkpoint, Set.of(reader.accountId()));
+                GetBalance.newBuilder().setAccountId(reader.accountId()).setLedgerSize(ledgerSize));
+    Tally tally = new Tally(session, ledgerSize, Set.of(reader.accountId()));
     VoterPoll.Counter counter =
         (link, reply) ->
             tally.addAnswer(
@@ -127,14 +134,14 @@ final class BalanceReads {
 
   private final class ListPoll {
     private final ClusterSession session;
-    private final Checkpoint checkpoint;
+    private final long ledgerSize;
     private final List<Reader> readers;
     private final Set<Long> accountIds = new LinkedHashSet<>();
     private final CallContext callContext = new CallContext(() -> null);
 
-    ListPoll(ClusterSession session, Checkpoint checkpoint, List<Reader> readers) {
+    ListPoll(ClusterSession session, long ledgerSize, List<Reader> readers) {
       this.session = session;
-      this.checkpoint = checkpoint;
+      this.ledgerSize = ledgerSize;
       this.readers = readers;
       callContext.limitRetries(retryBudget);
     }
@@ -151,12 +158,10 @@ final class BalanceReads {
       }
       ClientFrame.Builder call =
           ClientFrame.newBuilder()
-              .setMinSize(checkpoint.size())
+              .setMinSize(ledgerSize)
               .setGetBalances(
-                  GetBalances.newBuilder()
-                      .addAllAccountIds(accountIds)
-                      .setLedgerSize(checkpoint.size()));
-      Tally tally = new Tally(session, checkpoint, accountIds);
+                  GetBalances.newBuilder().addAllAccountIds(accountIds).setLedgerSize(ledgerSize));
+      Tally tally = new Tally(session, ledgerSize, accountIds);
       VoterPoll.Counter counter =
           (link, reply) ->
               tally.addAnswer(
@@ -188,7 +193,7 @@ final class BalanceReads {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void explainOmissions(Queue<Reader> omitted) {
       Reader first = omitted.remove();
-      pollAccount(session, checkpoint, first);
+      pollAccount(session, ledgerSize, first);
       first
           .result()
           .whenComplete(
@@ -208,15 +213,15 @@ final class BalanceReads {
   /** Counts the answers of distinct voters. Statements of different epochs are not equal. */
   private static final class Tally {
     private final ClusterSession session;
-    private final Checkpoint checkpoint;
+    private final long ledgerSize;
     private final Set<Long> accountIds;
     private final Map<BalanceStatement, Integer> signerCounts = new HashMap<>();
     private final Map<Long, Integer> omissionCounts = new HashMap<>();
     private final Map<Long, BalanceStatement> certifiedBalances = new HashMap<>();
 
-    Tally(ClusterSession session, Checkpoint checkpoint, Set<Long> accountIds) {
+    Tally(ClusterSession session, long ledgerSize, Set<Long> accountIds) {
       this.session = session;
-      this.checkpoint = checkpoint;
+      this.ledgerSize = ledgerSize;
       this.accountIds = accountIds;
     }
 
@@ -224,10 +229,10 @@ final class BalanceReads {
     boolean addAnswer(List<BalanceStatement> balances) {
       Set<Long> omittedIds = new HashSet<>(accountIds);
       for (BalanceStatement balance : balances) {
-        if (!omittedIds.remove(balance.accountId()) || balance.ledgerSize() != checkpoint.size()) {
+        if (!omittedIds.remove(balance.accountId()) || balance.ledgerSize() != ledgerSize) {
           throw new VerificationException(
               "balance has accountId=%d ledgerSize=%d, expected each requested account at most once, and ledgerSize=%d"
-                  .formatted(balance.accountId(), balance.ledgerSize(), checkpoint.size()));
+                  .formatted(balance.accountId(), balance.ledgerSize(), ledgerSize));
         }
         if (signerCounts.merge(balance, 1, Integer::sum)
             >= balance.getThreshold(session.getConfiguration())) {

@@ -31,7 +31,6 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -130,12 +129,16 @@ final class LedgerReads {
     retryBudget.onTick();
   }
 
-  /** A stale ledger does not show that an account or a position does not exist. */
+  /**
+   * A stale ledger does not show that an account or a position does not exist, or that a day is
+   * open.
+   */
   private static CompletionException explainFailure(Throwable failure, Freshness freshness) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (freshness.isStale()
         && cause instanceof CallFailedException failed
-        && failed.getFailure().getCode() == ErrorCode.NOT_FOUND) {
+        && (failed.getFailure().getCode() == ErrorCode.NOT_FOUND
+            || failed.getFailure().getCode() == ErrorCode.DAY_NOT_CLOSED)) {
       cause =
           new CallFailedException(
               ErrorCode.BEHIND,
@@ -192,15 +195,29 @@ final class LedgerReads {
   /** Does the same from {@code newestPosition}, which is below the size of {@code head}. */
   CompletableFuture<Verified<LinkedPage>> readLinkedPage(
       CallContext callContext, Checkpoint head, EntryList list, long newestPosition, int maxCount) {
-    return read(
+    GetLinkedEntries.Builder call =
+        list.createCall()
+            .setNewestPosition(newestPosition)
+            .setMaxCount(maxCount)
+            .setMergeRanges(true);
+    return readUnderHead(
         callContext,
-        router::findReadSession,
         head,
-        ClientFrame.newBuilder()
-            .setGetLinkedEntries(
-                list.createCall().setNewestPosition(newestPosition).setMaxCount(maxCount)),
-        ServerFrame::getEntries,
-        entries -> LinkedPage.verify(list, newestPosition, entries));
+        ClientFrame.newBuilder().setGetLinkedEntries(call),
+        entries -> {
+          List<EntryReceipt> newestFirst = new ArrayList<>(entries);
+          newestFirst.sort(Comparator.comparingLong(EntryReceipt::getPosition).reversed());
+          return LinkedPage.verify(list, newestPosition, newestFirst);
+        });
+  }
+
+  /** Makes a call for entries below the size of {@code head}; {@code check} may reject them. */
+  <T> CompletableFuture<Verified<T>> readUnderHead(
+      CallContext callContext,
+      Checkpoint head,
+      ClientFrame.Builder call,
+      Function<List<EntryReceipt>, T> check) {
+    return read(callContext, router::findReadSession, head, call, ServerFrame::getEntries, check);
   }
 
   /**
@@ -218,9 +235,7 @@ final class LedgerReads {
         callContext,
         ClientFrame.newBuilder().setScanFeed(call),
         entries -> {
-          List<EntryReceipt> newestFirst = new ArrayList<>(entries);
-          Collections.reverse(newestFirst);
-          LinkedPage.verify(list, LinkedPage.NEWEST, newestFirst);
+          LinkedPage.verifyOldestFirst(list, entries);
           return entries;
         });
   }
@@ -276,7 +291,7 @@ final class LedgerReads {
     Function<Checkpoint, CompletableFuture<Optional<Verified<BalanceStatement>>>> poll =
         checkpoint ->
             balances
-                .pollBalance(callContext, accountId, checkpoint)
+                .pollBalance(callContext, accountId, checkpoint.size())
                 .thenApply(balance -> balance.map(value -> new Verified<>(value, checkpoint)));
     return repeatUntilPresent(
         callContext,
@@ -284,6 +299,13 @@ final class LedgerReads {
             unusedHead.isEmpty()
                 ? freshnessCheck.readHead(callContext).thenApply(Verified::value).thenCompose(poll)
                 : poll.apply(unusedHead.remove()));
+  }
+
+  /** Reads the balance after {@code ledgerSize} entries, which a verified checkpoint covers. */
+  CompletableFuture<BalanceStatement> readPastBalance(
+      CallContext callContext, long accountId, long ledgerSize) {
+    return repeatUntilPresent(
+        callContext, () -> balances.pollPastBalance(callContext, accountId, ledgerSize));
   }
 
   /** Asks one voter for the ID's entry, and others only if that one shows none. */

@@ -2,6 +2,8 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.entry.Entry;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -34,5 +36,12 @@ record LinkedPage(List<EntryReceipt> entries, long previousPosition) {
       expectedPosition = list.getPreviousPosition(entry);
     }
     return new LinkedPage(entries, entries.isEmpty() ? Entry.NO_POSITION : expectedPosition);
+  }
+
+  /** Checks the links between {@code entries}, and returns the member before the first of them. */
+  static long verifyOldestFirst(EntryList list, List<EntryReceipt> entries) {
+    List<EntryReceipt> newestFirst = new ArrayList<>(entries);
+    Collections.reverse(newestFirst);
+    return verify(list, NEWEST, newestFirst).previousPosition();
   }
 }

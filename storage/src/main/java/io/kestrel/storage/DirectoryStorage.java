@@ -2,6 +2,7 @@ package io.kestrel.storage;
 
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.storage.balances.FileBalanceIndex;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentStore;
@@ -22,6 +23,7 @@ public final class DirectoryStorage implements AutoCloseable {
   private final FileLog log;
   private final SegmentStore entries;
   private final BufferedIdIndex idIndex;
+  private final FileBalanceIndex balanceIndex;
   private final FileProofStore proofs;
   private final ReplicaStorage storage;
 
@@ -42,12 +44,14 @@ public final class DirectoryStorage implements AutoCloseable {
             settings.recentEntryBytes(),
             threads);
     idIndex = new BufferedIdIndex(idDatabase, settings.idTableCapacity(), threads, random);
+    balanceIndex = new FileBalanceIndex(root.openSubdirectory("balance-index"), entries);
     proofs = new FileProofStore(root.openSubdirectory(PROOFS_DIRECTORY));
     storage =
         new ReplicaStorage(
             log,
             entries,
             idIndex,
+            balanceIndex,
             new FileSnapshotStore(root.openSubdirectory(SNAPSHOTS_DIRECTORY)),
             proofs,
             new FileEpochKeyStore(root.openSubdirectory(EPOCH_KEYS_DIRECTORY), scheme),
@@ -63,6 +67,7 @@ public final class DirectoryStorage implements AutoCloseable {
   public void close() {
     try (proofs;
         idIndex;
+        balanceIndex;
         entries) {
       log.close();
     }

@@ -3,8 +3,10 @@ package io.kestrel.cli.client;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.AccountStatement;
+import io.kestrel.client.DayStatement;
 import io.kestrel.client.Verified;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -13,7 +15,9 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "balance",
     description = "Read an account's balance, which f + 1 voters certify.",
-    footer = "%nExample:%n  kestrel account balance 101")
+    footer =
+        "%nExamples:%n  kestrel account balance 101%n  kestrel account balance 101 --date"
+            + " yesterday")
 final class AccountBalanceCommand implements Callable<Integer> {
   @Mixin private AccountOptions account;
   @Mixin private ConnectionOptions connectionOptions;
@@ -21,16 +25,30 @@ final class AccountBalanceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    LocalDate date = account.findDate();
     try (ProfileConnection connection = connectionOptions.openConnection()) {
-      Verified<AccountStatement> answer = account.readStatement(connection, 0);
-      BalanceView result = BalanceView.create(answer);
-      output.print(
-          result,
-          "Account %d has %s %s after the first %d entries"
-                  .formatted(
-                      result.accountId(), result.balance(), result.currency(), result.endPosition())
-              + Staleness.formatWarning(answer));
+      if (date == null) {
+        Verified<AccountStatement> answer = account.readStatement(connection, 0);
+        printBalance(BalanceView.create(answer), "has", answer);
+      } else {
+        Verified<DayStatement> answer =
+            connection.await(account.startDayRead(connection, date, 0, 0));
+        printBalance(BalanceView.createClosing(answer), "closed " + date + " with", answer);
+      }
       return ExitCode.OK;
     }
+  }
+
+  private void printBalance(BalanceView result, String verbPhrase, Verified<?> answer) {
+    output.print(
+        result,
+        "Account %d %s %s %s after the first %d entries"
+                .formatted(
+                    result.accountId(),
+                    verbPhrase,
+                    result.balance(),
+                    result.currency(),
+                    result.endPosition())
+            + Staleness.formatWarning(answer));
   }
 }

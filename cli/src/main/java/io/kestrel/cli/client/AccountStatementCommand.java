@@ -3,12 +3,16 @@ package io.kestrel.cli.client;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.Staleness;
-import io.kestrel.cli.common.Table;
 import io.kestrel.client.AccountStatement;
+import io.kestrel.client.DayStatement;
 import io.kestrel.client.Verified;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
+import java.time.LocalDate;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -16,11 +20,22 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "statement",
-    description = "List an account's latest entries, with proof that none is missing.",
-    footer = "%nExample:%n  kestrel account statement 101 --count 50")
+    description = {
+      "List an account's latest entries, or all of one day, with proof that none is missing.",
+      "A long day is printed in pages, with --json one a line."
+    },
+    footer =
+        "%nExamples:%n  kestrel account statement 101 --count 50%n  kestrel account statement 101"
+            + " --date yesterday")
 final class AccountStatementCommand implements Callable<Integer> {
-  @Option(names = "--count", paramLabel = "N", description = "How many entries. Default: 20.")
-  private int maxCount = 20;
+  private static final int DEFAULT_ENTRY_COUNT = 20;
+  private static final int DAY_PAGE_ENTRY_COUNT = 10_000;
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "How many entries. Default: 20, or with --date 10,000 per page.")
+  private @Nullable Integer maxCount;
 
   @Mixin private AccountOptions account;
   @Mixin private ConnectionOptions connectionOptions;
@@ -28,46 +43,71 @@ final class AccountStatementCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (maxCount < 1 || maxCount > AccountStatement.MAX_ENTRY_COUNT) {
+    LocalDate date = account.findDate();
+    int entryCount =
+        Objects.requireNonNullElse(
+            maxCount, date == null ? DEFAULT_ENTRY_COUNT : DAY_PAGE_ENTRY_COUNT);
+    if (entryCount < 1 || entryCount > AccountStatement.MAX_ENTRY_COUNT) {
       throw new InputException(
-          "--count=%d, expected 1 to %d".formatted(maxCount, AccountStatement.MAX_ENTRY_COUNT));
+          "--count=%d, expected 1 to %d".formatted(entryCount, AccountStatement.MAX_ENTRY_COUNT));
     }
     try (ProfileConnection connection = connectionOptions.openConnection()) {
-      Verified<AccountStatement> answer = account.readStatement(connection, maxCount);
-      StatementView result = StatementView.create(answer);
-      output.print(
-          result,
-          formatText(answer.value(), result).stripTrailing() + Staleness.formatWarning(answer));
+      if (date == null) {
+        printLatestEntries(account.readStatement(connection, entryCount));
+      } else {
+        printDay(connection, date, entryCount);
+      }
       return ExitCode.OK;
     }
   }
 
-  private static String formatText(AccountStatement statement, StatementView result) {
-    Table table =
-        new Table("POSITION", "TIME", "COUNTERPARTY", "CHANGE", "BALANCE", "RESULT", "ID");
-    long balance = statement.openingBalance();
-    for (int index = 0; index < result.entries().size(); index++) {
-      TransferView entry = result.entries().get(index);
-      long change = statement.entries().get(index).getBalanceChange(result.accountId());
-      balance += change;
-      table.addRow(
-          entry.position(),
-          entry.time(),
-          entry.payerAccount() == result.accountId() ? entry.payeeAccount() : entry.payerAccount(),
-          Amounts.format(change, result.currency()),
-          Amounts.format(balance, result.currency()),
-          entry.result(),
-          entry.transferId());
+  private void printLatestEntries(Verified<AccountStatement> answer) {
+    StatementView result = StatementView.create(answer);
+    StatementTable table =
+        new StatementTable(result.accountId(), result.currency(), answer.value().openingBalance());
+    String text =
+        "Account %d, in %s: opening balance %s, closing balance %s%n%s%s"
+            .formatted(
+                result.accountId(),
+                result.currency(),
+                result.openingBalance(),
+                result.closingBalance(),
+                table.formatPage(answer.value().entries()),
+                result.hasEarlierEntries()
+                    ? "Earlier entries: --before " + result.firstPosition()
+                    : "");
+    output.print(result, text.stripTrailing() + Staleness.formatWarning(answer));
+  }
+
+  /** Reads each page while it prints the one before. */
+  private void printDay(ProfileConnection connection, LocalDate date, int pageEntryCount) {
+    CompletableFuture<Verified<DayStatement>> nextRead =
+        account.startDayRead(connection, date, 0, pageEntryCount);
+    DayStatement first = connection.await(nextRead).value();
+    StatementTable table =
+        new StatementTable(first.accountId(), first.currency(), first.openingBalance());
+    while (nextRead != null) {
+      Verified<DayStatement> answer = connection.await(nextRead);
+      DayStatement page = answer.value();
+      nextRead =
+          page.hasLaterEntries()
+              ? account.startDayRead(connection, date, page.nextPosition(), pageEntryCount)
+              : null;
+      output.printLazily(
+          () -> DayStatementView.create(answer),
+          () -> formatDayPage(page, table) + Staleness.formatWarning(answer));
+      output.requireNoWriteError();
     }
-    return "Account %d, in %s: opening balance %s, closing balance %s%n%s%s"
+  }
+
+  private static String formatDayPage(DayStatement page, StatementTable table) {
+    return "Account %d on %s (UTC), in %s: opening balance %s, closing balance %s%n%s"
         .formatted(
-            result.accountId(),
-            result.currency(),
-            result.openingBalance(),
-            result.closingBalance(),
-            table,
-            result.hasEarlierEntries()
-                ? "Earlier entries: --before " + result.firstPosition()
-                : "");
+            page.accountId(),
+            page.day().date(),
+            page.currency(),
+            Amounts.format(page.openingBalance(), page.currency()),
+            Amounts.format(page.closingBalance(), page.currency()),
+            table.formatPage(page.entries()).stripTrailing());
   }
 }

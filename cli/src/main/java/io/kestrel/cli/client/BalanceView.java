@@ -3,6 +3,7 @@ package io.kestrel.cli.client;
 import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Amounts;
 import io.kestrel.client.AccountStatement;
+import io.kestrel.client.DayStatement;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.crypto.Hash;
 import tools.jackson.databind.annotation.JsonSerialize;
@@ -19,11 +20,31 @@ public record BalanceView(
     long ageMs) {
   public static BalanceView create(Verified<AccountStatement> answer) {
     AccountStatement statement = answer.value();
-    return new BalanceView(
+    return create(
+        answer,
         statement.accountId(),
-        Amounts.format(statement.closingBalance(), statement.currency()),
+        statement.closingBalance(),
         statement.currency(),
-        statement.endPosition(),
+        statement.endPosition());
+  }
+
+  public static BalanceView createClosing(Verified<DayStatement> answer) {
+    DayStatement statement = answer.value();
+    return create(
+        answer,
+        statement.accountId(),
+        statement.closingBalance(),
+        statement.currency(),
+        statement.day().endPosition());
+  }
+
+  private static BalanceView create(
+      Verified<?> answer, long accountId, long balance, String currency, long endPosition) {
+    return new BalanceView(
+        accountId,
+        Amounts.format(balance, currency),
+        currency,
+        endPosition,
         answer.checkpoint().size(),
         answer.checkpoint().root(),
         answer.freshness().isStale(),

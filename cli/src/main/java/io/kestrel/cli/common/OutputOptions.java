@@ -4,6 +4,7 @@ import io.kestrel.server.monitoring.Json;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.util.Optional;
+import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -20,8 +21,13 @@ public final class OutputOptions {
    * Prints {@code jsonValue} as one line of JSON with {@code --json}, and otherwise {@code text}.
    */
   public void print(Object jsonValue, String text) {
+    printLazily(() -> jsonValue, () -> text);
+  }
+
+  /** Like {@link #print}, but computes only the form that it prints. */
+  public void printLazily(Supplier<Object> jsonValue, Supplier<String> text) {
     PrintWriter output = command.commandLine().getOut();
-    output.println(json ? Json.format(jsonValue) : text.stripTrailing());
+    output.println(json ? Json.format(jsonValue.get()) : text.get().stripTrailing());
     output.flush();
   }
 

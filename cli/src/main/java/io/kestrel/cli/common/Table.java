@@ -3,10 +3,12 @@ package io.kestrel.cli.common;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A text table with left-aligned columns. */
 public final class Table {
   private static final int COLUMN_GAP = 2;
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] columnWidths;
@@ -19,7 +21,9 @@ public final class Table {
   /** Adds a row. Cells can hold remote input, so control characters are replaced. */
   public void addRow(Object... cells) {
     List<String> row =
-        Arrays.stream(cells).map(cell -> cell.toString().replaceAll("\\p{Cc}", "?")).toList();
+        Arrays.stream(cells)
+            .map(cell -> CONTROL_CHARACTER.matcher(cell.toString()).replaceAll("?"))
+            .toList();
     for (int column = 0; column < row.size(); column++) {
       columnWidths[column] = Math.max(columnWidths[column], row.get(column).length());
     }

@@ -4,13 +4,17 @@ import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.kestrel.cli.client.DateConverter;
 import io.kestrel.cli.common.TransferIdConverter;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.TypeConversionException;
 
 /** The parameters and the body of one request. Its accessors throw {@link HttpError}. */
 final class HttpCall {
@@ -43,6 +47,23 @@ final class HttpCall {
       throw HttpError.createMalformed("%s=\"%s\", expected a UUID".formatted(name, text));
     }
     return UUID.fromString(text);
+  }
+
+  @Nullable LocalDate findDate(String name) {
+    String text = parameters.get(name);
+    try {
+      return text == null ? null : new DateConverter().convert(text.replace('+', ' '));
+    } catch (TypeConversionException exception) {
+      throw HttpError.createMalformed(name + "=" + exception.getMessage());
+    }
+  }
+
+  /** Rejects the parameter {@code name}, which is valid only under {@code condition}. */
+  void requireAbsent(String name, String condition) {
+    if (parameters.containsKey(name)) {
+      throw HttpError.createMalformed(
+          "query parameter \"%s\", expected only %s".formatted(name, condition));
+    }
   }
 
   /** Returns a number of the path. */

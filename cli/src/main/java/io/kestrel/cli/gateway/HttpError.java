@@ -1,6 +1,7 @@
 package io.kestrel.cli.gateway;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
@@ -58,6 +59,7 @@ final class HttpError extends RuntimeException {
     return switch (code) {
       case MALFORMED -> HTTP_BAD_REQUEST;
       case NOT_FOUND -> HTTP_NOT_FOUND;
+      case DAY_NOT_CLOSED -> HTTP_CONFLICT;
       case OVERLOADED, QUOTA_EXCEEDED -> HTTP_TOO_MANY_REQUESTS;
       case DEADLINE_EXCEEDED -> HTTP_GATEWAY_TIMEOUT;
       default -> ErrorCodes.isCallerError(code) ? HTTP_FORBIDDEN : HTTP_UNAVAILABLE;

@@ -6,17 +6,20 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.kestrel.cli.client.BalanceView;
+import io.kestrel.cli.client.DayStatementView;
 import io.kestrel.cli.client.LookupView;
 import io.kestrel.cli.client.StatementView;
 import io.kestrel.cli.client.TransferView;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.BankClient;
+import io.kestrel.client.DayStatement;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 
@@ -51,8 +54,14 @@ final class ReadRoutes {
             "/v1/entries/{position}/receipt",
             call -> exportReceipt(call, findByPosition(call)),
             "self_contained"),
-        createRoute("/v1/accounts/{account}/balance", this::readBalance, "before"),
-        createRoute("/v1/accounts/{account}/statement", this::readStatement, "before", "count"),
+        createRoute("/v1/accounts/{account}/balance", this::readBalance, "before", "date"),
+        createRoute(
+            "/v1/accounts/{account}/statement",
+            this::readStatement,
+            "before",
+            "count",
+            "date",
+            "from"),
         createRoute("/v1/feed", this::readFeed, "from", "count", "wait_seconds"),
         createRoute("/v1/checkpoint", _ -> readCheckpoint()));
   }
@@ -109,12 +118,33 @@ final class ReadRoutes {
   }
 
   private Response readBalance(HttpCall call) {
-    return Response.createJson(HTTP_OK, BalanceView.create(readAccount(call, 0)));
+    LocalDate date = call.findDate("date");
+    return Response.createJson(
+        HTTP_OK,
+        date == null
+            ? BalanceView.create(readAccount(call, 0))
+            : BalanceView.createClosing(readDay(call, date, 0)));
   }
 
   private Response readStatement(HttpCall call) {
+    LocalDate date = call.findDate("date");
+    if (date != null) {
+      return Response.createJson(
+          HTTP_OK, DayStatementView.create(readDay(call, date, getPageCount(call))));
+    }
+    call.requireAbsent("from", "with date");
     return Response.createJson(
         HTTP_OK, StatementView.create(readAccount(call, getPageCount(call))));
+  }
+
+  private Verified<DayStatement> readDay(HttpCall call, LocalDate date, int maxCount) {
+    call.requireAbsent("before", "without date");
+    return awaitAnswer(
+        bank.getDayStatement(
+            call.getNumber("account"),
+            date,
+            call.getNumber("from", 0, Long.MAX_VALUE, 0),
+            maxCount));
   }
 
   private Verified<AccountStatement> readAccount(HttpCall call, int maxCount) {

@@ -15,7 +15,7 @@ public final class Failures {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
 
   private static final Set<ErrorCode> PERMANENT_CODES =
-      EnumSet.range(ErrorCode.MALFORMED, ErrorCode.COMMAND_REJECTED);
+      EnumSet.range(ErrorCode.MALFORMED, ErrorCode.DAY_NOT_CLOSED);
 
   private Failures() {}
 

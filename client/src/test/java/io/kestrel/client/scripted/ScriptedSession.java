@@ -14,6 +14,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindTransfers;
 import io.kestrel.protocol.api.GetBalance;
 import io.kestrel.protocol.api.GetBalances;
+import io.kestrel.protocol.api.GetClosedDay;
 import io.kestrel.protocol.api.GetConfigurationProofs;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.Hello;
@@ -22,6 +23,7 @@ import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.api.ScanFeed;
+import io.kestrel.protocol.api.ScanStatement;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.api.TransferStatuses;
 import io.kestrel.protocol.command.SignedCommand;
@@ -38,6 +40,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
+import io.kestrel.protocol.receipt.ClosedDay;
 import io.kestrel.protocol.receipt.ConfigurationStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProgressStatement;
@@ -47,6 +50,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -171,6 +175,7 @@ public final class ScriptedSession {
       case CONFIRM_PROGRESS -> reply.setStatement(confirmProgress(call.getConfirmProgress()));
       case FIND_TRANSFERS -> reply.setTransferStatuses(findTransfers(call));
       case GET_BALANCE -> reply.setStatement(signAsVoter(createBalance(call.getGetBalance())));
+      case GET_CLOSED_DAY -> reply.setStatement(signAsVoter(createDay(call.getGetClosedDay())));
       case GET_BALANCES -> reply.setStatement(signBalanceList(call.getGetBalances()));
       case SUBSCRIBE -> {
         int bankId = call.getSubscribe().getBankId();
@@ -325,6 +330,7 @@ public final class ScriptedSession {
               .boxed()
               .toList();
       case GET_LINKED_ENTRIES -> followLinks(call.getGetLinkedEntries());
+      case SCAN_STATEMENT -> scanStatement(call.getScanStatement());
       case SCAN_FEED -> scanFeed(call.getScanFeed());
       case SUBMIT_COMMAND -> {
         SignedCommand command =
@@ -335,6 +341,28 @@ public final class ScriptedSession {
       }
       default -> List.of();
     };
+  }
+
+  /** Every day has all entries but the first and the last. */
+  private ClosedDay createDay(GetClosedDay call) {
+    Configuration configuration = cluster.getConfiguration();
+    return new ClosedDay(
+        configuration.clusterId(),
+        configuration.epoch(),
+        LocalDate.ofEpochDay(call.getEpochDay()),
+        1,
+        call.getLedgerSize() - 1);
+  }
+
+  private List<Long> scanStatement(ScanStatement call) {
+    return LongStream.range(call.getFirstPosition(), call.getEndPosition())
+        .filter(
+            position ->
+                getLedger().getEntry(position) instanceof TransferEntry entry
+                    && entry.isInStatement(call.getAccountId()))
+        .limit(Math.min(call.getMaxCount(), MAX_PAGE_ENTRY_COUNT))
+        .boxed()
+        .toList();
   }
 
   private List<Long> scanFeed(ScanFeed call) {

@@ -18,6 +18,8 @@ record CallRouter(
     Feeds feeds,
     EntryReads entries,
     StatementReads statements,
+    StatementScans statementScans,
+    DayReads days,
     TransferLookups transfers,
     ProgressReads progress,
     ConfigurationReads configurations,
@@ -71,6 +73,8 @@ record CallRouter(
       case GET_BALANCE -> queueRead(session, call, statements::getBalance);
       case GET_BALANCES -> queueRead(session, call, statements::getBalances);
       case GET_LINKED_ENTRIES -> queueRead(session, call, entries::getLinkedEntries);
+      case SCAN_STATEMENT -> queueRead(session, call, statementScans::scanStatement);
+      case GET_CLOSED_DAY -> queueRead(session, call, days::getClosedDay);
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);
       case SUBMIT_COMMAND -> queueRead(session, call, commands::submitCommand);
       case GET_OPERATOR_STATUS -> queueRead(session, call, operatorReads::getOperatorStatus);

@@ -52,6 +52,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   private final CheckpointCertifier certifier;
   private final CallRouter router;
   private final SessionTable sessions;
+  private final BalanceIndexer balanceIndexer;
   private long executedTimeMillis;
   private boolean refusesWrites;
 
@@ -75,7 +76,9 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             (peer, message) -> environment.network().send(peer, Topic.CHECKPOINTS, message),
             environment.diagnostics());
     ReadSteps steps = new ReadSteps(state, certifier, store, environment);
-    StatementReads statements = new StatementReads(state, ledger, store, signer, steps);
+    StatementReads statements =
+        new StatementReads(state, ledger, store, storage.balanceIndex(), signer, steps);
+    this.balanceIndexer = new BalanceIndexer(storage.balanceIndex(), store, environment.workers());
     this.router =
         new CallRouter(
             state,
@@ -86,6 +89,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new Feeds(ledger, store),
             new EntryReads(ledger, store, steps),
             statements,
+            new StatementScans(ledger, store, storage.balanceIndex(), steps),
+            new DayReads(state, ledger, backend.executor(), statements, steps),
             new TransferLookups(
                 state,
                 ledger,
@@ -164,6 +169,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     }
     advanceCheckpoint();
     router.steps().onExecutionAdvanced();
+    balanceIndexer.startUpdate();
     if (updateWriteRefusal() || endsNetworkEpoch) {
       sessions.pushStateChange();
     }
@@ -179,6 +185,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   private void onTick() {
     certifier.onTick();
+    balanceIndexer.onTick();
     router.progress().onTick();
     router.submissions().failExpired(executedTimeMillis);
     router.submissions().failBarred();

@@ -82,19 +82,18 @@ final class EntryReads {
             ? requirePosition("newest_position", read.getNewestPosition())
             : list.newestPosition();
     long minPosition = Call.requireNonNegative("min_position", read.getMinPosition());
-    int maxCount = read.getMaxCount() > 0 ? read.getMaxCount() : Integer.MAX_VALUE;
+    long callId = call.getFrame().getCallId();
     steps.replyWithPage(
         call,
         page -> {
+          EntryRuns runs = new EntryRuns(read.getMaxCount(), read.getMergeRanges());
           long position = newestPosition;
-          for (int count = 0;
-              count < maxCount && position >= minPosition && !page.isFull();
-              count++) {
+          while (position >= minPosition && !runs.isFull()) {
             byte[] entry = ProofPage.readEntry(store, position);
-            long previous = list.follower().getPreviousPosition(position, Entry.fromBytes(entry));
-            page.addRange(call.getFrame().getCallId(), position, List.of(entry));
-            position = previous;
+            runs.addEntry(position, entry);
+            position = list.follower().getPreviousPosition(position, Entry.fromBytes(entry));
           }
+          runs.addToPage(page, callId);
         });
   }
 

@@ -32,6 +32,13 @@ final class Failures {
     return create(code, refusal.detail());
   }
 
+  static Failure createUnindexed(long indexedSize, long position) {
+    return create(
+        ErrorCode.SIZE_TOO_OLD,
+        "this replica is still building its balance index: indexedSize=%d, expected beyond position=%d; use another replica, or repeat the call later"
+            .formatted(indexedSize, position));
+  }
+
   static Failure createMissingHistory(long position) {
     return create(
         ErrorCode.CATCHING_UP,

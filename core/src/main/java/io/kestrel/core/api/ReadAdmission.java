@@ -62,6 +62,9 @@ final class ReadAdmission {
       case SUBSCRIBE -> frame.getSubscribe().getBankId();
       case GET_ENTRIES ->
           frame.getGetEntries().hasBankId() ? frame.getGetEntries().getBankId() : -1;
+      case GET_CLOSED_DAY ->
+          frame.getGetClosedDay().hasBankId() ? frame.getGetClosedDay().getBankId() : -1;
+      case SCAN_STATEMENT -> findOwnerId(frame.getScanStatement().getAccountId());
       case GET_BALANCE -> findOwnerId(frame.getGetBalance().getAccountId());
       case GET_LINKED_ENTRIES -> {
         GetLinkedEntries read = frame.getGetLinkedEntries();

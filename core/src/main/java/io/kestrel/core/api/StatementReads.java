@@ -2,6 +2,7 @@ package io.kestrel.core.api;
 
 import io.kestrel.core.ledger.Account;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetBalance;
@@ -26,40 +27,12 @@ import java.util.function.Supplier;
 
 /** The reads that this replica answers with its own signature: balances and confirmations. */
 final class StatementReads {
-  /** How many entries one call may undo to reach the requested size. */
-  static final int MAX_UNDO_COUNT = 8_192;
-
-  /**
-   * How many of those may be on disk, where each costs a block read. Otherwise a client that lags
-   * would ask for ever older sizes, whose cost would make it lag more.
-   */
-  static final int MAX_DISK_UNDO_COUNT = 128;
-
   private record PastBalance(Account account, long balance, long lastPosition) {}
-
-  /** The entries that one call has undone. */
-  private final class UndoBudget {
-    private final long firstRecentPosition = store.getSize() - EntryStore.RECENT_ENTRY_COUNT;
-    private final int maxDiskUndoCount;
-    private int undoCount;
-    private int diskUndoCount;
-
-    /**
-     * A client with a list is busy, and is better served by a newer checkpoint than by the disk.
-     */
-    UndoBudget(int accountCount) {
-      this.maxDiskUndoCount = accountCount == 1 ? MAX_DISK_UNDO_COUNT : 0;
-    }
-
-    boolean tryCountEntry(long position) {
-      diskUndoCount += position < firstRecentPosition ? 1 : 0;
-      return ++undoCount <= MAX_UNDO_COUNT && diskUndoCount <= maxDiskUndoCount;
-    }
-  }
 
   private final ExecutedState state;
   private final Ledger ledger;
   private final EntryStore store;
+  private final BalanceIndex index;
   private final StatementSigner signer;
   private final ReadSteps steps;
 
@@ -67,11 +40,13 @@ final class StatementReads {
       ExecutedState state,
       Ledger ledger,
       EntryStore store,
+      BalanceIndex index,
       StatementSigner signer,
       ReadSteps steps) {
     this.state = state;
     this.ledger = ledger;
     this.store = store;
+    this.index = index;
     this.signer = signer;
     this.steps = steps;
   }
@@ -100,10 +75,7 @@ final class StatementReads {
         size,
         balances -> {
           if (balances.isEmpty()) {
-            throw new CallException(
-                ErrorCode.SIZE_TOO_OLD,
-                "account=%d has too many entries after ledger_size=%d; ask at a newer checkpoint"
-                    .formatted(account.number(), size));
+            throw new CallException(Failures.createUnindexed(index.getIndexedSize(), size));
           }
           replySigned(call, balances.getFirst());
         });
@@ -149,7 +121,9 @@ final class StatementReads {
       Call call, List<Account> accounts, long size, Consumer<List<BalanceStatement>> onComputed) {
     Supplier<List<PastBalance>> undo =
         () -> {
-          UndoBudget budget = new UndoBudget(accounts.size());
+          // A client with a list is busy, and a newer checkpoint serves it better than the disk.
+          UndoBudget budget =
+              new UndoBudget(store.getSize(), /* readsDisk= */ accounts.size() == 1);
           return accounts.stream()
               .flatMap(account -> undoEntries(account, size, budget).stream())
               .toList();
@@ -175,10 +149,17 @@ final class StatementReads {
         past.lastPosition());
   }
 
-  /** Follows the account's links back to {@code size}, reversing each settled transfer. */
+  /**
+   * Follows the account's links back to {@code size}, from the next sample or else from its last
+   * entry, and reverses each settled transfer.
+   */
   private Optional<PastBalance> undoEntries(Account account, long size, UndoBudget budget) {
-    long balance = account.balance();
-    long position = account.lastPosition();
+    BalanceIndex.Sample sample =
+        budget.allowsDiskReads() && size <= account.lastPosition() && size < index.getIndexedSize()
+            ? index.findSample(account.number(), size)
+            : null;
+    long balance = sample == null ? account.balance() : sample.balance();
+    long position = sample == null ? account.lastPosition() : sample.position();
     while (position >= size) {
       if (!budget.tryCountEntry(position)) {
         return Optional.empty();

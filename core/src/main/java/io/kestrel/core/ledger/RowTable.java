@@ -10,8 +10,8 @@ import java.util.TreeSet;
  * its first write before that image is released. Operators choose the keys, so banks cannot cause
  * collisions.
  */
-final class RowTable {
-  static final int NO_ROW = -1;
+public final class RowTable {
+  public static final int NO_ROW = -1;
   static final int KEY = 0;
 
   /** A copied page outlives young collections, so each byte of it lengthens a pause. */
@@ -45,16 +45,16 @@ final class RowTable {
   @SuppressWarnings("unused")
   private long prefetchedBits;
 
-  RowTable(int columnCount) {
+  public RowTable(int columnCount) {
     this.columnCount = columnCount;
   }
 
-  int getRowCount() {
+  public int getRowCount() {
     return rowCount;
   }
 
   /** Returns the row with {@code key}, or {@link #NO_ROW}. */
-  int findRow(long key) {
+  public int findRow(long key) {
     return slots[findSlot(key)] - 1;
   }
 
@@ -81,11 +81,11 @@ final class RowTable {
     prefetchedBits = bits;
   }
 
-  long getValue(int row, int column) {
+  public long getValue(int row, int column) {
     return pages[row >>> PAGE_SHIFT][computeOffset(row, column, columnCount)];
   }
 
-  void setValue(int row, int column, long value) {
+  public void setValue(int row, int column, long value) {
     int page = row >>> PAGE_SHIFT;
     if (pageGenerations[page] <= sharedGeneration) {
       pages[page] = pages[page].clone();
@@ -102,7 +102,7 @@ final class RowTable {
   }
 
   /** Appends a row of zeros for {@code key}, which must be absent, and returns it. */
-  int addRow(long key) {
+  public int addRow(long key) {
     int row = rowCount++;
     int page = row >>> PAGE_SHIFT;
     if (page == pages.length) {
@@ -122,7 +122,7 @@ final class RowTable {
     return row;
   }
 
-  TableImage capture() {
+  public TableImage capture() {
     sharedGeneration = generation++;
     imageGenerations.add(sharedGeneration);
     int pageCount = Math.ceilDiv(rowCount, ROWS_PER_PAGE);
@@ -130,7 +130,7 @@ final class RowTable {
   }
 
   /** Stops preserving this table's own {@code image}, which nobody may read from now on. */
-  void release(TableImage image) {
+  public void release(TableImage image) {
     imageGenerations.remove(image.getGeneration());
     sharedGeneration = imageGenerations.isEmpty() ? 0 : imageGenerations.last();
   }
@@ -145,7 +145,7 @@ final class RowTable {
     adoptPages(image);
   }
 
-  void restore(TableImage image) {
+  public void restore(TableImage image) {
     adoptPages(image);
     rebuildIndex();
   }

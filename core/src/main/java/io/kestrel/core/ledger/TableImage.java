@@ -10,7 +10,7 @@ import io.kestrel.protocol.codec.Encodable;
  * The immutable content of a {@link RowTable}. Adjacent rows are mostly alike, so each value is
  * encoded as the significant bytes of its XOR with the same column of the previous row.
  */
-final class TableImage implements Encodable {
+public final class TableImage implements Encodable {
   private static final int MAX_VALUE_BYTES = 1 + Long.BYTES;
 
   private final int columnCount;
@@ -27,7 +27,7 @@ final class TableImage implements Encodable {
     this.generation = generation;
   }
 
-  static TableImage decode(ByteReader reader, int columnCount) {
+  public static TableImage decode(ByteReader reader, int columnCount) {
     int rowCount = reader.readNonNegativeInt("rowCount");
     if (rowCount > reader.getRemaining() / columnCount) {
       throw new DecodeException(

@@ -55,6 +55,7 @@ public final class CutExecutor implements ChainListener {
   private CutId executedCut = CutId.GENESIS;
   private CutId networkEpochStart = CutId.GENESIS;
   private TermHistory termHistory = TermHistory.EMPTY;
+  private DayHistory dayHistory = DayHistory.EMPTY;
   private long lastProgressNanos;
   private boolean stepScheduled;
 
@@ -91,6 +92,10 @@ public final class CutExecutor implements ChainListener {
     return networkEpochStart;
   }
 
+  public DayHistory getDayHistory() {
+    return dayHistory;
+  }
+
   public long getExecutedHeight(int clusterId) {
     return executedHeights.getOrDefault(clusterId, 0L);
   }
@@ -108,7 +113,7 @@ public final class CutExecutor implements ChainListener {
           ChainTip tip = chains.getChain(clusterId).getLink(height).getTip();
           points.add(new ExecutionPoint.ChainPoint(tip.header(), tip.nextConfiguration()));
         });
-    return new ExecutionPoint(executedCut, networkEpochStart, points, termHistory);
+    return new ExecutionPoint(executedCut, networkEpochStart, points, termHistory, dayHistory);
   }
 
   /**
@@ -140,6 +145,7 @@ public final class CutExecutor implements ChainListener {
     executedCut = point.cut();
     networkEpochStart = point.networkEpochStart();
     termHistory = point.termHistory();
+    dayHistory = point.dayHistory();
     committedCuts.clear();
     lastProgressNanos = scheduler.getMonotonicNanos();
     listeners.forEach(ExecutionListener::onRestored);
@@ -206,6 +212,7 @@ public final class CutExecutor implements ChainListener {
   }
 
   private long executeCut(Cut cut) {
+    long firstPosition = ledger.getSize();
     long executedBytes = 0;
     for (Map.Entry<Integer, Long> executed : executedHeights.entrySet()) {
       Chain chain = chains.getChain(executed.getKey());
@@ -219,6 +226,9 @@ public final class CutExecutor implements ChainListener {
     if (!cut.id().hasSameTerm(executedCut) && ledger.getRulesVersion() >= RulesVersions.V2) {
       recordTermEnd();
     }
+    if (ledger.getRulesVersion() >= RulesVersions.V2) {
+      dayHistory = dayHistory.appendCut(firstPosition, listExecutedTimesMillis());
+    }
     executedCut = cut.id();
     lastProgressNanos = scheduler.getMonotonicNanos();
     boolean endsNetworkEpoch = ledger.finishCut();
@@ -229,6 +239,14 @@ public final class CutExecutor implements ChainListener {
       listener.onCutExecuted(cut.header(), endsNetworkEpoch);
     }
     return executedBytes;
+  }
+
+  private long[] listExecutedTimesMillis() {
+    return executedHeights.entrySet().stream()
+        .mapToLong(
+            executed ->
+                chains.getChain(executed.getKey()).getHeader(executed.getValue()).timestampMillis())
+        .toArray();
   }
 
   private void recordTermEnd() {

@@ -22,7 +22,11 @@ import java.util.stream.Stream;
  * @param chains the current clusters' chains, in ascending order of cluster ID
  */
 public record ExecutionPoint(
-    CutId cut, CutId networkEpochStart, List<ChainPoint> chains, TermHistory termHistory) {
+    CutId cut,
+    CutId networkEpochStart,
+    List<ChainPoint> chains,
+    TermHistory termHistory,
+    DayHistory dayHistory) {
   /** A chain's last executed header, and the configuration that certifies the next one. */
   public record ChainPoint(BatchHeader header, Configuration nextConfiguration)
       implements Encodable {
@@ -43,16 +47,18 @@ public record ExecutionPoint(
             .sorted(Comparator.comparingInt(Configuration::clusterId))
             .map(first -> new ChainPoint(BatchHeader.createOrigin(networkId, first), first))
             .toList();
-    return new ExecutionPoint(CutId.GENESIS, CutId.GENESIS, chains, TermHistory.EMPTY);
+    return new ExecutionPoint(
+        CutId.GENESIS, CutId.GENESIS, chains, TermHistory.EMPTY, DayHistory.EMPTY);
   }
 
-  /** {@code hasTermHistory} is false in a snapshot of version 1. */
-  public static ExecutionPoint decode(ByteReader reader, boolean hasTermHistory) {
+  /** {@code hasHistories} is false in a snapshot of version 1. */
+  public static ExecutionPoint decode(ByteReader reader, boolean hasHistories) {
     return new ExecutionPoint(
         CutId.decode(reader),
         CutId.decode(reader),
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, ChainPoint::decode),
-        hasTermHistory ? TermHistory.decode(reader) : TermHistory.EMPTY);
+        hasHistories ? TermHistory.decode(reader) : TermHistory.EMPTY,
+        hasHistories ? DayHistory.decode(reader) : DayHistory.EMPTY);
   }
 
   /** Returns the newest cut of each term up to this point, if it is after {@code executedCut}. */
@@ -70,10 +76,10 @@ public record ExecutionPoint(
     return heights;
   }
 
-  public void encode(ByteWriter writer, boolean hasTermHistory) {
+  public void encode(ByteWriter writer, boolean hasHistories) {
     writer.write(cut).write(networkEpochStart).writeList(chains);
-    if (hasTermHistory) {
-      writer.write(termHistory);
+    if (hasHistories) {
+      writer.write(termHistory).write(dayHistory);
     }
   }
 }

@@ -5,6 +5,7 @@ public record ReplicaStorage(
     WriteAheadLog log,
     EntryStore entries,
     TransferIdIndex idIndex,
+    BalanceIndex balanceIndex,
     SnapshotStore snapshots,
     ConfigurationProofStore proofs,
     EpochKeyStore epochKeys,

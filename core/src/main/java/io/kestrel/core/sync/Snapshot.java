@@ -26,7 +26,9 @@ public record Snapshot(
   /** The encoding starts with its own version and that of the ledger state. */
   public static final int FORMAT_PREFIX_BYTES = 2;
 
-  /** Version 1 has no term history, and is written while the ledger has rules version 1. */
+  /**
+   * Version 1 has no history of terms or days, and is written while the ledger has rules version 1.
+   */
   private static final int VERSION = 2;
 
   public static Snapshot fromBytes(byte[] bytes) {
@@ -39,7 +41,7 @@ public record Snapshot(
     return new Snapshot(
         reader.readNonNegativeLong("sequence"),
         reader.readNonNegativeLong("timestampMillis"),
-        ExecutionPoint.decode(reader, /* hasTermHistory= */ version >= 2),
+        ExecutionPoint.decode(reader, /* hasHistories= */ version >= 2),
         MerkleFrontier.decode(reader),
         ledgerState);
   }
@@ -47,10 +49,10 @@ public record Snapshot(
   /** The ledger state comes first, so that its offsets, and its unchanged chunks, stay the same. */
   @Override
   public void encode(ByteWriter writer) {
-    boolean hasTermHistory = ledgerState.getRulesVersion() >= RulesVersions.V2;
-    writer.writeByte(hasTermHistory ? VERSION : 1).write(ledgerState);
+    boolean hasHistories = ledgerState.getRulesVersion() >= RulesVersions.V2;
+    writer.writeByte(hasHistories ? VERSION : 1).write(ledgerState);
     writer.writeLong(sequence).writeLong(timestampMillis);
-    point.encode(writer, hasTermHistory);
+    point.encode(writer, hasHistories);
     writer.write(frontier);
   }
 }

@@ -48,10 +48,15 @@ public final class EntryLayout {
 
   /** Returns {@link TransferLinks#payeeBankId} of a transfer entry. */
   public static int getPayeeBankId(byte[] entry) {
+    return decodeLinks(entry).payeeBankId();
+  }
+
+  /** Returns the links of a transfer entry. */
+  public static TransferLinks decodeLinks(byte[] entry) {
     int transferOffset = getTransferOffset(entry);
     int linksOffset = transferOffset + TransferLayout.getSize(entry, transferOffset) + 1;
     ByteReader reader = new ByteReader(entry, linksOffset, entry.length - linksOffset);
-    return TransferLinks.decode(reader, getBankId(entry)).payeeBankId();
+    return TransferLinks.decode(reader, getBankId(entry));
   }
 
   /** Returns the key of a transfer entry, and allocates nothing else. */

@@ -2,6 +2,7 @@ package io.kestrel.testkit.preload;
 
 import io.kestrel.core.ledger.CommandError;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.DayHistory;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.merge.TermHistory;
@@ -33,6 +34,7 @@ final class HistoryExecutor {
   private final EntryStore entries;
   private final Ledger ledger;
   private final List<Hash> configurationHashes;
+  private DayHistory dayHistory = DayHistory.EMPTY;
 
   HistoryExecutor(Genesis genesis, EntryStore entries) {
     this.genesis = genesis;
@@ -53,6 +55,7 @@ final class HistoryExecutor {
       throw new IllegalArgumentException(
           "setup command at position=%d fails with %s".formatted(ledger.getSize(), error));
     }
+    dayHistory = dayHistory.appendCut(ledger.getSize(), timestampMillis);
     ledger.executeBatch(
         createHeader(getCoordinatorId(), timestampMillis, ChainHeights.EMPTY, MergeFields.INITIAL),
         new Payload(List.of(), List.of(command), List.of(), List.of(), null));
@@ -61,6 +64,7 @@ final class HistoryExecutor {
   /** Executes a request, and returns the position of its first transfer. */
   long executeRequest(Request request, long timestampMillis) {
     List<MarkedRequest> requests = List.of(new MarkedRequest(request, new BitSet()));
+    dayHistory = dayHistory.appendCut(ledger.getSize(), timestampMillis);
     return ledger.executeBatch(
         createHeader(
             request.getHeader().clusterId(),
@@ -93,7 +97,7 @@ final class HistoryExecutor {
     return new Snapshot(
         1,
         timestampMillis,
-        new ExecutionPoint(cut, CutId.GENESIS, chains, TermHistory.EMPTY),
+        new ExecutionPoint(cut, CutId.GENESIS, chains, TermHistory.EMPTY, dayHistory),
         entries.copyFrontier(),
         ledger.captureSnapshot());
   }

@@ -51,6 +51,7 @@ final class DurableState {
         new ObservedLog(storage.log(), snapshots),
         new ObservedEntries(storage.entries()),
         storage.idIndex(),
+        storage.balanceIndex(),
         snapshots,
         storage.proofs(),
         storage.epochKeys(),

@@ -161,6 +161,7 @@ class VotingRuleTest {
             new StallingLog(storage.log(), isStalled),
             storage.entries(),
             storage.idIndex(),
+            storage.balanceIndex(),
             storage.snapshots(),
             storage.proofs(),
             storage.epochKeys(),

@@ -2,6 +2,7 @@ package io.kestrel.testkit.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.merge.DayHistory;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.TermHistory;
 import io.kestrel.protocol.batch.Batch;
@@ -30,7 +31,11 @@ class CommitProofTest {
 
     harness.executor.executeHeldCuts(
         new ExecutionPoint(
-            new CutId(0, 1, 1, 7), CutId.GENESIS, List.of(), new TermHistory(List.of(provedCut))));
+            new CutId(0, 1, 1, 7),
+            CutId.GENESIS,
+            List.of(),
+            new TermHistory(List.of(provedCut)),
+            DayHistory.EMPTY));
     assertThat(harness.executor.getExecutedCut()).isEqualTo(provedCut);
 
     harness.storage.log().sync(() -> {});

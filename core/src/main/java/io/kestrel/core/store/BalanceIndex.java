@@ -1,0 +1,27 @@
+package io.kestrel.core.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples of each account's past balances, derived from the stored entries. It is local to a
+ * replica, and is rebuilt if it is lost. Thread-safe; only {@link #getIndexedSize} does not block.
+ */
+public interface BalanceIndex {
+  /** An account has one sample per this many of its entries. */
+  int SAMPLE_INTERVAL = 128;
+
+  /** An entry of an account, and the balance just after it. */
+  record Sample(long position, long balance) {}
+
+  /** Returns how many of the ledger's first entries the samples cover. */
+  long getIndexedSize();
+
+  /**
+   * Indexes a bounded number of further entries. Returns false if the next entry is not stored.
+   * Calls must not overlap.
+   */
+  boolean indexEntries();
+
+  /** Returns the account's oldest sample at or above {@code minPosition}, or null. */
+  @Nullable Sample findSample(long accountId, long minPosition);
+}

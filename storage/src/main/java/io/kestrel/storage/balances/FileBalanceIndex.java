@@ -1,0 +1,175 @@
+package io.kestrel.storage.balances;
+
+import io.kestrel.core.ledger.RowTable;
+import io.kestrel.core.ledger.TableImage;
+import io.kestrel.core.store.BalanceIndex;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.protocol.entry.EntryKind;
+import io.kestrel.protocol.entry.EntryLayout;
+import io.kestrel.protocol.entry.TransferLinks;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.MissingNodeException;
+import io.kestrel.protocol.transfer.TransferLayout;
+import io.kestrel.storage.disk.Directory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds up the stored entries from position 0, and samples each account's running balance. It needs
+ * nothing from execution, so executed, backfilled and upgraded histories are indexed alike.
+ *
+ * <p>Only the caller of {@link #indexEntries} changes the accounts and samples, under this object's
+ * lock. That caller may therefore read them without it.
+ */
+public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
+  private static final int STEP_BYTES = 1 << 20;
+
+  // The state is saved after both of these, which keeps its writes near one byte per entry.
+  private static final int MIN_ENTRIES_PER_SAVE = 1 << 18;
+  private static final long ENTRIES_PER_SAVED_ACCOUNT = 16;
+
+  private static final int COLUMN_COUNT = 3;
+  private static final int BALANCE = 1;
+
+  /** The number of the last sample times {@link #SAMPLE_INTERVAL}, plus the entries since. */
+  private static final int SAMPLE_AND_COUNT = 2;
+
+  private final Directory directory;
+  private final EntryStore entries;
+  private RowTable accounts = new RowTable(COLUMN_COUNT);
+
+  /** Null until the first update, so that a replica's start does not wait for the index. */
+  private @Nullable SampleFile samples;
+
+  private long savedSize;
+  private volatile long indexedSize;
+  private volatile boolean isDamaged;
+
+  public FileBalanceIndex(Directory directory, EntryStore entries) {
+    this.directory = directory;
+    this.entries = entries;
+  }
+
+  @Override
+  public long getIndexedSize() {
+    return isDamaged ? 0 : indexedSize;
+  }
+
+  @Override
+  public boolean indexEntries() {
+    SampleFile file = samples;
+    if (file == null || isDamaged) {
+      file = restoreState(isDamaged ? null : IndexState.readFile(directory, entries, COLUMN_COUNT));
+    }
+    List<byte[]> page =
+        entries.readEntries(new PositionRange(indexedSize, entries.getSize()), STEP_BYTES);
+    addEntries(file, page);
+    if (!isDamaged
+        && indexedSize - savedSize
+            >= Math.max(MIN_ENTRIES_PER_SAVE, ENTRIES_PER_SAVED_ACCOUNT * accounts.getRowCount())) {
+      saveState(file);
+    }
+    return !page.isEmpty();
+  }
+
+  @Override
+  public synchronized @Nullable Sample findSample(long accountId, long minPosition) {
+    int row = accounts.findRow(accountId);
+    if (samples == null || isDamaged || row == RowTable.NO_ROW) {
+      return null;
+    }
+    try {
+      return samples.findSample(
+          accounts.getValue(row, SAMPLE_AND_COUNT) / SAMPLE_INTERVAL, minPosition);
+    } catch (SampleFile.DamagedSampleException _) {
+      isDamaged = true;
+      return null;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (samples != null) {
+      samples.close();
+    }
+  }
+
+  /** Continues from {@code state}, or from position 0 if it is null. */
+  private synchronized SampleFile restoreState(@Nullable IndexState state) {
+    close();
+    accounts = new RowTable(COLUMN_COUNT);
+    if (state == null) {
+      IndexState.deleteFile(directory);
+    } else {
+      accounts.restore(state.accounts());
+    }
+    samples =
+        new SampleFile(
+            directory.openForWriting("samples"), state == null ? 0 : state.sampleCount());
+    savedSize = state == null ? 0 : state.frontier().getSize();
+    indexedSize = savedSize;
+    isDamaged = false;
+    return samples;
+  }
+
+  private void saveState(SampleFile file) {
+    MerkleFrontier frontier;
+    try {
+      frontier = MerkleFrontier.load(entries, indexedSize);
+    } catch (MissingNodeException _) {
+      // A damaged segment is being fetched again; a later step saves the state.
+      return;
+    }
+    file.sync();
+    TableImage image = accounts.capture();
+    new IndexState(frontier, file.getSampleCount(), image).writeFile(directory);
+    accounts.release(image);
+    savedSize = indexedSize;
+  }
+
+  private synchronized void addEntries(SampleFile file, List<byte[]> page) {
+    long position = indexedSize;
+    try {
+      for (byte[] entry : page) {
+        if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
+          addTransfer(file, position, entry);
+        }
+        position++;
+      }
+      indexedSize = position;
+    } catch (SampleFile.DamagedSampleException _) {
+      isDamaged = true;
+    }
+  }
+
+  private void addTransfer(SampleFile file, long position, byte[] entry)
+      throws SampleFile.DamagedSampleException {
+    int offset = EntryLayout.getTransferOffset(entry);
+    TransferLinks links = EntryLayout.decodeLinks(entry);
+    boolean isSettled = links.payeeAccountDistance() != TransferLinks.UNLINKED;
+    long amount = isSettled ? TransferLayout.getAmount(entry, offset) : 0;
+    if (links.payerAccountDistance() != TransferLinks.UNLINKED) {
+      addChange(file, TransferLayout.getPayerAccount(entry, offset), position, -amount);
+    }
+    if (isSettled) {
+      addChange(file, TransferLayout.getPayeeAccount(entry, offset), position, amount);
+    }
+  }
+
+  private void addChange(SampleFile file, long accountId, long position, long change)
+      throws SampleFile.DamagedSampleException {
+    int row = accounts.findRow(accountId);
+    if (row == RowTable.NO_ROW) {
+      row = accounts.addRow(accountId);
+    }
+    long balance = accounts.getValue(row, BALANCE) + change;
+    long previous = accounts.getValue(row, SAMPLE_AND_COUNT);
+    long next = previous + 1;
+    if (next % SAMPLE_INTERVAL == 0) {
+      next = SAMPLE_INTERVAL * file.appendSample(previous / SAMPLE_INTERVAL, position, balance);
+    }
+    accounts.setValue(row, BALANCE, balance);
+    accounts.setValue(row, SAMPLE_AND_COUNT, next);
+  }
+}

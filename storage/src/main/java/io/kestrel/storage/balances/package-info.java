@@ -1,0 +1,5 @@
+/** The index of past balances. */
+@NullMarked
+package io.kestrel.storage.balances;
+
+import org.jspecify.annotations.NullMarked;
