@@ -300,6 +300,7 @@ class ReconfigurationSimulationTest extends MembershipScenario {
     SimulatedReplica joiner = addMember(addedClusterId);
     assertThat(waitUntilVoting(joiner)).isLessThan(TIME_TO_VOTE);
     simulation.finish(TIMEOUT);
+    waitUntilComplete(joiner);
     assertIndexed(joiner, original);
   }
 
