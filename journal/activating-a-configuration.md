@@ -43,7 +43,29 @@ A wrong guess: this looked free of new attacks. Two liars can each register one 
 That was the planned fix for the unmounted volume. But the command can already be in a locked batch, which is certified before the next process's nonce, and the auditor sees no nonces.
 So voters drop a pooled command on a disconnection or a new nonce, and safety does not rest on that: `replace_epoch_keys` now takes nothing away. The voter's key changes only in its own renewal, on its own recent proof.
 
+## Measurements
+
+In the simulator, the longest gap between the coordinator's batches is 12.59 ms without a change, 12.62 ms while a follower is replaced, and 12.74 ms while the leader is (`ActivationTest`).
+
+On real processes a client still sees a change. These are single runs of one region of four at 300 transfers/s, on 4 cores of a busy machine. Each figure is the median, over 12 replacements,
+of the slowest transfer in a window of 400 ms.
+
+| replaced | before the change | around it |
+| --- | --- | --- |
+| the oldest voter, which leads, in 0.1.0 | 56 ms | 136 ms |
+| the same, with proofs | 45 ms | 127 ms |
+| the newest voter, with proofs | 40 ms | 64 ms |
+
+So the proofs add nothing visible. The rest was not traced; the guesses are the new leader's uncompiled code, and the client's confirmation of the epoch.
+
+The rotation campaign passed 3,000 seeds, a third of them with lossy links, and found no further fault. Its one early failure was the scenario's: a replica that lagged refused the operator's next command.
+Six mutations, one for each condition, are caught.
+
+With three regions of four at 300 transfers/s, every voter was replaced three times over, and all 127,200 transfers were saved. Idle, suspended and new clients then paid at
+their first attempt in each region: the Java SDK, the TypeScript client, the gateway and the command line.
+
 ## What remains
 
+- A lying voter can keep a command of an ended process and have it ordered later, until the author uses that sequence number. That costs a renewal, and no vote.
 - A process that runs on an empty disk until its renewal is certified makes the real disk an old one. That voter counts toward f until its next renewal.
 - An added region has no chain to carry proofs. Its members report ready only on fresh proofs from all, but a lying member can send the last report late.
