@@ -14,7 +14,7 @@ export interface BankClientOptions extends BankKey {
   genesis: Genesis;
   /** The bank's home region. */
   region: string;
-  /** Live API addresses, for when the voters that the client knows are all gone. */
+  /** API addresses of any region, as from `parseBootstrapList`, for when the voters that the client knows are all gone. */
   seedAddresses?: string[];
   /** An earlier result of `getConfiguration`, which saves verifying the epochs before it. */
   trustedConfiguration?: Configuration;
@@ -62,7 +62,7 @@ export class BankClient {
     this.openSubmissions.add(submission);
     const detail = await this.retrySubmission(submission, performance.now() + timeoutMillis);
     this.openSubmissions.delete(submission);
-    submission.recorded.forEach((_, id) => this.sentIds.markRecorded(id));
+    submission.recorded.forEach((_, id) => this.sentIds.markUnrefusable(id));
     return submission.ids.map(
       (id) =>
         submission.recorded.get(id) ?? {
@@ -74,9 +74,10 @@ export class BankClient {
 
   /** Like `submitTransfers`, for IDs that another process may have sent. It never says "refused". */
   async resubmitTransfers(transfers: Transfer[], timeoutMillis?: number): Promise<Outcome[]> {
-    return (await this.submitTransfers(transfers, timeoutMillis)).map((outcome) =>
-      outcome.status === "refused" ? { ...outcome, status: "unknown" } : outcome,
+    new Submission(this.options.bankId, transfers).ids.forEach((id) =>
+      this.sentIds.markUnrefusable(id),
     );
+    return this.submitTransfers(transfers, timeoutMillis);
   }
 
   close(): Promise<void> {

@@ -80,10 +80,13 @@ export class Cluster {
         refusals.toSorted((a, b) => countRefusals(b.code) - countRefusals(a.code))[0]!,
       );
     }
-    const times = claims
-      .map(({ chainTimeMillis }) => chainTimeMillis)
-      .sort((a, b) => Number(b - a));
-    return { sessions, chainTimeMillis: times[faultTolerance]! };
+    return { sessions, chainTimeMillis: this.getChainTimeMillis() };
+  }
+
+  /** Returns a time that some correct voter's chain has reached, or 0. */
+  getChainTimeMillis(): bigint {
+    const times = this.listClaims().map(({ chainTimeMillis }) => chainTimeMillis);
+    return times.sort((a, b) => Number(b - a))[getFaultTolerance(this.configuration)] ?? 0n;
   }
 
   /** Learns newer configurations, and throws unless a quorum of the newest confirms it. */

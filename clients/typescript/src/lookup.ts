@@ -16,12 +16,20 @@ export async function lookUpTransfers(
 ): Promise<void> {
   const { bankId } = submission;
   const ids = [...submission.pending.keys()];
+  const chainTimeMillis = cluster.getChainTimeMillis();
   const beforeMillis =
-    1n + ids.map((id) => sentIds.getExpiryMillis(id)).reduce((a, b) => (a > b ? a : b), 0n);
+    1n +
+    ids
+      .map((id) => sentIds.getExpiryMillis(id))
+      .filter((expiryMillis) => expiryMillis < chainTimeMillis)
+      .reduce((a, b) => (a > b ? a : b), 0n);
   /** By epoch and ID: each epoch may have f liars of its own. */
   const signers = new Map<string, Set<number>>();
 
-  const addAbsence = (statement: Buffer) => {
+  /** How many voters hold each ID in a batch that has not executed. */
+  const holderCounts = new Map<string, number>();
+
+  const addAbsence = (statement: Buffer): string[] => {
     const configuration = cluster.getConfiguration();
     const { fields, voterIndex } = cluster.verifyStatement(
       statement,
@@ -45,6 +53,7 @@ export async function lookUpTransfers(
         sentIds.markAbsent(id, beforeMillis);
       }
     }
+    return fields.ids;
   };
 
   const askVoter = async (session: Session) => {
@@ -58,8 +67,12 @@ export async function lookUpTransfers(
     if (recorded?.ranges.length) {
       submission.addReceipts(await cluster.verifyEntries(session, recorded, signal));
     }
-    if (absence.length > 0) {
-      addAbsence(absence);
+    const absentIds = new Set(absence.length > 0 ? addAbsence(absence) : []);
+    for (const id of ids.filter((id) => !absentIds.has(id) && !sentIds.hasId(id))) {
+      holderCounts.set(id, (holderCounts.get(id) ?? 0) + 1);
+      if (holderCounts.get(id)! > getFaultTolerance(cluster.getConfiguration())) {
+        sentIds.markUnrefusable(id);
+      }
     }
   };
 

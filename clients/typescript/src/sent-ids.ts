@@ -5,13 +5,13 @@ const FILTER_BYTES = 1 << 22;
 const FILTER_HASH_COUNT = 3;
 
 /**
- * The IDs that a client must not call refused: those that it has seen recorded, and those that it
- * has sent without a proof of absence. The oldest move to a Bloom filter, whose false positives
- * turn "refused" into "unknown", never the reverse.
+ * The IDs that a client must not call refused: those that are recorded or were sent elsewhere, and
+ * those that it has sent without a proof of absence. The oldest move to a Bloom filter, whose false
+ * positives turn "refused" into "unknown", never the reverse.
  */
 export class SentIds {
-  /** The latest expiry of the requests that carried each ID, or "recorded". */
-  private readonly states = new Map<string, bigint | "recorded">();
+  /** The latest expiry of the requests that carried each ID, or "unrefusable". */
+  private readonly states = new Map<string, bigint | "unrefusable">();
   private filter: Uint8Array | undefined;
 
   constructor(private readonly maxIdCount = MAX_ID_COUNT) {}
@@ -33,23 +33,24 @@ export class SentIds {
 
   markSent(id: string, expiryMillis: bigint): void {
     // The expiry of an ID in the filter is lost, and `hasId` stays true for it.
-    if (this.states.get(id) !== "recorded" && expiryMillis > this.getExpiryMillis(id)) {
+    if (this.states.get(id) !== "unrefusable" && expiryMillis > this.getExpiryMillis(id)) {
       this.setState(id, expiryMillis);
     }
   }
 
-  markRecorded(id: string): void {
-    this.setState(id, "recorded");
+  /** Notes an ID that is recorded, or that another client may have sent with any expiry. */
+  markUnrefusable(id: string): void {
+    this.setState(id, "unrefusable");
   }
 
   /** Applies a proof that no request that expires before `beforeMillis` records `id`. */
   markAbsent(id: string, beforeMillis: bigint): void {
-    if (this.states.get(id) !== "recorded" && this.getExpiryMillis(id) < beforeMillis) {
+    if (this.states.get(id) !== "unrefusable" && this.getExpiryMillis(id) < beforeMillis) {
       this.states.delete(id);
     }
   }
 
-  private setState(id: string, state: bigint | "recorded"): void {
+  private setState(id: string, state: bigint | "unrefusable"): void {
     this.states.set(id, state);
     if (this.states.size > this.maxIdCount) {
       const filter = (this.filter ??= new Uint8Array(FILTER_BYTES));

@@ -214,6 +214,35 @@ test("sends nothing while only one voter accepts writes, and still finds a saved
   assert.deepEqual(requests, []);
 });
 
+for (const [voterIndexes, expectedStatus] of [
+  [[1], "refused"],
+  [[1, 2], "unknown"],
+] as const) {
+  test(`calls an ID ${expectedStatus} if holderCount=${voterIndexes.length} have it in a batch`, async (context) => {
+    falsifyClaims(context, [0, 1, 2, 3, 4], { refusal: OUTAGE });
+    const addresses = voterIndexes.map(
+      (index) => getGenesisConfiguration().voters[index]!.apiAddress,
+    );
+    // eslint-disable-next-line @typescript-eslint/unbound-method
+    const { makeCall } = Session.prototype;
+    context.mock.method(
+      Session.prototype,
+      "makeCall",
+      async function (this: Session, call: ClientFrame, signal: AbortSignal) {
+        const answer = await makeCall.call(this, call, signal);
+        if (answer.transferStatuses && addresses.includes(this.address)) {
+          answer.transferStatuses.absence = Buffer.of();
+        }
+        return answer;
+      },
+    );
+
+    const outcomes = await openClient().submitTransfers([createTransfer(1n)], 3_000);
+
+    assert.deepEqual(listStatuses(outcomes), [expectedStatus]);
+  });
+}
+
 test("never calls an ID refused that it has seen saved", async () => {
   const client = openClient();
   const transfer = createTransfer(1n);
