@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +21,8 @@ final class WorkerQueue {
    * A batch ends with the answer that reaches this size, which bounds what a client leaves unread.
    */
   private static final int MAX_BATCH_BYTES = 128 << 10;
+
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** What a task has built, and the step that sends it on the replica thread. */
   record Result(int sizeBytes, Runnable delivery) {}
@@ -36,7 +39,7 @@ final class WorkerQueue {
   WorkerQueue(int maxBatchCount, int bytesPerSecond, Environment environment) {
     this.environment = environment;
     this.maxBatchCount = maxBatchCount;
-    this.answerBytes = new TokenBucket(environment.scheduler(), bytesPerSecond);
+    this.answerBytes = new TokenBucket(environment.scheduler(), bytesPerSecond, BURST_NANOS);
   }
 
   /** Runs {@code work} once {@code outbox} can take its answer, and never if that closes first. */
