@@ -50,10 +50,17 @@ export async function killProcess(child: ChildProcess): Promise<void> {
   }
 }
 
+/** The kernel may offer a port again before the process that it was meant for listens on it. */
+const issuedPorts = new Set<number>();
+
 export async function findFreeAddress(): Promise<string> {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
   const { port } = server.address() as AddressInfo;
   await once(server.close(), "close");
+  if (issuedPorts.has(port)) {
+    return findFreeAddress();
+  }
+  issuedPorts.add(port);
   return `127.0.0.1:${port}`;
 }
