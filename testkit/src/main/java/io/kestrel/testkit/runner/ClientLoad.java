@@ -39,7 +39,7 @@ final class ClientLoad implements AutoCloseable {
   private static final double MAX_CONNECTION_REQUESTS_PER_SECOND = 16_000;
   private static final double MAX_CONNECTION_TRANSFERS_PER_SECOND = 160_000;
   private static final double MAX_CONNECTION_FEED_ENTRIES_PER_SECOND = 40_000;
-  private static final double MAX_CONNECTION_READS_PER_SECOND = 7_000;
+  private static final double MAX_CONNECTION_READS_PER_SECOND = 4_000;
 
   private final RunPlan plan;
   private final ClientSettings settings;

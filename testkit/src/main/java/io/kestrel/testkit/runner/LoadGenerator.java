@@ -4,6 +4,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.history.AnsweredRead;
 import io.kestrel.testkit.history.AnsweredRead.Balance;
@@ -12,11 +13,13 @@ import io.kestrel.testkit.history.SubmissionTable;
 import io.kestrel.testkit.history.SubmissionTable.Status;
 import io.kestrel.testkit.history.TransferFields;
 import io.kestrel.testkit.traffic.ScheduledRead;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
@@ -41,7 +44,11 @@ final class LoadGenerator {
   /** For each bank, 1 + the row of its latest receipt, which its next receipt read looks up. */
   private final AtomicIntegerArray latestReceiptRows;
 
-  private final Queue<AnsweredRead> answeredReads = new ConcurrentLinkedQueue<>();
+  private final List<AnsweredRead> answeredReads = Collections.synchronizedList(new ArrayList<>());
+
+  /** Many reads share a checkpoint, and the collector's pauses count toward the latencies. */
+  private final Map<Hash, String> rootTexts = new ConcurrentHashMap<>();
+
   private final AtomicInteger openCount;
   private final Histogram lagMicros = Histograms.createEmpty();
 
@@ -158,7 +165,8 @@ final class LoadGenerator {
                             startedMicros,
                             clock.getMicros(),
                             value.verified.checkpoint().size(),
-                            value.verified.checkpoint().root().toString(),
+                            rootTexts.computeIfAbsent(
+                                value.verified.checkpoint().root(), Hash::toString),
                             value.balance,
                             value.lookup,
                             value.verified.freshness().isStale(),
