@@ -48,6 +48,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Clients and reads
 
 - [What the SDK concludes from replicas that may lie](client-trust.md)
+- [Reads that are current](current-reads.md)
+- [What a refusal says of an ID](refusals-and-retries.md)
+- [Addresses that outlive the replicas](bootstrap-addresses.md)
 - [What the TypeScript client trusted](typescript-trust.md)
 - [How long a transfer waits for others](client-batching.md)
 - [Which replicas a connection uses](replica-choice.md)

@@ -18,3 +18,6 @@ reader who did not make it, by running the earlier test on the later code.
 | `MembershipTest`, two cases of re-keying | Voters register more keys first, and a replacement, not a second re-keying, leaves a voter without a key. | The rule changed on purpose: re-keying alone must leave every other voter two keys. No assertion changed, and a new case covers the wait. A voter that lost its keys now waits while another one with two keys or fewer is down. | Accepted, from reading alone |
 
 `FalseRepliesTest` went from seeds 1 to 3 to seeds 1 to 10, because a mutant survived the first three. A second reader confirmed that it only adds seeds.
+
+`DeferredVerificationTest` now starts its forgeries for a worker at four instants, the old one among them, and `PeerMessageFuzzTest` has one more burst of large requests. Both had reached
+their case by the timing of one seed, which new client calls changed. No seed or assertion changed. Not checked by a second reader.

@@ -18,6 +18,7 @@ import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
@@ -27,6 +28,8 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ConfigurationStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +37,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -118,6 +123,64 @@ class MembershipTest extends ScriptedTestBase {
 
     assertThatThrownBy(() -> RegionConnection.builder(genesisFile, "region-0"))
         .hasMessageContaining("bootstrap.txt: line 2: address=host");
+  }
+
+  @Test
+  void paysAtTheFirstAttemptAfterASuspensionThatOutlastedEveryVoter() {
+    AtomicLong suspendedMillis = new AtomicLong();
+    Scheduler clock =
+        new Scheduler() {
+          @Override
+          public long getMonotonicNanos() {
+            return scheduler.getMonotonicNanos();
+          }
+
+          @Override
+          public long getWallClockMillis() {
+            return scheduler.getWallClockMillis() + suspendedMillis.get();
+          }
+
+          @Override
+          public Cancellable schedule(long delayNanos, Runnable task) {
+            return scheduler.schedule(delayNanos, task);
+          }
+        };
+    ClientRuntime runtime =
+        new ClientRuntime(
+            clock, scheduler, scheduler, Ed25519.INSTANCE, new SplittableRandom(1), network, this);
+    BankClient bank = openActiveBank(createBuilder().open(runtime));
+    scheduler.advance(Duration.ofSeconds(10));
+
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    IntStream.range(0, 4).forEach(index -> replaceVoter(getHome(), index));
+    suspendedMillis.set(Duration.ofHours(2).toMillis());
+
+    assertSaved(bank.submit(createTransfer(2)), Duration.ofSeconds(4));
+  }
+
+  @Test
+  void connectsAgainToABootstrapAddressThatLedToALiar() {
+    network = createNetwork(4);
+    IntStream.range(0, 4).forEach(index -> replaceVoter(getHome(), index));
+    ScriptedReplica seed = getHome().getVoters().get(0);
+    AtomicLong sessionCount = new AtomicLong();
+    seed.filterOutput(
+        frame -> {
+          if (sessionCount.addAndGet(frame.hasHello() ? 1 : 0) > 1) {
+            return frame;
+          }
+          if (frame.hasState()) {
+            return frame.toBuilder()
+                .setState(frame.getState().toBuilder().setClusterEpochs(0, 0))
+                .build();
+          }
+          return frame.hasConfigurationProofs() ? null : frame;
+        });
+
+    BankClient bank =
+        openBank(createBuilder().seedAddresses(List.of(seed.getMember().apiAddress())));
+
+    assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(4));
   }
 
   @Test

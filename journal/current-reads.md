@@ -1,0 +1,40 @@
+# Reads that are current
+
+## Problem
+
+One voter chose the size of a read. A correct voter that was cut off from its peers gave a balance of 0 ten minutes after a credit. With one liar beside it, a saved
+ID was certified absent. The state file also lacked the size of receipts and feed pages, so a restart could read behind them.
+
+The tests missed both because every checked read came from the connection that had seen the receipts, and no checked client restarted. The campaign now has a restarting second
+client in each region, and the workload runner a probe.
+
+## Options
+
+| option | result |
+| --- | --- |
+| The (f + 1)-th highest size in the pushed states | Up to 2.5 s old, so it misses recent receipts. |
+| The sizes of n − f voters | Wrong. A receipt needs f + 1 signatures, so one correct voter may be alone in having executed it. `CurrentReadTest` catches this as a mutation. |
+| Receipts with n − f signatures | Would make that right, but every transfer would wait for more voters, and the receipt format would change. Not built. |
+| Wait for a batch that is proposed after the read | Also covers other regions' receipts, but every read takes a commit, and in an idle network waits for heartbeats of 500 ms. Not built. |
+| n − f voters first execute what they hold or have voted to commit | Right, and immediate in an idle cluster. Under load it takes up to a transfer's latency. |
+| The sizes of all n voters | Right, and one local round trip, but it fails with one voter down. |
+
+We use the last, and fall back to the one before. Waiting reads share a round, and rounds are n ms apart, so a connection verifies at most 1,000 such signatures a second.
+With 13 scripted voters, 20,000 reads in one second cause fewer than 100 calls at a voter (`FreshnessTest`).
+
+On real processes (3 regions of 4 on four shared, saturated cores; 200 transfers and 100 reads a second; one run), Singapore's median read took 14 ms with all voters and 209 ms with one down.
+None was stale. So one silent voter makes reads slower. That is the price of leaving receipts as they are.
+
+## What was not obvious
+
+- Execution does not wait for the disk, so a restarted voter can be behind a checkpoint that it signed. It is not `monotonic` until it has caught up.
+- Asking for a checkpoint at a size that a voter only claimed would let a liar occupy the session's read slots for 2 s each. The claimant must prove its size instead.
+- An unsigned answer over TLS would be cheaper, but identity keys are not erased, so removed voters could confirm an old ledger.
+- A region that is cut off confirms its own receipts correctly while it misses all credits. Its answers are labelled stale from the voters' states.
+- The end of a feed was one replica's claim even in a current ledger. It now takes f + 1.
+- A wrong guess: we took the look-up of the locked batch to be free. It read and hashed the batch on each call, which took half of the replica thread under many reads.
+
+## The state file
+
+An outcome and a feed page now wait for a save, which they share. A save takes 1.0 ms at the median and 2.6 ms at p99 on ext4 on a virtual disk, and only clients with a state file pay it.
+If it fails after a receipt, the outcome is still saved: an error would invite a second payment. The SDK logs a warning, and reads fail until a save succeeds.
