@@ -36,5 +36,8 @@ None was stale. So one silent voter makes reads slower. That is the price of lea
 
 ## The state file
 
+We first added the size as a field of a version 3. Release 0.1.0 then rejected a file that it shared with a newer process, and advised deleting it. The file's one tree head is now that of the
+largest answer, so the format is unchanged. The first read after a restart is proved against that head, which may be a receipt's, instead of against the last read's.
+
 An outcome and a feed page now wait for a save, which they share. A save takes 1.0 ms at the median and 2.6 ms at p99 on ext4 on a virtual disk, and only clients with a state file pay it.
 If it fails after a receipt, the outcome is still saved: an error would invite a second payment. The SDK logs a warning, and reads fail until a save succeeds.

@@ -28,7 +28,7 @@ final class ReadBasis {
   private final TreeHead previousHead;
 
   ReadBasis(TrustedState trustedState) {
-    this(trustedState, trustedState.getState().readHead());
+    this(trustedState, trustedState.getLastReadHead());
   }
 
   ReadBasis(TrustedState trustedState, TreeHead previousHead) {

@@ -178,7 +178,7 @@ class FreshnessTest extends ScriptedTestBase {
 
     boolean wasSaved = await(answer.thenApply(value -> Files.exists(path)));
     assertThat(wasSaved).isTrue();
-    assertThat(requireNonNull(new StateFile(path).load()).verifiedSize())
+    assertThat(requireNonNull(new StateFile(path).load()).readHead().size())
         .isEqualTo(network.getLedger().getSize());
   }
 

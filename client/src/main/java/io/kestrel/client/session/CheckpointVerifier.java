@@ -76,7 +76,7 @@ public final class CheckpointVerifier {
       verified.remove(verified.keySet().iterator().next());
     }
     verified.put(received.statement(), received);
-    trustedState.advanceVerifiedSize(received.statement().size());
+    trustedState.advanceVerifiedHead(received.statement().getTreeHead());
     return received;
   }
 }

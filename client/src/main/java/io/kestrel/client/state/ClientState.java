@@ -2,7 +2,6 @@ package io.kestrel.client.state;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
@@ -19,24 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param networkEpoch the number of verified changes to the set of clusters
  * @param clusters in ascending order of cluster ID
- * @param readHead the largest ledger that a read has returned
- * @param verifiedSize the largest ledger size of any answer, receipts and feed entries included
+ * @param readHead the largest ledger of any read, receipt or feed entry; later reads must extend it
  */
 public record ClientState(
-    Hash networkId,
-    int networkEpoch,
-    List<ClusterRecord> clusters,
-    TreeHead readHead,
-    long verifiedSize)
+    Hash networkId, int networkEpoch, List<ClusterRecord> clusters, TreeHead readHead)
     implements Encodable {
-  public static final int VERSION = 3;
-
-  /** The version of release 0.1.0, which has no {@code verifiedSize}. */
-  private static final int OLDEST_VERSION = 2;
+  public static final int VERSION = 2;
 
   public ClientState {
     clusters = List.copyOf(clusters);
-    verifiedSize = Math.max(verifiedSize, readHead.size());
   }
 
   /** Returns the state of a client that knows only the genesis. */
@@ -47,22 +37,16 @@ public record ClientState(
       clusters.add(ClusterRecord.createActive(name, configuration));
     }
     return new ClientState(
-        genesis.getNetworkId(), 0, clusters, new TreeHead(0, MerkleHashes.EMPTY_ROOT), 0);
+        genesis.getNetworkId(), 0, clusters, new TreeHead(0, MerkleHashes.EMPTY_ROOT));
   }
 
   public static ClientState decode(ByteReader reader) {
-    int version = reader.readByte();
-    if (version < OLDEST_VERSION || version > VERSION) {
-      throw new DecodeException(
-          "client state has version=%d, expected %d to %d"
-              .formatted(version, OLDEST_VERSION, VERSION));
-    }
+    reader.expectVersion("client state", VERSION);
     return new ClientState(
         Hash.decode(reader),
         reader.readNonNegativeInt("networkEpoch"),
         reader.readList(0xffff, ClusterRecord::decode),
-        new TreeHead(reader.readNonNegativeLong("ledgerSize"), Hash.decode(reader)),
-        version == OLDEST_VERSION ? 0 : reader.readNonNegativeLong("verifiedSize"));
+        new TreeHead(reader.readNonNegativeLong("ledgerSize"), Hash.decode(reader)));
   }
 
   public @Nullable ClusterRecord findCluster(int clusterId) {
@@ -79,25 +63,16 @@ public record ClientState(
     TreeMap<Integer, ClusterRecord> merged = new TreeMap<>();
     clusters.forEach(cluster -> merged.put(cluster.getClusterId(), cluster));
     records.forEach(record -> merged.merge(record.getClusterId(), record, ClusterRecord::merge));
-    return new ClientState(
-        networkId, networkEpoch, List.copyOf(merged.values()), readHead, verifiedSize);
+    return new ClientState(networkId, networkEpoch, List.copyOf(merged.values()), readHead);
   }
 
   public ClientState withNetworkEpoch(int epoch) {
-    return epoch > networkEpoch
-        ? new ClientState(networkId, epoch, clusters, readHead, verifiedSize)
-        : this;
+    return epoch > networkEpoch ? new ClientState(networkId, epoch, clusters, readHead) : this;
   }
 
   public ClientState withReadHead(TreeHead head) {
     return head.size() > readHead.size()
-        ? new ClientState(networkId, networkEpoch, clusters, head, verifiedSize)
-        : this;
-  }
-
-  public ClientState withVerifiedSize(long size) {
-    return size > verifiedSize
-        ? new ClientState(networkId, networkEpoch, clusters, readHead, size)
+        ? new ClientState(networkId, networkEpoch, clusters, head)
         : this;
   }
 
@@ -114,13 +89,12 @@ public record ClientState(
     }
     return withClusters(stored.clusters)
         .withNetworkEpoch(stored.networkEpoch)
-        .withReadHead(stored.readHead)
-        .withVerifiedSize(stored.verifiedSize);
+        .withReadHead(stored.readHead);
   }
 
   @Override
   public void encode(ByteWriter writer) {
     writer.writeByte(VERSION).write(networkId).writeInt(networkEpoch).writeList(clusters);
-    writer.writeLong(readHead.size()).write(readHead.root()).writeLong(verifiedSize);
+    writer.writeLong(readHead.size()).write(readHead.root());
   }
 }

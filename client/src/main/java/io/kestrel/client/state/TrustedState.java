@@ -25,6 +25,9 @@ public final class TrustedState {
 
   private ClientState state;
 
+  /** The ledger that the next read must provably extend. Receipts carry no such proof. */
+  private TreeHead lastReadHead;
+
   /** Null if the store has changes beside the state that are not durable. */
   private @Nullable ClientState savedState;
 
@@ -42,6 +45,7 @@ public final class TrustedState {
       Executor connectionExecutor) {
     this.state = state;
     this.savedState = state;
+    this.lastReadHead = state.readHead();
     this.store = store;
     this.workerExecutor = workerExecutor;
     this.connectionExecutor = connectionExecutor;
@@ -57,15 +61,19 @@ public final class TrustedState {
   }
 
   public long getVerifiedSize() {
-    return state.verifiedSize();
+    return state.readHead().size();
   }
 
-  public void advanceVerifiedSize(long size) {
-    state = state.withVerifiedSize(size);
+  public void advanceVerifiedHead(TreeHead head) {
+    state = state.withReadHead(head);
+  }
+
+  public TreeHead getLastReadHead() {
+    return lastReadHead;
   }
 
   public void advanceReadHead(TreeHead head) {
-    state = state.withReadHead(head);
+    lastReadHead = head.size() > lastReadHead.size() ? head : lastReadHead;
   }
 
   public void advanceConfiguration(Configuration configuration) {

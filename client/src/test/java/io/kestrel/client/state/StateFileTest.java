@@ -36,7 +36,7 @@ class StateFileTest {
   }
 
   @Test
-  void readsVersion2AndRewritesItAsVersion3(@TempDir Path directory) throws IOException {
+  void keepsTheFormatOfTheFirstRelease(@TempDir Path directory) throws IOException {
     ByteWriter writer = new ByteWriter().writeByte(2).write(initial.networkId()).writeInt(0);
     writer.writeList(initial.clusters()).writeLong(9).write(Hash.ZERO);
     CRC32C checksum = new CRC32C();
@@ -50,8 +50,9 @@ class StateFileTest {
     ClientState expected = initial.withReadHead(new TreeHead(9, Hash.ZERO));
 
     assertThat(file.load()).isEqualTo(expected);
-    file.save(initial.withVerifiedSize(12));
-    assertThat(file.load()).isEqualTo(expected.withVerifiedSize(12));
+    file.save(initial);
+    assertThat(directory.resolve("client.state"))
+        .hasBinaryContent(Arrays.copyOf(writer.getBuffer(), writer.getSize()));
   }
 
   @Test

@@ -87,7 +87,7 @@ final class RestartingClient implements ClientStateStore {
             if (outcome.join() instanceof Outcome.Saved(TransferReceipt receipt)) {
               returnedSize = Math.max(returnedSize, receipt.getPosition() + 1);
             }
-            checkSize("stored", stored.map(ClientState::verifiedSize).orElse(0L));
+            checkSize("stored", stored.map(state -> state.readHead().size()).orElse(0L));
             connection.close();
             startProcess();
           });
