@@ -9,7 +9,15 @@ from checker.record import RecordError
 
 DEFAULT_REPLICAS = {"frankfurt": 13, "singapore": 10, "sao-paulo": 7, "lagos": 4, "sydney": 4}
 STOPPING_ACTIONS = {"kill", "pause", "isolate"}
-DEGRADING_ACTIONS = {"lie", "slow", "throttle"}
+DEGRADING_ACTIONS = {
+    "lie",
+    "slow",
+    "throttle",
+    "restart",
+    "periodic_pause",
+    "slow_disk",
+    "hung_disk",
+}
 # A killed replica's event completes when its process starts. It counts as degraded for this long
 # afterwards, by the state of its disk.
 RECOVERY_SECONDS = {"intact": 5, "old": 15, "empty": 15}

@@ -86,7 +86,9 @@ public final class ReplicaServer implements AutoCloseable {
     // Opening a long history waits for the disk about as long as loading TLS computes.
     CompletableFuture<FileStorage> opening =
         CompletableFuture.supplyAsync(
-            () -> FileStorage.open(configuration.dataDirectory(), thread, thread::fail),
+            () ->
+                FileStorage.open(
+                    configuration.dataDirectory(), hooks::decorateDirectory, thread, thread::fail),
             task -> Thread.ofPlatform().name("storage-open").start(task));
     TlsContexts tls;
     FileStorage files;

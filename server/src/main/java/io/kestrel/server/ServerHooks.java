@@ -6,13 +6,19 @@ import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.storage.disk.Directory;
 
 /**
  * The points at which a test harness wraps a replica's ports. No configuration file reaches them.
- * Each is called on the replica thread, in the order of this file, and again after each repair.
+ * Each is called in the order of this file, and again after each repair; all but the first on the
+ * replica thread.
  */
 public interface ServerHooks {
   ServerHooks NONE = new ServerHooks() {};
+
+  default Directory decorateDirectory(Directory dataDirectory) {
+    return dataDirectory;
+  }
 
   default ReplicaStorage decorateStorage(ReplicaStorage storage) {
     return storage;

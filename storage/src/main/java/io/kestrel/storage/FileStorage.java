@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileOperation;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.StorageThreads;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A data directory of the real file system, locked against other processes, with its writers. */
 public final class FileStorage implements AutoCloseable {
@@ -32,7 +34,11 @@ public final class FileStorage implements AutoCloseable {
   private final RocksIdDatabase idDatabase;
   private final DirectoryStorage stores;
 
-  private FileStorage(Path dataDirectory, Executor replicaThread, Consumer<Throwable> onFailure) {
+  private FileStorage(
+      Path dataDirectory,
+      UnaryOperator<Directory> decorator,
+      Executor replicaThread,
+      Consumer<Throwable> onFailure) {
     FileSystemDirectory root = FileSystemDirectory.create(dataDirectory);
     lockFile = lockDirectory(dataDirectory);
     RocksIdDatabase opened = null;
@@ -41,7 +47,7 @@ public final class FileStorage implements AutoCloseable {
       idDatabase = opened;
       stores =
           new DirectoryStorage(
-              root,
+              decorator.apply(root),
               idDatabase,
               StorageSettings.DEFAULT,
               new StorageThreads(name -> createWriter(name, onFailure), replicaThread),
@@ -65,7 +71,16 @@ public final class FileStorage implements AutoCloseable {
    */
   public static FileStorage open(
       Path dataDirectory, Executor replicaThread, Consumer<Throwable> onFailure) {
-    return new FileStorage(dataDirectory, replicaThread, onFailure);
+    return open(dataDirectory, UnaryOperator.identity(), replicaThread, onFailure);
+  }
+
+  /** Does the same, with {@code decorator} around all files but those of the ID database. */
+  public static FileStorage open(
+      Path dataDirectory,
+      UnaryOperator<Directory> decorator,
+      Executor replicaThread,
+      Consumer<Throwable> onFailure) {
+    return new FileStorage(dataDirectory, decorator, replicaThread, onFailure);
   }
 
   /**

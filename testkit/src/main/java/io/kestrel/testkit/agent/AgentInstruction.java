@@ -17,5 +17,5 @@ public record AgentInstruction(
 
   /** Everything that the runner imposes on a running replica. */
   public record Impairments(
-      LinkConditions links, long clockOffsetMillis, Set<Behavior> behaviors) {}
+      LinkConditions links, long clockOffsetMillis, long syncDelayNanos, Set<Behavior> behaviors) {}
 }

@@ -13,12 +13,14 @@ import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.ServerHooks;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.emulation.EmulatedNetwork;
 import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.emulation.IsolatableApi;
 import io.kestrel.testkit.emulation.SteppedClock;
+import io.kestrel.testkit.emulation.SyncDelay;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Wraps a real replica's ports and imposes the runner's instructions. Used on the replica thread.
  */
 final class ReplicaAgent implements ServerHooks {
+  private final SyncDelay syncDelay = new SyncDelay();
   private final Liar liar;
   private final int clusterId;
   private final MergeProtocol.Factory mergeProtocol;
@@ -44,6 +47,16 @@ final class ReplicaAgent implements ServerHooks {
     this.clusterId = clusterId;
     this.liar = liar;
     this.impairments = impairments;
+  }
+
+  /** Thread-safe, since the replica thread may be waiting for the disk. */
+  SyncDelay getSyncDelay() {
+    return syncDelay;
+  }
+
+  @Override
+  public Directory decorateDirectory(Directory dataDirectory) {
+    return syncDelay.wrapDirectory(dataDirectory);
   }
 
   @Override

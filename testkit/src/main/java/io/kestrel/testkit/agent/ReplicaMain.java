@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the real server under the control of a runner on standard input and output. The arguments
@@ -58,11 +59,16 @@ public final class ReplicaMain {
   private static void serveRunner(
       ControlChannel channel, AgentInstruction first, ReplicaAgent agent, ReplicaProcess process) {
 
+    Observation observation = null;
     try {
       for (AgentInstruction next = first;
           next != null;
           next = channel.readMessage(AgentInstruction.class)) {
-        channel.writeMessage(executeInstruction(next, agent, process));
+        if (next.impairments() != null) {
+          agent.getSyncDelay().setDelayNanos(next.impairments().syncDelayNanos());
+        }
+        observation = executeInstruction(next, agent, process, observation);
+        channel.writeMessage(observation);
       }
     } catch (IOException _) {
       // The runner is gone, as it is at the end of the input.
@@ -70,9 +76,16 @@ public final class ReplicaMain {
     Runtime.getRuntime().halt(1);
   }
 
-  /** Repeats the instruction on the next server if a repair stops the current one first. */
+  /**
+   * Repeats the instruction on the next server if a repair stops the current one first. Returns
+   * {@code previous} if a delayed sync blocks the replica thread, since only the next instruction
+   * can end the delay.
+   */
   private static Observation executeInstruction(
-      AgentInstruction instruction, ReplicaAgent agent, ReplicaProcess process) {
+      AgentInstruction instruction,
+      ReplicaAgent agent,
+      ReplicaProcess process,
+      @Nullable Observation previous) {
     while (true) {
       ReplicaThread thread = process.getServer().getReplicaThread();
       Map<String, Long> eventCounts = process.getLog().getCounts();
@@ -84,6 +97,9 @@ public final class ReplicaMain {
         } catch (CompletionException _) {
           if (thread.getTermination().isDone()) {
             break;
+          }
+          if (previous != null && agent.getSyncDelay().isActive()) {
+            return previous;
           }
         }
       }

@@ -55,8 +55,9 @@ final class FaultInjector {
       case POWER_LOSS -> stop(kind, selectSubset(region), SimulatedReplica::losePower);
       case REGION_POWER_LOSS -> stop(kind, region, SimulatedReplica::losePower);
       case TOTAL_POWER_LOSS -> stop(kind, all, SimulatedReplica::losePower);
-      case PAUSE ->
-          pause(random.nextBoolean() ? List.of(findLeaderOr(replica)) : selectSubset(region));
+      case PAUSE -> pause(selectLeaderOrSubset(replica, region));
+      case PERIODIC_PAUSE -> pausePeriodically(selectLeaderOrSubset(replica, region));
+      case HUNG_DISK -> hangDisks(selectLeaderOrSubset(replica, region));
       case CPU_STARVATION -> starveCpu(random.nextBoolean() ? region : selectSubset(region));
       case ISOLATION -> isolate(findLeaderOr(replica).getHost());
       case PARTITION -> partitionRegions();
@@ -83,6 +84,25 @@ final class FaultInjector {
         FaultKind.PAUSE,
         listNames(replicas),
         () -> replicas.forEach(replica -> replica.setPaused(false)));
+  }
+
+  private void pausePeriodically(List<SimulatedReplica> replicas) {
+    Duration pause = Duration.ofMillis(75L << random.nextInt(5));
+    Duration period = pause.multipliedBy(random.nextInt(2, 6));
+    List<Cancellable> pauses =
+        replicas.stream().map(replica -> replica.pausePeriodically(pause, period)).toList();
+    timeline.addFault(
+        FaultKind.PERIODIC_PAUSE,
+        listNames(replicas) + " pause=" + pause + " period=" + period,
+        () -> pauses.forEach(Cancellable::cancel));
+  }
+
+  private void hangDisks(List<SimulatedReplica> replicas) {
+    replicas.forEach(replica -> replica.setDiskHung(true));
+    timeline.addFault(
+        FaultKind.HUNG_DISK,
+        listNames(replicas),
+        () -> replicas.forEach(replica -> replica.setDiskHung(false)));
   }
 
   private void starveCpu(List<SimulatedReplica> replicas) {
@@ -208,6 +228,11 @@ final class FaultInjector {
       replica.replaceDisk(oldDisk);
     }
     timeline.addFault(kind, description, replica::start);
+  }
+
+  private List<SimulatedReplica> selectLeaderOrSubset(
+      SimulatedReplica replica, List<SimulatedReplica> region) {
+    return random.nextBoolean() ? List.of(findLeaderOr(replica)) : selectSubset(region);
   }
 
   private SimulatedReplica findLeaderOr(SimulatedReplica replica) {

@@ -37,7 +37,7 @@ public final class LocalReplica {
   private final ProcessSupervisor supervisor;
   private final List<ControlledProcess> processes = new ArrayList<>();
   private final Histogram delayErrorMicros = Histograms.createEmpty();
-  private Impairments impairments = new Impairments(LinkConditions.UNIMPAIRED, 0, Set.of());
+  private Impairments impairments = new Impairments(LinkConditions.UNIMPAIRED, 0, 0, Set.of());
   private @Nullable ControlledProcess current;
   private @Nullable String failure;
   private int killCount = 1;

@@ -44,7 +44,17 @@ final class FaultActions {
     switch (action.effect()) {
       case Action.Kill(Action.Disk disk) -> killReplicas(replicas, disk, endSeconds);
       case Action.Pause _ -> suspendReplicas(replicas, endSeconds);
-      case Action.Slow(double cpuShare) -> slowReplicas(replicas, cpuShare, endSeconds);
+      case Action.Slow(double cpuShare) ->
+          pausePeriodically(
+              replicas, (1 - cpuShare) * SLOW_PERIOD_SECONDS, SLOW_PERIOD_SECONDS, endSeconds);
+      case Action.PeriodicPause(double pauseSeconds, double periodSeconds) ->
+          pausePeriodically(replicas, pauseSeconds, periodSeconds, endSeconds);
+      case Action.Restart _ -> {
+        for (LocalReplica replica : replicas) {
+          replica.shutDown();
+        }
+        startReplicasAt(replicas, endSeconds);
+      }
       case Action.Corrupt(StateCorruption corruption) -> {
         replicas.forEach(replica -> replica.corruptState(corruption).join());
         clock.sleepUntil(endSeconds);
@@ -62,7 +72,12 @@ final class FaultActions {
     for (LocalReplica replica : replicas) {
       replica.replaceDisk(disk);
     }
-    clock.sleepUntil(endSeconds);
+    startReplicasAt(replicas, endSeconds);
+  }
+
+  private void startReplicasAt(List<LocalReplica> replicas, double startSeconds)
+      throws IOException, InterruptedException {
+    clock.sleepUntil(startSeconds);
     for (LocalReplica replica : replicas) {
       replica.start();
     }
@@ -78,14 +93,15 @@ final class FaultActions {
     }
   }
 
-  private void slowReplicas(List<LocalReplica> replicas, double cpuShare, double endSeconds)
+  private void pausePeriodically(
+      List<LocalReplica> replicas, double pauseSeconds, double periodSeconds, double endSeconds)
       throws InterruptedException {
-    for (double start = clock.getSeconds(); start < endSeconds; start += SLOW_PERIOD_SECONDS) {
-      double periodEnd = Math.min(endSeconds, start + SLOW_PERIOD_SECONDS);
-      clock.sleepUntil(Math.min(periodEnd, start + cpuShare * SLOW_PERIOD_SECONDS));
-      if (clock.getSeconds() < periodEnd) {
-        suspendReplicas(replicas, periodEnd);
+    for (double start = clock.getSeconds(); start < endSeconds; start += periodSeconds) {
+      double pauseEnd = Math.min(endSeconds, start + pauseSeconds);
+      if (clock.getSeconds() < pauseEnd) {
+        suspendReplicas(replicas, pauseEnd);
       }
+      clock.sleepUntil(Math.min(endSeconds, start + periodSeconds));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.kestrel.testkit.runner;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.emulation.LinkConditions;
 import io.kestrel.testkit.emulation.LinkConditions.Route;
+import io.kestrel.testkit.emulation.SyncDelay;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.NetworkPlan;
@@ -69,6 +70,7 @@ final class ImpairmentPlanner {
     double megabitsPerSecond = 0;
     boolean isolated = false;
     long clockOffsetMillis = 0;
+    long syncDelayNanos = 0;
     Set<Action.Behavior> behaviors = EnumSet.noneOf(Action.Behavior.class);
     for (Action.Effect effect : state.getEffects(replica)) {
       switch (effect) {
@@ -78,7 +80,12 @@ final class ImpairmentPlanner {
         case Action.Clock(double offsetSeconds) ->
             clockOffsetMillis += Math.round(offsetSeconds * 1000);
         case Action.Lie(Action.Behavior behavior) -> behaviors.add(behavior);
+        case Action.SlowDisk(double syncMillis) ->
+            syncDelayNanos = Math.max(syncDelayNanos, Math.round(syncMillis * 1e6));
+        case Action.HungDisk _ -> syncDelayNanos = SyncDelay.HUNG_NANOS;
         case Action.Kill _,
+            Action.Restart _,
+            Action.PeriodicPause _,
             Action.Pause _,
             Action.Slow _,
             Action.Corrupt _,
@@ -88,7 +95,7 @@ final class ImpairmentPlanner {
     }
     LinkConditions links =
         new LinkConditions(planRoutes(replica, state), jitterNanos, megabitsPerSecond, isolated);
-    return new Impairments(links, clockOffsetMillis, behaviors);
+    return new Impairments(links, clockOffsetMillis, syncDelayNanos, behaviors);
   }
 
   List<Route> planRoutes(ReplicaPlan replica, NetworkState state) {

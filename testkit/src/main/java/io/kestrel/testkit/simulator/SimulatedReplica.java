@@ -13,6 +13,7 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.disk.SimulatedStorage;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class SimulatedReplica {
   private ServerHooks hooks = ServerHooks.NONE;
   private long clockOffsetMillis;
   private int diskDelayFactor = 1;
+  private boolean diskHung;
   private boolean diskFull;
   private boolean destroyed;
   private boolean corrupted;
@@ -144,6 +147,11 @@ public final class SimulatedReplica {
     diskDelayFactor = factor;
   }
 
+  /** While the disk is hung, no background write or sync completes. */
+  public void setDiskHung(boolean hung) {
+    diskHung = hung;
+  }
+
   public void setClockOffsetMillis(long offsetMillis) {
     clockOffsetMillis = offsetMillis;
     if (running != null) {
@@ -159,23 +167,33 @@ public final class SimulatedReplica {
 
   /** Lets the machine run for only 5 ms after each random pause, until it is cancelled. */
   public Cancellable starveCpu(Duration maxPause) {
+    return startPauses(
+        () -> simulation.getRandom().nextLong(maxPause.toNanos()), STARVED_RUN_NANOS);
+  }
+
+  /** Pauses the machine at the start of every {@code period}, until it is cancelled. */
+  public Cancellable pausePeriodically(Duration pause, Duration period) {
+    return startPauses(pause::toNanos, period.minus(pause).toNanos());
+  }
+
+  private Cancellable startPauses(LongSupplier pauseNanos, long runNanos) {
     AtomicBoolean cancelled = new AtomicBoolean();
-    repeatPause(maxPause, cancelled);
+    repeatPause(pauseNanos, runNanos, cancelled);
     return () -> {
       cancelled.set(true);
       setPaused(false);
     };
   }
 
-  private void repeatPause(Duration maxPause, AtomicBoolean cancelled) {
+  private void repeatPause(LongSupplier pauseNanos, long runNanos, AtomicBoolean cancelled) {
     EventQueue events = simulation.getEvents();
     if (!cancelled.get()) {
       setPaused(true);
       events.schedule(
-          simulation.getRandom().nextLong(maxPause.toNanos()),
+          pauseNanos.getAsLong(),
           () -> {
             setPaused(false);
-            events.schedule(STARVED_RUN_NANOS, () -> repeatPause(maxPause, cancelled));
+            events.schedule(runNanos, () -> repeatPause(pauseNanos, runNanos, cancelled));
           });
     }
   }
@@ -268,7 +286,8 @@ public final class SimulatedReplica {
                     disk,
                     task ->
                         process.schedule(
-                            random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor), task),
+                            random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor),
+                            () -> runDiskTask(process, task)),
                     task -> process.schedule(0, task),
                     FastSignatureScheme.INSTANCE,
                     random)));
@@ -316,6 +335,14 @@ public final class SimulatedReplica {
       replica.applyRepair(pendingRepair);
     }
     replica.start();
+  }
+
+  private void runDiskTask(SimulatedProcess process, Runnable task) {
+    if (diskHung) {
+      process.schedule(Scheduler.TICK_NANOS, () -> runDiskTask(process, task));
+    } else {
+      task.run();
+    }
   }
 
   private void checkLedger(ReplicaStorage storage) {

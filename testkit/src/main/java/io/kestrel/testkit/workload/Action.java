@@ -33,6 +33,18 @@ public sealed interface Action {
   /** SIGSTOP, then SIGCONT. */
   record Pause() implements Effect {}
 
+  /** SIGTERM, then a restart. */
+  record Restart() implements Effect {}
+
+  /** The process is stopped for the first {@code pauseSeconds} of every {@code periodSeconds}. */
+  record PeriodicPause(double pauseSeconds, double periodSeconds) implements Effect {}
+
+  /** Each {@code fsync} takes {@code syncMillis} longer. */
+  record SlowDisk(double syncMillis) implements Effect {}
+
+  /** No {@code fsync} returns. */
+  record HungDisk() implements Effect {}
+
   /** Loss of all links, including those of clients. */
   record Isolate() implements Effect {}
 

@@ -82,6 +82,13 @@ final class EventParser {
 
   private void defineFaults() {
     defineFault("pause", _ -> new Action.Pause());
+    defineFault("periodic_pause", EventParser::parsePeriodicPause, "pause_s", "period_s");
+    defineFault("restart", _ -> new Action.Restart());
+    defineFault("hung_disk", _ -> new Action.HungDisk());
+    defineFault(
+        "slow_disk",
+        table -> new Action.SlowDisk(table.getChild("sync_ms").getNumber(0.1, 60_000)),
+        "sync_ms");
     defineFault("isolate", _ -> new Action.Isolate());
     defineFault(
         "kill",
@@ -146,6 +153,12 @@ final class EventParser {
     boolean coversRegion = effect instanceof Action.Throttle && targetValue.isMissing();
     int count = table.getChild("count").getInt(1, maxCount, coversRegion ? OnReplicas.ALL : 1);
     return new OnReplicas(region, target, count, effect);
+  }
+
+  private static Effect parsePeriodicPause(TomlValue table) {
+    double periodSeconds = table.getChild("period_s").getNumber(0.1, MAX_SECONDS);
+    return new Action.PeriodicPause(
+        table.getChild("pause_s").getNumber(0.01, periodSeconds), periodSeconds);
   }
 
   private Action parseJoin(TomlValue table) {

@@ -35,6 +35,6 @@ class ReplicaAgentTest {
   }
 
   private static Impairments createImpairments(Set<Behavior> behaviors) {
-    return new Impairments(LinkConditions.UNIMPAIRED, 0, behaviors);
+    return new Impairments(LinkConditions.UNIMPAIRED, 0, 0, behaviors);
   }
 }

@@ -69,6 +69,31 @@ class BenchCommandTest {
   }
 
   @Test
+  void hungDisksCauseRefusalsAndGrayFailuresBreakNoPromise() throws IOException {
+    JsonNode report =
+        runWorkload(
+            writeWorkload(
+                """
+                warmup_s = 5
+                duration_s = 10
+                topology.replicas = { lagos = 4 }
+                population.banks = 4
+                traffic.rate = [[0, 100]]
+                events = [
+                  { at_s = 0, action = "hung_disk", region = "lagos", count = 4, duration_s = 5 },
+                  { at_s = 6, action = "slow_disk", region = "lagos", sync_ms = 100 },
+                  { at_s = 6, action = "periodic_pause", region = "lagos", pause_s = 0.3, period_s = 1 },
+                  { at_s = 8, action = "restart", region = "lagos", duration_s = 1 },
+                ]
+                """));
+
+    assertThat(report.get("events"))
+        .hasSize(4)
+        .allMatch(event -> event.get("completed_s").isNumber());
+    assertThat(report.at("/regions/lagos/refused").asLong()).isPositive();
+  }
+
+  @Test
   void rejectsAnInvalidWorkloadWithExitCode2() throws IOException {
     Path file = writeWorkload("traffic.rates = 5");
     CommandResult result = runCommand("bench", file, "--output-directory", directory);
