@@ -423,33 +423,7 @@ final class LedgerReads {
       ClientFrame.Builder call,
       Function<ServerFrame, ProvenEntries> getAnswer,
       Function<List<EntryReceipt>, T> check) {
-    return readWithBasis(
-        callContext, new ReadBasis(trustedState), route, head, call, getAnswer, check);
-  }
-
-  /** Reads a checkpoint that provably extends {@code prefix}. */
-  CompletableFuture<Verified<Checkpoint>> readExtension(CallContext callContext, TreeHead prefix) {
-    ClientFrame.Builder call =
-        ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance());
-    return readWithBasis(
-            callContext,
-            new ReadBasis(trustedState, prefix),
-            router::findReadSession,
-            null,
-            call,
-            ServerFrame::getEntries,
-            entries -> entries)
-        .thenApply(answer -> answer.withValue(answer.checkpoint()));
-  }
-
-  private <T> CompletableFuture<Verified<T>> readWithBasis(
-      CallContext callContext,
-      ReadBasis basis,
-      Supplier<@Nullable ClusterSession> route,
-      @Nullable Checkpoint head,
-      ClientFrame.Builder call,
-      Function<ServerFrame, ProvenEntries> getAnswer,
-      Function<List<EntryReceipt>, T> check) {
+    ReadBasis basis = new ReadBasis(trustedState);
     if (head != null) {
       callContext.setSpreadOffset(spreadReadCount++ / SPREAD_RUN_LENGTH);
     }
@@ -479,6 +453,23 @@ final class LedgerReads {
                     : basis.verifyEntries(session, answer);
             return entries.withValue(check.apply(entries.value()));
           }
+        });
+  }
+
+  /** Reads a checkpoint that provably extends {@code prefix}. */
+  CompletableFuture<Verified<Checkpoint>> readExtension(CallContext callContext, Checkpoint head, TreeHead prefix) {
+    if (prefix.size() > head.size()) {
+      return CompletableFuture.failedFuture(
+          new CallFailedException(ErrorCode.NOT_FOUND,
+              "the checkpoint of size=%d is not a prefix of the ledger, which has size=%d".formatted(prefix.size(), head.size())));
+    }
+    return repeatUntilPresent(
+        callContext,
+        () -> {
+          ClusterSession session = router.findReadSession();
+          return session == null
+              ? CompletableFuture.completedFuture(Optional.empty())
+              : new PrefixPoll(session, new ReadBasis(trustedState, prefix)).start(scheduler, callContext);
         });
   }
 

@@ -65,10 +65,10 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
 
   /**
    * Reads a checkpoint that provably extends {@code prefix}. If the ledger has no such prefix, the
-   * call misses its deadline.
+   * call fails with {@code NOT_FOUND}.
    */
   public final CompletableFuture<Verified<Checkpoint>> verifyPrefix(TreeHead prefix) {
-    return runRead((callContext, head) -> core.getReads().readExtension(callContext, prefix));
+    return runRead((callContext, head) -> core.getReads().readExtension(callContext, head, prefix));
   }
 
   /** Reads and verifies the proofs that lead from {@code trusted} to {@code lastEpoch}. */

@@ -298,9 +298,9 @@ class GatewayTest {
     assertThat(network.runAsBank(4, "receipt", "verify", genuine).output())
         .startsWith("Valid")
         .contains("lagos");
-    CommandResult result = network.runAsBank(4, "receipt", "verify", forged, "--timeout=5s");
+    CommandResult result = network.runAsBank(4, "receipt", "verify", forged);
     assertThat(result.errorOutput())
-        .contains("region=lagos, which is retired", "no live region confirmed");
+        .contains("region=lagos, which is retired", "is not a prefix");
     assertThat(result.exitCode()).isEqualTo(1);
   }
 
