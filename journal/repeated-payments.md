@@ -11,7 +11,13 @@ The IDs cannot change, or old files would be paid again, and a later run has onl
 | Exit code 1 whenever old and new rows mix | Fails every resumed run, and passes the mixed file on its second run. |
 | **A tag in the reference, with hashes of the details and of the file's IDs** | 30 bytes an entry. A wrong comparison gives a conflict, never a payment. |
 
-A `ledger_reference` is the bank's value, so it gets no tag, and two such rows that differ only in a note still count as one payment.
+A `ledger_reference` is the bank's value, so it gets no tag, and two such rows that differed only in a note counted as one payment. A claim for each row would
+double the feed of the banks that reconcile by reference. One claim for the file binds its IDs to the details instead, and an entry after the claim counts as the file's.
+That is wrong only if a file with another set of IDs pays the same ID, reference and amount after the claim and before this file's row.
+Where one side has no details, nothing can decide, and the exit code is 1.
+
+The first normalization dropped all punctuation, accented Latin letters, combining marks and undecodable bytes, and sorted the values. So 1/11 equalled 11/1, Müller equalled
+Möller, Thai January equalled March, all Windows-1251 words were equal, and debtor and creditor could be exchanged. Each gave `already_settled` with exit code 0.
 Dates in details are not normalized: treating 1/2 and 2/1 alike would hide a month's difference.
 
 ## Batch names
@@ -19,15 +25,27 @@ Dates in details are not normalized: treating 1/2 and 2/1 alike would hide a mon
 A row's ID depends on its content, so no look-up finds the earlier version of an edited row. Giving one row an ID from the name alone would
 have let version 0.1.0 pay that row again. The name is claimed by a separate transfer of amount 0 instead, which costs one commit per run.
 
-Batches of 0.1.0 have no claim. Their entries are recognized in the feed, by deriving the ID from the name and the entry. The whole feed is read
-only if some rows are recorded and others are not. Doing that for every new name would cost the bank's whole history each time, so there the search
-covers the last 100,000 positions. An older batch of 0.1.0 in which every row was edited is not found.
+Batches of 0.1.0 have no claim. Their entries are recognized in the feed, by deriving the ID from the name and the entry. A search of the last
+100,000 positions paid an older batch again if every row was edited. No position bounds the search, since a bank may keep running 0.1.0 on an upgraded network.
+So a new name reads the whole feed, unless the user passes `--skip-history`.
+
+Rows with one content are numbered in the file's order. Accepting an entry if any row had its details gave an inserted row the result of the paid one below it.
+Each row now takes the ID of the entry with its own details.
 
 ## Two spellings of one ID
 
 A UUID without hyphens was a name, with another ID. Rejecting it would have led users to add the hyphens, and so to pay again.
 Each spelling keeps its ID, and the other is looked up first, 1,024 IDs a call. The same covers a resend that adds a UETR.
-Two runs with different spellings that are in flight together can still both pay.
+That look-up missed a run in flight (3,000 of 3,000 rows were paid twice), and a resend that drops its UETR has nothing to look up.
+
+| option | result |
+| --- | --- |
+| Pay under the `TxId`, or under one spelling | Changes documented IDs, so version 0.1.0 pays the file again. |
+| Search the feed | Misses a run in flight, which is the case after an outage, and a resend with a new date. |
+| **One form claims the other's ID first** | Exact. A second entry and a second commit for each such payment. |
+
+The search remains for UETRs that 0.1.0 paid. Its entries do not hold the `TxId`, so a match of accounts, amount and `EndToEndId` stops the run.
+It does not find a resend that also has a later settlement date.
 
 ## Misread rows
 

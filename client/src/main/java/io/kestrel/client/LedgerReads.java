@@ -16,7 +16,6 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
-import io.kestrel.protocol.api.GetCheckpoint;
 import io.kestrel.protocol.api.GetEntries;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.ProvenEntries;
@@ -457,11 +456,14 @@ final class LedgerReads {
   }
 
   /** Reads a checkpoint that provably extends {@code prefix}. */
-  CompletableFuture<Verified<Checkpoint>> readExtension(CallContext callContext, Checkpoint head, TreeHead prefix) {
+  CompletableFuture<Verified<Checkpoint>> readExtension(
+      CallContext callContext, Checkpoint head, TreeHead prefix) {
     if (prefix.size() > head.size()) {
       return CompletableFuture.failedFuture(
-          new CallFailedException(ErrorCode.NOT_FOUND,
-              "the checkpoint of size=%d is not a prefix of the ledger, which has size=%d".formatted(prefix.size(), head.size())));
+          new CallFailedException(
+              ErrorCode.NOT_FOUND,
+              "the checkpoint of size=%d is not a prefix of the ledger, which has size=%d"
+                  .formatted(prefix.size(), head.size())));
     }
     return repeatUntilPresent(
         callContext,
@@ -469,7 +471,8 @@ final class LedgerReads {
           ClusterSession session = router.findReadSession();
           return session == null
               ? CompletableFuture.completedFuture(Optional.empty())
-              : new PrefixPoll(session, new ReadBasis(trustedState, prefix)).start(scheduler, callContext);
+              : new PrefixPoll(session, new ReadBasis(trustedState, prefix))
+                  .start(scheduler, callContext);
         });
   }
 

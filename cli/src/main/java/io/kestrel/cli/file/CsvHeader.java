@@ -132,10 +132,10 @@ record CsvHeader(
   }
 
   /** Returns the cells that are not part of the transfer. */
-  List<String> listDetails(List<String> cells) {
+  List<FileTag.Detail> listDetails(List<String> cells) {
     return IntStream.range(0, cells.size())
         .filter(index -> !indexes.containsValue(index))
-        .mapToObj(index -> stripSpace(cells.get(index)))
+        .mapToObj(index -> new FileTag.Detail(names.get(index), stripSpace(cells.get(index))))
         .toList();
   }
 

@@ -1,7 +1,6 @@
 package io.kestrel.cli.file;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.cli.file.CsvHeader.Column;
@@ -15,6 +14,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -129,8 +129,10 @@ final class CsvReader {
             .setInputStream(input)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
-    return new InputStreamReader(
-        bytes, bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : UTF_8);
+    return bytes.hasBOM() && !bytes.hasBOM(ByteOrderMark.UTF_8)
+        ? new InputStreamReader(bytes, Charset.forName(bytes.getBOMCharsetName()))
+        : new InputStreamReader(
+            bytes, new FallbackDecoder().onMalformedInput(CodingErrorAction.REPLACE));
   }
 
   private CsvHeader readHeader(Reader text) throws IOException {

@@ -55,7 +55,7 @@ final class CsvResultWriter implements ResultWriter {
         transfer.payeeAccount(),
         Amounts.format(transfer.amount(), transfer.currency()),
         transfer.currency(),
-        transfer.id(),
+        result.getTransferId(),
         receipt.map(TransferReceipt::getPosition).orElse(null),
         receipt.map(InstructionResult::getChainTime).orElse(null),
         result.receiptFileName());

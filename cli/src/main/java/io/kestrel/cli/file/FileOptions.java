@@ -50,6 +50,13 @@ public final class FileOptions {
       description = "The expected sum of all amounts, whatever their currency, such as 1362.45.")
   @Nullable BigDecimal controlTotal;
 
+  /** Saves the time of {@link HistorySearch}, and can pay twice (journal/repeated-payments.md). */
+  @Option(
+      names = "--skip-history",
+      description =
+          "State that version 0.1.0 paid no form of this file, so the bank's feed is not searched.")
+  boolean skipsHistory;
+
   @Option(
       names = "--dry-run",
       description = "Validate the file and print its totals, with no connection.")

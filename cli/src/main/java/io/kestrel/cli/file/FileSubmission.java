@@ -11,42 +11,48 @@ import io.kestrel.client.Verified;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.Checkpoint;
-import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a validated payment file against the ledger. */
 final class FileSubmission {
+  private static final String BATCH_CONFLICT =
+      "not sent: the --batch name has a row that this file lacks or that is still pending, so this"
+          + " row may be an edited copy";
+  private static final String DETAILS_CONFLICT =
+      "not sent: a file with the same IDs and other details was submitted; run that one again, and"
+          + " give new payments new IDs";
+
   private final BankClient bank;
   private final InstructionSpool spool;
   private final PaymentMatcher matcher;
   private final long initialLedgerSize;
-  private final boolean hasBatchConflict;
+
+  /** Set if another file holds a claim that this one needs. */
+  private final @Nullable String claimConflict;
 
   /** Set if the ledger is stale, and so cannot show which rows are new. */
   private final Outcome.@Nullable Refused staleRefusal;
 
   private final SubmissionWindow window;
-
-  /** The IDs of the instructions that the ledger has under their alias. */
-  private final TransferIdMap aliasedIds = new TransferIdMap();
+  private final RowSubmitter submitter;
 
   private int answeredCount;
   private boolean isLedgerUnreadable;
   private boolean hasStaleAbsence;
 
-  /** Reads what earlier runs have recorded, and claims the name of {@code batch}. Pays nothing. */
-  FileSubmission(BankClient bank, InstructionSpool spool, @Nullable NamedBatch batch)
+  /** Reads what earlier runs have recorded, and makes the file's claims. Pays nothing. */
+  FileSubmission(
+      BankClient bank, InstructionSpool spool, @Nullable NamedBatch batch, HistorySearch history)
       throws IOException, InterruptedException {
     this.bank = bank;
     this.spool = spool;
-    matcher = new PaymentMatcher(spool.getFileHash(), batch);
+    BankLedger ledger = new BankLedger(bank);
     try {
       Verified<Checkpoint> head = waitForCurrentHead(bank);
       initialLedgerSize = head.value().size();
@@ -55,10 +61,23 @@ final class FileSubmission {
               ? new Outcome.Refused(
                   ErrorCode.NO_QUORUM, "not sent, since " + Staleness.describeStaleAnswer(head))
               : null;
-      hasBatchConflict =
-          staleRefusal == null && batch != null && !new BatchClaim(bank, batch, spool).claimName();
+      boolean hasBatchConflict =
+          staleRefusal == null
+              && batch != null
+              && !new BatchClaim(ledger, history, batch, spool).claimName();
+      DetailsClaim claim =
+          staleRefusal == null && !hasBatchConflict
+              ? DetailsClaim.acquireClaim(ledger, spool)
+              : DetailsClaim.NONE;
+      claimConflict = hasBatchConflict ? BATCH_CONFLICT : claim.isHeld() ? null : DETAILS_CONFLICT;
+      matcher = new PaymentMatcher(spool.getFileHash(), claim);
+      submitter = new RowSubmitter(bank, matcher);
       if (staleRefusal == null) {
-        findRecordedAliases();
+        if (batch != null) {
+          new OccurrenceAssignment(batch, spool).assignIds(ledger);
+        }
+        submitter.findRecordedRows(ledger, spool);
+        history.requireNoDroppedUetr(ledger, spool);
       }
     } catch (CompletionException exception) {
       throw new CommandFailure(
@@ -66,8 +85,8 @@ final class FileSubmission {
           exception);
     }
     spool.startReading();
-    window = new SubmissionWindow(spool, this::submitInstruction, bank.getTimeout());
-    if (hasBatchConflict || staleRefusal != null) {
+    window = new SubmissionWindow(spool, submitter::submitRow, bank.getTimeout());
+    if (claimConflict != null || staleRefusal != null) {
       window.stopSending();
     }
   }
@@ -79,43 +98,6 @@ final class FileSubmission {
         () -> bank.getLedgerHead().join(), head -> head.freshness().isStale(), bank.getTimeout());
   }
 
-  private void findRecordedAliases() throws IOException {
-    spool.startReading();
-    while (spool.hasUnreadInstructions()) {
-      List<Instruction> page =
-          spool.readPage().stream().filter(row -> row.alias() != null).toList();
-      if (page.isEmpty()) {
-        continue;
-      }
-      List<UUID> ids = page.stream().map(row -> requireNonNull(row.alias()).id()).toList();
-      Map<UUID, TransferReceipt> receipts =
-          Staleness.requireCurrent(bank.findTransfers(ids).join());
-      for (int index = 0; index < page.size(); index++) {
-        Instruction instruction = page.get(index);
-        TransferReceipt receipt = receipts.get(ids.get(index));
-        // A TxId need not be unique beside a UETR, so another payment under it is no conflict.
-        if (receipt != null
-            && receipt.getResult() == ResultCode.OK
-            && (instruction.isCsvRow()
-                || matcher.matchReceipt(instruction, receipt)
-                    != PaymentMatcher.Match.OTHER_PAYMENT)) {
-          aliasedIds.putValue(instruction.transfer().id(), instruction.line());
-        }
-      }
-    }
-  }
-
-  private CompletableFuture<Outcome> submitInstruction(Instruction instruction) {
-    return bank.submit(selectTransfer(instruction));
-  }
-
-  /** An alias is selected only if it is recorded, so its submission just returns the receipt. */
-  private Transfer selectTransfer(Instruction instruction) {
-    return aliasedIds.getValue(instruction.transfer().id()) == TransferIdMap.ABSENT
-        ? matcher.createTransfer(instruction)
-        : requireNonNull(instruction.alias());
-  }
-
   /** Waits for the next results in the file's order. */
   List<InstructionResult> awaitNextResults() throws IOException, InterruptedException {
     List<SubmissionWindow.Answer> answers = new ArrayList<>();
@@ -124,12 +106,21 @@ final class FileSubmission {
       SubmissionWindow.Answer answer = window.awaitNextAnswer();
       answers.add(answer);
       answeredCount++;
-      if (answer.findReceipt() == null) {
-        unresolvedIds.add(selectTransfer(answer.instruction()).id());
+      UUID unresolvedId = findUnresolvedId(answer);
+      if (unresolvedId != null) {
+        unresolvedIds.add(unresolvedId);
       }
     }
     Map<UUID, TransferReceipt> earlierReceipts = findEarlierReceipts(unresolvedIds);
     return answers.stream().map(answer -> createResult(answer, earlierReceipts)).toList();
+  }
+
+  /** Returns the ID under which another run may have paid the row, if the answer does not tell. */
+  private @Nullable UUID findUnresolvedId(SubmissionWindow.Answer answer) {
+    TransferReceipt receipt = answer.findReceipt();
+    return receipt == null
+        ? submitter.selectTransfer(answer.instruction()).id()
+        : RowSubmitter.findClaimantId(receipt);
   }
 
   private Map<UUID, TransferReceipt> findEarlierReceipts(List<UUID> ids) {
@@ -150,12 +141,17 @@ final class FileSubmission {
       SubmissionWindow.Answer answer, Map<UUID, TransferReceipt> earlierReceipts) {
     Instruction instruction = answer.instruction();
     TransferReceipt receipt = answer.findReceipt();
+    UUID unresolvedId = findUnresolvedId(answer);
+    TransferReceipt earlier = unresolvedId == null ? null : earlierReceipts.get(unresolvedId);
     if (receipt == null) {
-      receipt = earlierReceipts.get(selectTransfer(instruction).id());
+      receipt = earlier;
+    } else if (earlier != null && earlier.getResult() == ResultCode.OK) {
+      instruction = instruction.withAlias(earlier.getTransfer().id());
+      receipt = earlier;
     }
     if (receipt == null) {
-      return hasBatchConflict && !hasLookupFailed()
-          ? InstructionResult.createBatchConflict(instruction)
+      return claimConflict != null && !hasLookupFailed()
+          ? InstructionResult.createClaimConflict(instruction, claimConflict)
           : InstructionResult.createPending(
               instruction, staleRefusal != null ? staleRefusal : answer.outcome());
     }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param fileHash of the set of the file's transfer IDs
  */
 record FileTag(long detailsHash, long fileHash) {
+  /** A value that stays off the ledger, with the name of its column or element. */
+  record Detail(String name, String value) {}
+
   static final long NO_DETAILS = 0;
 
   /** 48 bits suffice, since only the bank's own files can collide. */
@@ -30,18 +33,19 @@ record FileTag(long detailsHash, long fileHash) {
   private static final int HASH_DIGIT_COUNT = 12;
   private static final Pattern FORM = Pattern.compile("file:([0-9a-f]{12}):([0-9a-f]{12})");
 
-  /** Punctuation, space, and what a change between UTF-8 and a Western code page alters. */
-  private static final Pattern UNSTABLE_CHARACTERS =
-      Pattern.compile("[^\\p{L}\\p{Nd}]|[\\p{IsLatin}&&[^A-Za-z]]");
+  private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\h\\v]+");
+
+  /** A separator between digits counts, or 1/11 and 11/1 would be one date. */
+  private static final Pattern IGNORED_SEPARATOR = Pattern.compile("(?<!\\p{Nd}) | (?!\\p{Nd})");
 
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,40}([.,][0-9]{1,40})?");
 
-  /** Returns a hash of {@code values} that ignores their order, letter case and punctuation. */
-  static long hashDetails(UUID salt, List<String> values) {
+  /** Returns a hash of {@code details} that ignores their order, letter case and punctuation. */
+  static long hashDetails(UUID salt, List<Detail> details) {
     String text =
-        values.stream()
-            .map(FileTag::normalizeValue)
-            .filter(value -> !value.isEmpty())
+        details.stream()
+            .map(detail -> normalizeValue(detail.name()) + "=" + normalizeValue(detail.value()))
+            .filter(pair -> !pair.endsWith("="))
             .sorted()
             .collect(Collectors.joining(","));
     return text.isEmpty() ? NO_DETAILS : computeHash("details", salt + "," + text);
@@ -51,15 +55,18 @@ record FileTag(long detailsHash, long fileHash) {
     if (NUMBER.matcher(value).matches()) {
       return new BigDecimal(value.replace(',', '.')).stripTrailingZeros().toPlainString();
     }
-    return UNSTABLE_CHARACTERS
-        .matcher(Normalizer.normalize(value, Normalizer.Form.NFC))
-        .replaceAll("")
-        .toUpperCase(Locale.ROOT);
+    String words =
+        PUNCTUATION.matcher(Normalizer.normalize(value, Normalizer.Form.NFC)).replaceAll(" ");
+    return IGNORED_SEPARATOR.matcher(words).replaceAll("").toUpperCase(Locale.ROOT);
   }
 
   /** Adds {@code id} to the hash of a set of IDs, which starts at 0 and ignores their order. */
   static long addToFileHash(long fileHash, UUID id) {
-    return (fileHash + computeHash("member", id.toString())) & HASH_MASK;
+    return addHashes(fileHash, computeHash("member", id.toString()));
+  }
+
+  static long addHashes(long left, long right) {
+    return (left + right) & HASH_MASK;
   }
 
   private static long computeHash(String kind, String text) {

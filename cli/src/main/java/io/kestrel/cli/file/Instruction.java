@@ -1,10 +1,12 @@
 package io.kestrel.cli.file;
 
+import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,38 @@ record Instruction(
 
   boolean isCsvRow() {
     return identifiers.size() != PACS_IDENTIFIER_COUNT;
+  }
+
+  boolean lacksUetr() {
+    return !isCsvRow() && identifiers.getLast().isEmpty();
+  }
+
+  /** Of a payment's two forms, exactly one claims the other's ID; see {@link RowSubmitter}. */
+  boolean claimsAlias() {
+    return alias != null && !(isCsvRow() && TransferIdConverter.isUuid(identifiers.getFirst()));
+  }
+
+  Instruction withId(UUID id) {
+    return new Instruction(
+        line, TransferIds.replaceId(transfer, id), identifiers, detailsHash, earliestMillis, alias);
+  }
+
+  Instruction withAlias(UUID id) {
+    byte[] reference =
+        isCsvRow() ? transfer.reference() : TransferIds.deriveReference(id, identifiers.get(1));
+    return new Instruction(
+        line,
+        transfer,
+        identifiers,
+        detailsHash,
+        earliestMillis,
+        new Transfer(
+            id,
+            transfer.payerAccount(),
+            transfer.payeeAccount(),
+            transfer.amount(),
+            transfer.currency(),
+            reference));
   }
 
   /** Returns false for a row with a {@code ledger_reference}, which is recorded unchanged. */

@@ -6,6 +6,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +48,17 @@ record InstructionResult(
       PaymentMatcher.Match match,
       boolean isEarlier) {
     if (match == PaymentMatcher.Match.OTHER_PAYMENT) {
+      UUID claimantId = RowSubmitter.findClaimantId(receipt);
       return new InstructionResult(
           instruction,
           Status.CONFLICT,
           receipt,
           match,
           "",
-          "the ID is recorded with other content at position %d, on %s"
-              .formatted(receipt.getPosition(), getChainTime(receipt)));
+          claimantId != null
+              ? "the ID belongs to the payment with the transfer ID " + claimantId
+              : "the ID is recorded with other content at position %d, on %s"
+                  .formatted(receipt.getPosition(), getChainTime(receipt)));
     }
     if (receipt.getResult() != ResultCode.OK) {
       return new InstructionResult(
@@ -63,7 +67,12 @@ record InstructionResult(
     if (!isEarlier) {
       return new InstructionResult(instruction, Status.SETTLED, receipt, match, "", "");
     }
-    String source = match == PaymentMatcher.Match.OTHER_FILE ? "another file" : "an earlier run";
+    String source =
+        switch (match) {
+          case OTHER_FILE -> "another file";
+          case UNVERIFIED -> "a file whose details cannot be compared; it may be another payment";
+          default -> "an earlier run";
+        };
     return new InstructionResult(
         instruction,
         Status.ALREADY_SETTLED,
@@ -73,15 +82,8 @@ record InstructionResult(
         "paid on " + getChainTime(receipt) + " by " + source);
   }
 
-  static InstructionResult createBatchConflict(Instruction instruction) {
-    return new InstructionResult(
-        instruction,
-        Status.CONFLICT,
-        null,
-        null,
-        "",
-        "not sent: the --batch name has a row that this file lacks or that is still pending, so"
-            + " this row may be an edited copy");
+  static InstructionResult createClaimConflict(Instruction instruction, String detail) {
+    return new InstructionResult(instruction, Status.CONFLICT, null, null, "", detail);
   }
 
   /** {@code outcome} is null if the instruction was not sent. */
@@ -104,6 +106,11 @@ record InstructionResult(
   /** Returns the receipt if it is that of the instruction's own transfer. */
   Optional<TransferReceipt> findOwnReceipt() {
     return status == Status.CONFLICT ? Optional.empty() : Optional.ofNullable(receipt);
+  }
+
+  /** Returns the ID under which the payment is recorded, which may be the instruction's alias. */
+  UUID getTransferId() {
+    return findOwnReceipt().map(TransferReceipt::getTransfer).orElse(instruction.transfer()).id();
   }
 
   static Instant getChainTime(TransferReceipt receipt) {

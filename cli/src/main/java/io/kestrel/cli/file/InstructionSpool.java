@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +51,12 @@ final class InstructionSpool implements Closeable {
   private final List<String> errors = new ArrayList<>();
   private final TransferIdMap linesByAlias = new TransferIdMap();
   private final SortedMap<String, BigDecimal> totals = new TreeMap<>();
+  private @Nullable Function<Instruction, UUID> idReplacement;
   private int instructionCount;
   private int readCount;
   private long fileHash;
+  private boolean hasReferencedRow;
+  private long referencedDetailsHash;
 
   InstructionSpool() throws IOException {}
 
@@ -90,6 +95,10 @@ final class InstructionSpool implements Closeable {
     validateTransfer(instruction.line(), transfer, instruction.alias());
     encoder.reset().write(instruction);
     fileHash = FileTag.addToFileHash(fileHash, transfer.id());
+    if (!instruction.acceptsTag()) {
+      hasReferencedRow = true;
+      referencedDetailsHash = FileTag.addHashes(referencedDetailsHash, instruction.detailsHash());
+    }
     totals.merge(
         transfer.currency(),
         BigDecimal.valueOf(transfer.amount(), Amounts.getDecimalCount(transfer.currency())),
@@ -142,6 +151,15 @@ final class InstructionSpool implements Closeable {
     return fileHash;
   }
 
+  /** Returns one tag for all rows with a {@code ledger_reference}, or null if there are none. */
+  @Nullable FileTag findTagOfReferencedRows() {
+    return hasReferencedRow ? new FileTag(referencedDetailsHash, fileHash) : null;
+  }
+
+  boolean hasId(UUID id) {
+    return linesById.getValue(id) != TransferIdMap.ABSENT;
+  }
+
   /** Returns the sum of the amounts in each currency. */
   SortedMap<String, BigDecimal> getTotals() {
     return totals;
@@ -179,9 +197,16 @@ final class InstructionSpool implements Closeable {
     return page;
   }
 
+  /** Gives each instruction that is read from now on the ID that {@code replacement} returns. */
+  void replaceIds(Function<Instruction, UUID> replacement) {
+    idReplacement = replacement;
+  }
+
   Instruction readInstruction() throws IOException {
     readCount++;
-    return ByteReader.decode(input.readNBytes(input.readUnsignedShort()), Instruction::decode);
+    Instruction row =
+        ByteReader.decode(input.readNBytes(input.readUnsignedShort()), Instruction::decode);
+    return idReplacement == null ? row : row.withId(idReplacement.apply(row));
   }
 
   @Override

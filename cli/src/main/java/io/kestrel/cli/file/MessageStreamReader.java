@@ -48,7 +48,7 @@ final class MessageStreamReader extends StreamReaderDelegate {
   private final List<String> path = new ArrayList<>();
   private final Set<List<String>> seenPaths = new HashSet<>();
   private final StringBuilder elementText = new StringBuilder();
-  private final List<String> details = new ArrayList<>();
+  private final List<FileTag.Detail> details = new ArrayList<>();
 
   MessageStreamReader(InputStream input, String namespace) throws XMLStreamException {
     super(createFactory().createXMLStreamReader(input));
@@ -70,8 +70,8 @@ final class MessageStreamReader extends StreamReaderDelegate {
     path.add(getLocalName());
   }
 
-  /** Returns the last record's parties and remittance data, each value after its subtree's name. */
-  List<String> getDetails() {
+  /** Returns the last record's parties and remittance data. */
+  List<FileTag.Detail> getDetails() {
     return details;
   }
 
@@ -103,7 +103,7 @@ final class MessageStreamReader extends StreamReaderDelegate {
       if (path.size() > 1
           && DETAIL_SUBTREES.contains(path.get(1))
           && !elementText.toString().isBlank()) {
-        details.add(path.get(1) + elementText);
+        details.add(new FileTag.Detail(path.get(1), elementText.toString().strip()));
       }
       elementText.setLength(0);
       path.removeLast();

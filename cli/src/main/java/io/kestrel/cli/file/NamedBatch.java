@@ -14,8 +14,6 @@ final class NamedBatch {
   /** How many rows had the content of the row with each first ID. */
   private final TransferIdMap occurrenceCounts = new TransferIdMap();
 
-  private final TransferIdMap detailsHashes = new TransferIdMap();
-
   NamedBatch(String name) {
     this.name = name;
   }
@@ -25,7 +23,7 @@ final class NamedBatch {
   }
 
   /** Numbers identical rows, so each is paid once and their order in the file does not matter. */
-  Instruction addRow(int line, Transfer content, List<String> details) {
+  Instruction addRow(int line, Transfer content, List<FileTag.Detail> details) {
     if (Math.max(content.amount(), Math.max(content.payerAccount(), content.payeeAccount()))
         >= SPREADSHEET_NUMBER_LIMIT) {
       throw new IllegalArgumentException(
@@ -33,21 +31,15 @@ final class NamedBatch {
               .formatted(TransferIds.MAX_SPREADSHEET_DIGITS));
     }
     UUID firstId = TransferIds.deriveFromBatch(name, content, 1);
-    int occurrence = occurrenceCounts.getValue(firstId) + 1;
-    occurrenceCounts.putValue(firstId, occurrence);
+    int occurrence = occurrenceCounts.incrementValue(firstId);
     long detailsHash = FileTag.hashDetails(firstId, details);
-    detailsHashes.putValue(new UUID(0, detailsHash), line);
     UUID id = occurrence == 1 ? firstId : TransferIds.deriveFromBatch(name, content, occurrence);
     return new Instruction(
         line, TransferIds.replaceId(content, id), List.of(""), detailsHash, 0, null);
   }
 
-  /**
-   * Returns whether any row has {@code detailsHash}, which is salted with the row's content.
-   * Sorting the file exchanges the IDs of rows that differ only in their details.
-   */
-  boolean hasDetails(long detailsHash) {
-    return detailsHashes.getValue(new UUID(0, detailsHash)) != TransferIdMap.ABSENT;
+  UUID deriveId(Instruction row, int occurrence) {
+    return TransferIds.deriveFromBatch(name, row.transfer(), occurrence);
   }
 
   /** Returns whether {@code recorded} is a row of this batch name that the file lacks. */

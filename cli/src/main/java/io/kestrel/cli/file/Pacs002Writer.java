@@ -64,7 +64,7 @@ final class Pacs002Writer implements ResultWriter {
     List<String> identifiers = result.instruction().identifiers();
     PaymentTransaction110 status =
         new PaymentTransaction110()
-            .setStsId(formatIdentifier(result.instruction().transfer().id()))
+            .setStsId(formatIdentifier(result.getTransferId()))
             .setOrgnlInstrId(omitIfEmpty(identifiers.get(0)))
             .setOrgnlEndToEndId(identifiers.get(1))
             .setOrgnlTxId(omitIfEmpty(identifiers.get(2)))

@@ -39,8 +39,6 @@ final class Pacs008Reader {
   private static final String NAMESPACE = NAMESPACE_PREFIX + MESSAGE_NAME;
   private static final int MAX_IDENTIFIER_LENGTH = 35;
   private static final ZoneOffset EARLIEST_TIME_ZONE = ZoneOffset.ofHours(14);
-  private static final int UETR_VERSION = 4;
-  private static final int UETR_VARIANT = 2;
 
   /** With COVE and INGA the money moves outside the receiver of the message. */
   private static final Set<SettlementMethod1Code> SETTLEMENT_METHODS =
@@ -139,7 +137,9 @@ final class Pacs008Reader {
   }
 
   private Instruction parseTransaction(
-      GroupHeader93 header, CreditTransferTransaction39 transaction, List<String> partyDetails) {
+      GroupHeader93 header,
+      CreditTransferTransaction39 transaction,
+      List<FileTag.Detail> partyDetails) {
     PaymentIdentification7 identification =
         requireNonNullElse(transaction.getPmtId(), new PaymentIdentification7());
     String instructionId = parseIdentifier("PmtId/InstrId", identification.getInstrId(), false);
@@ -152,7 +152,7 @@ final class Pacs008Reader {
     }
     UUID id =
         uetr.isEmpty() ? TransferIds.deriveFromTransactionId(transactionId) : UUID.fromString(uetr);
-    if (!uetr.isEmpty() && (id.version() != UETR_VERSION || id.variant() != UETR_VARIANT)) {
+    if (!uetr.isEmpty() && !TransferIds.isUetr(id)) {
       throw FieldParser.createError(
           "PmtId/UETR",
           uetr,
@@ -179,23 +179,17 @@ final class Pacs008Reader {
             TransferIds.deriveReference(id, endToEndId));
     // The salt is the same with and without the UETR.
     UUID salt = transactionId.isEmpty() ? id : TransferIds.deriveFromTransactionId(transactionId);
-    List<String> details = new ArrayList<>(partyDetails);
-    details.add(Objects.toString(date, ""));
-    return new Instruction(
-        line,
-        transfer,
-        List.of(instructionId, endToEndId, transactionId, uetr.toLowerCase(Locale.ROOT)),
-        FileTag.hashDetails(salt, details),
-        date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli(),
-        salt.equals(id)
-            ? null
-            : new Transfer(
-                salt,
-                transfer.payerAccount(),
-                transfer.payeeAccount(),
-                transfer.amount(),
-                currency,
-                TransferIds.deriveReference(salt, endToEndId)));
+    List<FileTag.Detail> details = new ArrayList<>(partyDetails);
+    details.add(new FileTag.Detail("IntrBkSttlmDt", Objects.toString(date, "")));
+    Instruction instruction =
+        new Instruction(
+            line,
+            transfer,
+            List.of(instructionId, endToEndId, transactionId, uetr.toLowerCase(Locale.ROOT)),
+            FileTag.hashDetails(salt, details),
+            date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli(),
+            null);
+    return salt.equals(id) ? instruction : instruction.withAlias(salt);
   }
 
   private static void validateSettlementMethod(GroupHeader93 header) {

@@ -132,7 +132,9 @@ public final class PaymentFile implements Closeable {
         options.receiptDirectory == null
             ? null
             : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
-    FileSubmission submission = new FileSubmission(bank, spool, batch);
+    FileSubmission submission =
+        new FileSubmission(
+            bank, spool, batch, new HistorySearch(bank, output, options.skipsHistory));
     SubmissionSummary summary = new SubmissionSummary(submission.getInitialLedgerSize());
     // The result file appears whole or not at all, so a crash cannot leave one that looks complete.
     Path partialFile = Path.of(resultFile + ".partial");

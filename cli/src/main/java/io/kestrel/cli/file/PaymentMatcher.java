@@ -2,7 +2,6 @@ package io.kestrel.cli.file;
 
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
-import org.jspecify.annotations.Nullable;
 
 /** Tags a file's transfers, and decides whether a recorded transfer is one of its payments. */
 final class PaymentMatcher {
@@ -13,16 +12,18 @@ final class PaymentMatcher {
     SAME_FILE,
     /** The same payment as far as the ledger shows, from a file with other IDs. */
     OTHER_FILE,
-    /** The same transfer, with no {@link FileTag} to compare. */
-    UNTAGGED
+    /** The same transfer from an unknown file, and the instruction has no details. */
+    UNTAGGED,
+    /** The same transfer, but only one side has details, so it may be another payment. */
+    UNVERIFIED
   }
 
   private final long fileHash;
-  private final @Nullable NamedBatch batch;
+  private final DetailsClaim claim;
 
-  PaymentMatcher(long fileHash, @Nullable NamedBatch batch) {
+  PaymentMatcher(long fileHash, DetailsClaim claim) {
     this.fileHash = fileHash;
-    this.batch = batch;
+    this.claim = claim;
   }
 
   Transfer createTransfer(Instruction instruction) {
@@ -37,21 +38,28 @@ final class PaymentMatcher {
     Transfer expected =
         alias != null && alias.id().equals(recorded.id()) ? alias : instruction.transfer();
     if (recorded.equals(expected)) {
-      return InstructionResult.getChainTime(receipt).toEpochMilli() < instruction.earliestMillis()
-          ? Match.OTHER_PAYMENT
-          : Match.UNTAGGED;
+      return matchUntagged(instruction, receipt);
     }
     FileTag tag = FileTag.findTag(recorded, expected);
-    if (tag == null || !matchesDetails(instruction, tag.detailsHash())) {
+    if (tag == null) {
       return Match.OTHER_PAYMENT;
     }
-    return tag.fileHash() == fileHash ? Match.SAME_FILE : Match.OTHER_FILE;
+    if (tag.detailsHash() == instruction.detailsHash()) {
+      return tag.fileHash() == fileHash ? Match.SAME_FILE : Match.OTHER_FILE;
+    }
+    return tag.detailsHash() == FileTag.NO_DETAILS
+            || instruction.detailsHash() == FileTag.NO_DETAILS
+        ? Match.UNVERIFIED
+        : Match.OTHER_PAYMENT;
   }
 
-  private boolean matchesDetails(Instruction instruction, long recordedHash) {
-    return recordedHash == instruction.detailsHash()
-        || recordedHash == FileTag.NO_DETAILS
-        || instruction.detailsHash() == FileTag.NO_DETAILS
-        || (batch != null && batch.hasDetails(recordedHash));
+  private Match matchUntagged(Instruction instruction, TransferReceipt receipt) {
+    if (InstructionResult.getChainTime(receipt).toEpochMilli() < instruction.earliestMillis()) {
+      return Match.OTHER_PAYMENT;
+    }
+    if (!instruction.acceptsTag() && receipt.getPosition() > claim.position()) {
+      return claim.isHeld() ? Match.SAME_FILE : Match.OTHER_PAYMENT;
+    }
+    return instruction.detailsHash() == FileTag.NO_DETAILS ? Match.UNTAGGED : Match.UNVERIFIED;
   }
 }

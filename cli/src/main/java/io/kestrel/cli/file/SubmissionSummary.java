@@ -10,7 +10,8 @@ final class SubmissionSummary {
    * The JSON form.
    *
    * @param settledCount includes {@code alreadySettledCount}
-   * @param isMixed whether some rows were paid by another file, whose IDs this one may have reused
+   * @param isMixed whether some rows may have been paid by another file, whose IDs this one may
+   *     have reused
    * @param earlierCount the settled and failed transfers that were recorded before this run
    */
   record Counts(
@@ -33,11 +34,7 @@ final class SubmissionSummary {
   private boolean hasRowOfThisFile;
   private boolean hasRowOfOtherFile;
 
-  /** An earlier payment lacks the tag that this file would have given it. */
-  private boolean hasRowWithMissingTag;
-
-  /** An earlier payment has a {@code ledger_reference}, so its file is unknown. */
-  private boolean hasUntaggableRow;
+  private boolean hasRowOfUnknownFile;
 
   SubmissionSummary(long initialLedgerSize) {
     this.initialLedgerSize = initialLedgerSize;
@@ -55,10 +52,10 @@ final class SubmissionSummary {
     }
     hasRowOfThisFile |= result.match() == PaymentMatcher.Match.SAME_FILE;
     if (result.status() == InstructionResult.Status.ALREADY_SETTLED) {
-      boolean isUntagged = result.match() == PaymentMatcher.Match.UNTAGGED;
-      hasRowOfOtherFile |= result.match() == PaymentMatcher.Match.OTHER_FILE;
-      hasRowWithMissingTag |= isUntagged && result.instruction().acceptsTag();
-      hasUntaggableRow |= isUntagged && !result.instruction().acceptsTag();
+      hasRowOfOtherFile |=
+          result.match() == PaymentMatcher.Match.OTHER_FILE
+              || result.match() == PaymentMatcher.Match.UNVERIFIED;
+      hasRowOfUnknownFile |= result.match() == PaymentMatcher.Match.UNTAGGED;
     }
   }
 
@@ -68,10 +65,7 @@ final class SubmissionSummary {
   }
 
   private boolean isMixed() {
-    boolean hasNewRow = getCount(InstructionResult.Status.SETTLED) > 0;
-    return hasRowOfOtherFile
-        || (hasRowWithMissingTag && (hasNewRow || hasRowOfThisFile))
-        || (hasUntaggableRow && hasNewRow);
+    return hasRowOfOtherFile || (hasRowOfUnknownFile && hasRowOfThisFile);
   }
 
   private int getPaidCount() {

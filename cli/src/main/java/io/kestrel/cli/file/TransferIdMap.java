@@ -28,6 +28,11 @@ final class TransferIdMap {
     return previousValue;
   }
 
+  /** Adds 1 to the value of {@code id}, and returns the sum. */
+  int incrementValue(UUID id) {
+    return putValue(id, getValue(id) + 1) + 1;
+  }
+
   private int storeEntry(long highBits, long lowBits, int value) {
     int slot = findSlot(highBits, lowBits);
     int previousValue = values[slot];

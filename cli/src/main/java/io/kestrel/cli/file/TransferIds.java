@@ -22,8 +22,11 @@ final class TransferIds {
   /** Spreadsheets round numbers to this many digits. */
   static final int MAX_SPREADSHEET_DIGITS = 15;
 
+  static final int REFERENCE_HASH_BYTES = 16;
+
   private static final int VERSION = 1;
-  private static final int REFERENCE_HASH_BYTES = 16;
+  private static final int UETR_VERSION = 4;
+  private static final int UETR_VARIANT = 2;
   private static final Pattern NUMBER =
       Pattern.compile("0*([0-9]{1," + MAX_SPREADSHEET_DIGITS + "})");
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9._/-]{0,63}");
@@ -112,6 +115,10 @@ final class TransferIds {
         transfer.amount(),
         transfer.currency(),
         transfer.reference());
+  }
+
+  static boolean isUetr(UUID id) {
+    return id.version() == UETR_VERSION && id.variant() == UETR_VARIANT;
   }
 
   static UUID deriveFromTransactionId(String transactionId) {

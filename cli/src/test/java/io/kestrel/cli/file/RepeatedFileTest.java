@@ -1,5 +1,6 @@
 package io.kestrel.cli.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
@@ -15,14 +16,19 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.monitoring.Json;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,7 +44,7 @@ class RepeatedFileTest {
   /** Files that version 0.1.0 paid, with the transfers that it recorded for them. */
   private static final Path RELEASED_DIRECTORY = Path.of("src/test/payment-files/0.1.0");
 
-  private static final int BANK_COUNT = 12;
+  private static final int BANK_COUNT = 20;
   private static final long PAYEE_ACCOUNT = 100 * BANK_COUNT;
   private static final String HEADER = "id,from,to,amount,currency,note\n";
   private static final String BATCH_HEADER = "from,to,amount,currency,name\n";
@@ -82,15 +88,16 @@ class RepeatedFileTest {
     String batch = Files.readString(RELEASED_DIRECTORY.resolve("batch.csv"));
     String message = Files.readString(RELEASED_DIRECTORY.resolve("message.xml"));
 
-    assertThat(submitFile(ids)).isEqualTo("0" + " already_settled".repeat(4));
+    assertThat(submitFile(ids)).isEqualTo("1" + " already_settled".repeat(4));
     assertThat(submitFile(ids.replace("ac9e6679742540de944b", "ac9e6679-7425-40de-944b-")))
-        .isEqualTo("0" + " already_settled".repeat(4));
-    assertThat(submitFile(batch, BATCH)).isEqualTo("0" + " already_settled".repeat(3));
+        .isEqualTo("1" + " already_settled".repeat(4));
+    assertThat(submitFile(batch, BATCH)).isEqualTo("1" + " already_settled".repeat(3));
+    assertThat(submitFile(HEADER + "PAY-0001,1,3,1.00,EUR,\n")).isEqualTo("0 already_settled");
     assertThat(submitFile(batch.replace("6.00", "6.50"), BATCH))
         .isEqualTo("1 already_settled already_settled conflict");
     assertThat(submitFile(batch.replace(".00", ".50"), BATCH))
         .isEqualTo("1" + " conflict".repeat(3));
-    assertThat(submitFile(message)).isEqualTo("0" + " ACSC already_settled".repeat(2));
+    assertThat(submitFile(message)).isEqualTo("1" + " ACSC already_settled".repeat(2));
     assertThat(network.runAsBank(bankId, "account", "balance", 1).output()).contains("-288.50");
 
     TransferReceipt untagged = receipts.getLast();
@@ -102,7 +109,7 @@ class RepeatedFileTest {
             0,
             InstructionResult.getChainTime(untagged).toEpochMilli() + 1,
             null);
-    assertThat(new PaymentMatcher(0, null).matchReceipt(dueLater, untagged))
+    assertThat(new PaymentMatcher(0, DetailsClaim.NONE).matchReceipt(dueLater, untagged))
         .isEqualTo(PaymentMatcher.Match.OTHER_PAYMENT);
 
     String extended = batch + "1,3,7.00,EUR,Mei Tan\n";
@@ -116,7 +123,9 @@ class RepeatedFileTest {
     String january = HEADER + "1,FROM,TO,7.00,EUR,Müller January\n";
     assertThat(submitFile(january)).isEqualTo("0 settled");
     assertThat(
-            submitFile("note;id;from;to;amount;currency\r\nM\uFFFDLLER  january;01;FROM;TO;7;eur"))
+            submitFile(
+                Charset.forName("windows-1252"),
+                "note;id;from;to;amount;currency\r\nMÜLLER  january;01;FROM;TO;7;eur"))
         .isEqualTo("0 already_settled");
     assertThat(submitFile(january.replace("January", "February"))).isEqualTo("1 conflict");
     assertThat(submitFile(HEADER + "2,FROM,TO,7.00,EUR,一月\n")).isEqualTo("0 settled");
@@ -182,11 +191,113 @@ class RepeatedFileTest {
     assertThat(submitFile(message.replace("João Araújo", "Mei Tan")))
         .isEqualTo("1 ACSC already_settled RJCT");
     assertThat(submitFile(message.replace("Dt>2025", "Dt>2024"))).isEqualTo("1 RJCT RJCT");
-    String withUetr = message.replace("</TxId>", "</TxId><UETR>" + UUID.randomUUID() + "</UETR>");
+    String withUetr = addUetr(message);
     assertThat(submitFile(withUetr)).isEqualTo("1" + " ACSC already_settled".repeat(2));
     assertBalance("-262.50");
     assertThat(submitFile(withUetr.replace("João Araújo", "Mei Tan")))
-        .isEqualTo("1 ACSC already_settled ACSC");
+        .isEqualTo("1 ACSC already_settled RJCT");
+    assertThat(submitFile(withUetr.replace("Dt>2025", "Dt>2024"))).isEqualTo("1 RJCT RJCT");
+    assertBalance("-262.50");
+  }
+
+  @Test
+  void paysResendWithoutItsUetrOnce() throws IOException {
+    String message = readMessage();
+    assertThat(submitFile(addUetr(message))).isEqualTo("0 ACSC ACSC");
+    assertThat(submitFile(message)).isEqualTo("1" + " ACSC already_settled".repeat(2));
+    assertThat(submitFile(message.replace("Dt>2025", "Dt>2024"))).isEqualTo("1 RJCT RJCT");
+    assertBalance("-262.50");
+    // Two UETRs are two payments, whatever their TxId.
+    assertThat(submitFile(addUetr(message))).isEqualTo("1 ACSC already_settled ACSC");
+  }
+
+  @Test
+  void stopsAtResendWithoutTheUetrThatTheReleasedVersionPaid() throws IOException {
+    UUID uetr = UUID.randomUUID();
+    submitTransfers(
+        List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, "NOTPROVIDED"))));
+    assertThat(submitFile(readMessage())).isEqualTo("1");
+    assertBalance("-12.50");
+    assertThat(submitFile(readMessage(), "--skip-history")).isEqualTo("0 ACSC ACSC");
+    assertThat(submitFile(readMessage())).isEqualTo("0" + " ACSC already_settled".repeat(2));
+  }
+
+  @Test
+  void findsOldBatchOfTheReleasedVersionWithEveryRowEdited() throws IOException {
+    Transfer row = createTransfer(new UUID(0, 0), 5_00, new byte[0]);
+    submitTransfers(
+        List.of(TransferIds.replaceId(row, TransferIds.deriveFromBatch("old", row, 1))));
+    submitTransfers(
+        IntStream.range(0, 100_001)
+            .mapToObj(index -> createTransfer(new UUID(1, index), 0, new byte[0]))
+            .toList());
+    assertThat(submitFile(BATCH_HEADER + "FROM,TO,5.50,EUR,Anna\n", "--batch=old"))
+        .isEqualTo("1 conflict");
+  }
+
+  @Test
+  void paysConcurrentSpellingsOfUuidOnce() throws Exception {
+    String file =
+        HEADER
+            + IntStream.range(0, 3000)
+                .mapToObj(index -> new UUID(-1, index) + ",FROM,TO,0.01,EUR,rent\n")
+                .collect(Collectors.joining());
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<String> other = executor.submit(() -> submitFile(file.replace("-", "")));
+      submitFile(file);
+      other.get();
+    }
+    assertBalance("-30.00");
+  }
+
+  @Test
+  void comparesDetailsOfRowsWithLedgerReference() throws IOException {
+    String january =
+        HEADER.replace("note", "ledger_reference,note") + "1,FROM,TO,7.00,EUR,RENT,January\n";
+    String february = january.replace("January", "February");
+    assertThat(submitFile(january)).isEqualTo("0 settled");
+    assertThat(submitFile(february)).isEqualTo("1 conflict");
+    assertThat(submitFile(january)).isEqualTo("0 already_settled");
+    String extended = february + "2,FROM,TO,1.00,EUR,FEE,\n";
+    assertThat(submitFile(extended)).isEqualTo("1 already_settled settled");
+    assertThat(submitFile(extended)).isEqualTo("1 already_settled already_settled");
+    assertBalance("-8.00");
+  }
+
+  @Test
+  void neverPassesRowWhoseDetailsCannotBeCompared() throws IOException {
+    assertThat(submitFile(HEADER + "1,FROM,TO,7.00,EUR,\n")).isEqualTo("0 settled");
+    assertThat(submitFile(HEADER + "1,FROM,TO,7.00,EUR,February\n")).isEqualTo("1 already_settled");
+  }
+
+  @Test
+  void matchesEachEntryOfBatchWithOneRow() throws IOException {
+    String anna = "FROM,TO,5.00,EUR,Anna\n";
+    assertThat(submitFile(BATCH_HEADER + anna + anna, BATCH)).isEqualTo("0 settled settled");
+    assertThat(submitFile(BATCH_HEADER + anna + anna.replace("Anna", "Mei"), BATCH))
+        .isEqualTo("1 already_settled conflict");
+    assertThat(submitFile(BATCH_HEADER + anna.replace("Anna", "Mei") + anna, BATCH))
+        .isEqualTo("1 conflict already_settled");
+    String extended = BATCH_HEADER + anna.replace("Anna", "Mei") + anna + anna;
+    assertThat(submitFile(extended, BATCH)).isEqualTo("1 settled already_settled already_settled");
+    assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " already_settled".repeat(3));
+    assertBalance("-15.00");
+  }
+
+  @Test
+  void distinguishesSimilarDetails() throws IOException {
+    String file =
+        HEADER.replace("note", "debtor,creditor")
+            + IntStream.range(0, 4)
+                .mapToObj(index -> index + ",FROM,TO,7.00,EUR,%s\n")
+                .collect(Collectors.joining());
+    assertThat(submitFile(file.formatted("1/11/2027,", "Müller,", "ม.ค.,", "Anna,Mei")))
+        .isEqualTo("0" + " settled".repeat(4));
+    assertThat(submitFile(file.formatted("11/1/2027,", "Möller,", "มี.ค.,", "Mei,Anna")))
+        .isEqualTo("1" + " conflict".repeat(4));
+    Charset cyrillic = Charset.forName("windows-1251");
+    assertThat(submitFile(cyrillic, HEADER + "9,FROM,TO,7.00,EUR,март\n")).isEqualTo("0 settled");
+    assertThat(submitFile(cyrillic, HEADER + "9,FROM,TO,7.00,EUR,июнь\n")).isEqualTo("1 conflict");
   }
 
   @Test
@@ -217,6 +328,14 @@ class RepeatedFileTest {
         .replace("<Id>3<", "<Id>TO<");
   }
 
+  private static String addUetr(String message) {
+    return message.replace("</TxId>", "</TxId><UETR>" + UUID.randomUUID() + "</UETR>");
+  }
+
+  private Transfer createTransfer(UUID id, long amount, byte[] reference) {
+    return new Transfer(id, 100L * bankId, PAYEE_ACCOUNT, amount, "EUR", reference);
+  }
+
   private static Transfer parseTransfer(String line) {
     JsonNode entry = Json.parseLeniently(line);
     return new Transfer(
@@ -233,20 +352,27 @@ class RepeatedFileTest {
     try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
       BankClient bank = connection.openBank(bankId, 0, profile.readSigner());
       return transfers.stream()
-          .map(transfer -> ((Outcome.Saved) bank.submit(transfer).join()).receipt())
+          .gather(Gatherers.windowFixed(4096))
+          .flatMap(window -> window.stream().map(bank::submit).toList().stream())
+          .map(outcome -> ((Outcome.Saved) outcome.join()).receipt())
           .toList();
     }
   }
 
   /** Returns the exit code, and then the statuses in the result file. */
   private String submitFile(String text, Object... options) throws IOException {
+    return submitFile(UTF_8, text, options);
+  }
+
+  private String submitFile(Charset charset, String text, Object... options) throws IOException {
     Path runDirectory = Files.createTempDirectory(directory, "run");
     Path file = runDirectory.resolve(text.startsWith("<") ? "payments.xml" : "payments.csv");
     Path resultFile = Files.createFile(runDirectory.resolve("result"));
     Files.writeString(
         file,
         text.replace("FROM", Integer.toString(100 * bankId))
-            .replace("TO", Long.toString(PAYEE_ACCOUNT)));
+            .replace("TO", Long.toString(PAYEE_ACCOUNT)),
+        charset);
     CommandResult result =
         network.runAsBank(
             bankId,

@@ -299,8 +299,7 @@ class GatewayTest {
         .startsWith("Valid")
         .contains("lagos");
     CommandResult result = network.runAsBank(4, "receipt", "verify", forged);
-    assertThat(result.errorOutput())
-        .contains("region=lagos, which is retired", "is not a prefix");
+    assertThat(result.errorOutput()).contains("region=lagos, which is retired", "is not a prefix");
     assertThat(result.exitCode()).isEqualTo(1);
   }
 
