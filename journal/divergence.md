@@ -36,3 +36,17 @@ was available to test, so it is not known whether a later update has the fault.
 `workloads/faults/corrupted-memory.toml`: 12 replicas and their clients on 4 cores of a busy machine, at 3,000 transfers/s, one run. All four corruptions
 were repaired by executing again. In the three whose times were read, the replica voted again 1.0 to 1.8 s after its dispute. No transfer was refused, and the
 checker found no violation. Before the dispute, a client rejected a proof of the replica with the corrupted frontier.
+
+## A jump before any comparison
+
+A replica that diverged, stopped and then jumped to a peer's snapshot kept its wrong entries and nodes for good: the snapshot's frontier made its root right. It served proofs
+that nobody accepts, and still confirmed that it stores the history.
+
+| option | why not |
+| --- | --- |
+| Verify all files at each jump. | It reads every segment's index, 2 GB at 500 GB of history, and a gap hides the result. |
+| Let the scrubber verify proofs. | A cycle takes 22 days, and a failed proof does not say which node is wrong. |
+| **Compare with the snapshot's frontier, and with the left hashes of each backfilled range's proof.** | |
+
+A refuted node costs the last file under it. That gap is a durable marker, and its backfill compares the next nodes, so the search needs no state and survives a restart.
+Bytes that change in memory after they were hashed and before their checksum is computed are still found only by an audit.

@@ -56,4 +56,13 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
    * @param trustedSize a prefix that needs no proof
    */
   long quarantineUnverified(MerkleFrontier frontier, long trustedSize);
+
+  /**
+   * Replaces the stored nodes that differ from those of {@code frontier}, and returns whether any
+   * did. The last file under each counts as damaged, so its backfill compares the nodes before it.
+   * Blocks; thread-safe.
+   *
+   * @param verifier proves {@code frontier} before any change. If it throws, nothing changes.
+   */
+  boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier);
 }

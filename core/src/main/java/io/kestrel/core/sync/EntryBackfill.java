@@ -26,6 +26,9 @@ final class EntryBackfill {
    */
   private static final int LOCAL_REQUEST_ENTRY_COUNT = 2048;
 
+  /** {@code hasConflict} tells that the range's proof refuted stored nodes before it. */
+  private record StoredRange(PositionRange range, boolean hasConflict) {}
+
   private final EntryStore entries;
   private final BackfillSources sources;
   private final PeerSelector peers;
@@ -50,6 +53,14 @@ final class EntryBackfill {
     this.sources = sources;
     this.peers = peers;
     this.diagnostics = diagnostics;
+  }
+
+  static void recordConflict(Diagnostics diagnostics, long ledgerSize) {
+    diagnostics.recordRejection(
+        "stored_entries_diverged",
+        "the stored Merkle tree of ledgerSize=%d differs from the peers'; its files are fetched"
+            + " again",
+        ledgerSize);
   }
 
   RangeSet getMissingPositions() {
@@ -110,34 +121,43 @@ final class EntryBackfill {
         outcome -> onOutcome(range, outcome));
   }
 
-  /** Runs on a worker, and returns the range that it stored. */
-  private PositionRange storeEntries(PositionRange range, TreeHead tree, SyncResponse response) {
+  /** Runs on a worker. */
+  private StoredRange storeEntries(PositionRange range, TreeHead tree, SyncResponse response) {
     SyncResponse.Entries received = response.requireType(SyncResponse.Entries.class);
     long end = range.start() + received.entries().size();
     if (end > range.end()) {
       throw new VerificationException(
           "entries have end=%d, expected at most %d".formatted(end, range.end()));
     }
+    // A replica that diverged and then jumped has never compared the entries before its gap.
+    boolean hasConflict =
+        entries.quarantineConflicts(
+            received.proof().extractPrefix(tree.size(), range.start(), received.entries().size()),
+            () -> received.proof().verifyRange(tree, range.start(), received.entries()));
     entries.fillMissingRange(
         range.start(),
         received.entries(),
         nodes ->
             received.proof().verifyRange(tree, range.start(), received.entries().size(), nodes));
-    return new PositionRange(range.start(), end);
+    return new StoredRange(new PositionRange(range.start(), end), hasConflict);
   }
 
-  private void onOutcome(PositionRange range, RequestOutcome<PositionRange> outcome) {
+  private void onOutcome(PositionRange range, RequestOutcome<StoredRange> outcome) {
     inFlightCount--;
-    if (!(outcome instanceof RequestOutcome.Verified<PositionRange> verified)) {
+    if (!(outcome instanceof RequestOutcome.Verified<StoredRange> verified)) {
       // To the back, so that a range that no peer can serve does not block the others.
       unrequestedRanges.addLast(range);
       return;
     }
-    PositionRange stored = verified.value();
+    PositionRange stored = verified.value().range();
     fetchedBytes += verified.sizeBytes();
     missingPositions.remove(stored);
     if (stored.end() < range.end()) {
       unrequestedRanges.addFirst(new PositionRange(stored.end(), range.end()));
+    }
+    if (verified.value().hasConflict()) {
+      recordConflict(diagnostics, range.start());
+      reloadMissingRanges();
     }
     // A reload may find every range stored while outcomes, and their bytes, are still to come.
     if (missingPositions.isEmpty() && inFlightCount == 0) {

@@ -84,6 +84,7 @@ final class SnapshotRestorer {
         .submit(
             Workers.Pool.MAINTENANCE,
             () -> {
+              quarantineConflicts(snapshot.frontier());
               storage.proofs().flush();
               storage.snapshots().write(snapshot.sequence(), download.assembleSnapshot());
               return download.getManifest();
@@ -102,6 +103,13 @@ final class SnapshotRestorer {
               }
               onFinished.run();
             });
+  }
+
+  /** Once restored, the nodes of {@code certified} would hide what a diverged execution stored. */
+  private void quarantineConflicts(MerkleFrontier certified) {
+    if (storage.entries().quarantineConflicts(certified, () -> {})) {
+      EntryBackfill.recordConflict(environment.diagnostics(), certified.getSize());
+    }
   }
 
   private void restore(Snapshot snapshot, SnapshotManifest manifest, long indexedSize) {

@@ -20,6 +20,11 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
     void onNode(int level, long index, byte[] hash);
   }
 
+  /** Receives the nodes of a frontier. */
+  public interface NodeVisitor {
+    void visitNode(int level, long index, Hash hash);
+  }
+
   private static final NodeListener NO_LISTENER = (level, index, hash) -> {};
 
   private final MessageDigest digest = Sha256.createDigest();
@@ -116,6 +121,15 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
       throw new MissingNodeException(level, index);
     }
     return node;
+  }
+
+  /** Visits the nodes, lowest level first. */
+  public void forEachNode(NodeVisitor visitor) {
+    for (int level = 0; level < Long.SIZE; level++) {
+      if (hasNode(level)) {
+        visitor.visitNode(level, (size >>> level) - 1, Hash.fromBytes(copyNode(level)));
+      }
+    }
   }
 
   public MerkleFrontier copy() {

@@ -81,6 +81,14 @@ public record MerkleProof(List<Hash> hashes) implements Encodable {
     new ProofVerifier(hashes).verifyRange(tree, firstIndex, entryCount, rangeNodes);
   }
 
+  /**
+   * Returns the frontier of the entries before {@code firstIndex}, as this range proof claims it.
+   * It is proved once {@code verifyRange} accepts the range.
+   */
+  public MerkleFrontier extractPrefix(long treeSize, long firstIndex, int entryCount) {
+    return new ProofVerifier(hashes).extractPrefix(treeSize, firstIndex, entryCount);
+  }
+
   public void verifyInclusion(TreeHead tree, long index, Hash leafHash) {
     new ProofVerifier(hashes).verifyRange(tree, index, List.of(leafHash));
   }

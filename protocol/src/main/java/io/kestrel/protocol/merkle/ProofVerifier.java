@@ -5,7 +5,10 @@ import static io.kestrel.protocol.merkle.MerkleHashes.hashChildren;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Hash;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Consumes the hashes of one proof in the order in which {@link ProofBuilder} collects them. */
 final class ProofVerifier {
@@ -14,6 +17,7 @@ final class ProofVerifier {
 
   private final List<Hash> hashes;
   private final ParentHashCache parents;
+  private Consumer<Hash> leftHashListener = hash -> {};
   private int consumedCount;
 
   ProofVerifier(List<Hash> hashes) {
@@ -34,16 +38,18 @@ final class ProofVerifier {
   }
 
   void verifyRange(TreeHead tree, long firstIndex, int entryCount, MerkleNodeSource rangeNodes) {
-    if (firstIndex < 0
-        || firstIndex >= tree.size()
-        || entryCount <= 0
-        || entryCount > tree.size() - firstIndex) {
-      throw new VerificationException(
-          "firstIndex=%d entryCount=%d, expected a non-empty range within tree size=%d"
-              .formatted(firstIndex, entryCount, tree.size()));
-    }
+    checkRange(tree.size(), firstIndex, entryCount);
     expectRoot(
         tree, computeRangeRoot(0, tree.size(), firstIndex, firstIndex + entryCount, rangeNodes));
+  }
+
+  /** Returns the hashes that a range proof lists for the entries before its range, unverified. */
+  MerkleFrontier extractPrefix(long treeSize, long firstIndex, int entryCount) {
+    checkRange(treeSize, firstIndex, entryCount);
+    Deque<Hash> leftHashes = new ArrayDeque<>();
+    leftHashListener = leftHashes::add;
+    computeRangeRoot(0, treeSize, firstIndex, firstIndex + entryCount, (level, index) -> Hash.ZERO);
+    return MerkleFrontier.load((level, index) -> leftHashes.remove(), firstIndex);
   }
 
   void verifyConsistency(TreeHead oldTree, TreeHead newTree) {
@@ -54,6 +60,17 @@ final class ProofVerifier {
     Roots roots = computeConsistencyRoots(0, newTree.size(), oldTree);
     expectRoot(oldTree, roots.oldRoot());
     expectRoot(newTree, roots.newRoot());
+  }
+
+  private static void checkRange(long treeSize, long firstIndex, int entryCount) {
+    if (firstIndex < 0
+        || firstIndex >= treeSize
+        || entryCount <= 0
+        || entryCount > treeSize - firstIndex) {
+      throw new VerificationException(
+          "firstIndex=%d entryCount=%d, expected a non-empty range within tree size=%d"
+              .formatted(firstIndex, entryCount, treeSize));
+    }
   }
 
   private static Hash computeNode(int level, int leafOffset, List<Hash> leafHashes) {
@@ -73,7 +90,9 @@ final class ProofVerifier {
     long split = findSplitIndex(start, end);
     if (firstIndex >= split) {
       Hash right = computeRangeRoot(split, end, firstIndex, endIndex, rangeNodes);
-      return parents.hashChildren(split - start, consumeHash(), right);
+      Hash left = consumeHash();
+      leftHashListener.accept(left);
+      return parents.hashChildren(split - start, left, right);
     }
     Hash left = computeRangeRoot(start, split, firstIndex, endIndex, rangeNodes);
     Hash right =

@@ -129,7 +129,8 @@ public final class ReplicaMetrics {
     text.add(
         "kestrel_state_repairs_total",
         "The re-executions, and the adoptions of the peers' state.",
-        log.getCounts().getOrDefault("state_repair_started", 0L));
+        log.getCounts().getOrDefault("state_repair_started", 0L)
+            + log.getCounts().getOrDefault("stored_entries_diverged", 0L));
   }
 
   private void addConnectionMetrics(PrometheusText text) {

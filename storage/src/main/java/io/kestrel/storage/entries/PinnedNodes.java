@@ -7,6 +7,7 @@ import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.RecordFile;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,11 @@ final class PinnedNodes implements AutoCloseable {
   private static final String FILE_NAME = "nodes";
   private static final int VERSION = 1;
 
-  private record NodeId(int level, long index) {}
+  private record NodeId(int level, long index) {
+    long getLastPosition() {
+      return SegmentLayout.getLastPosition(level, index);
+    }
+  }
 
   private final Map<NodeId, Hash> nodes = new ConcurrentHashMap<>();
   private final RecordFile file;
@@ -41,23 +46,26 @@ final class PinnedNodes implements AutoCloseable {
   /**
    * Drops the nodes that cover a position from {@code size} on, whose entry may yet be replaced.
    */
-  synchronized void removeAbove(long size) {
-    if (nodes
-        .keySet()
-        .removeIf(id -> SegmentLayout.getLastPosition(id.level(), id.index()) >= size)) {
-      file.truncate(0);
-      nodes.forEach(this::appendNode);
-    }
+  void removeAbove(long size) {
+    removeNodes(id -> id.getLastPosition() >= size);
   }
 
-  void addFrontier(MerkleFrontier frontier) {
-    for (int level = 0; frontier.getSize() >>> level > 0; level++) {
-      long index = (frontier.getSize() >>> level) - 1;
-      Hash hash = frontier.findNode(level, index);
-      if (hash != null) {
-        addNode(level, index, hash);
-      }
-    }
+  /** Drops the nodes below the given one that cover a position from {@code firstPosition} on. */
+  void removeDescendants(int level, long index, long firstPosition) {
+    removeNodes(
+        id ->
+            id.level() < level
+                && id.index() >>> (level - id.level()) == index
+                && id.getLastPosition() >= firstPosition);
+  }
+
+  synchronized void addAbsentNodes(MerkleFrontier frontier, int minLevel) {
+    frontier.forEachNode(
+        (level, index, hash) -> {
+          if (level >= minLevel && findNode(level, index) == null) {
+            addNode(level, index, hash);
+          }
+        });
   }
 
   void sync() {
@@ -67,6 +75,13 @@ final class PinnedNodes implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+  }
+
+  private synchronized void removeNodes(Predicate<NodeId> isRemoved) {
+    if (nodes.keySet().removeIf(isRemoved)) {
+      file.truncate(0);
+      nodes.forEach(this::appendNode);
+    }
   }
 
   private void appendNode(NodeId id, Hash hash) {

@@ -135,6 +135,16 @@ final class SegmentFiles implements AutoCloseable {
         .forEach(this::quarantineFile);
   }
 
+  /** Quarantines the file that holds {@code position}, if any. */
+  void quarantinePosition(long position) {
+    synchronized (getSegmentLock(position)) {
+      SegmentFile file = findFile(position);
+      if (file != null) {
+        quarantineFile(file);
+      }
+    }
+  }
+
   /** Makes all written blocks durable. */
   void sync() {
     for (SegmentFile file : filesByStart.tailMap(advanceSealedPrefix()).values()) {

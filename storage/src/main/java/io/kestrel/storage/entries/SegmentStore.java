@@ -65,8 +65,10 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     recentEntries.closeBlock();
     writeQueue.submit(this::writeBlocks);
     writeQueue.drain();
+    // The backfill compares these nodes, and would otherwise read every segment's index for them.
+    pinnedNodes.addAbsentNodes(copyFrontier(), layout.segmentLevel() + 1);
     pinnedNodes.removeAbove(frontier.getSize());
-    pinnedNodes.addFrontier(frontier);
+    frontier.forEachNode(pinnedNodes::addNode);
     recentEntries.reset(frontier);
   }
 
@@ -173,7 +175,9 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     while (provedSize < frontier.getSize()) {
       long entryCount = Long.highestOneBit(frontier.getSize() - provedSize);
       int level = Long.numberOfTrailingZeros(entryCount);
-      if (!hasNode(level, provedSize >>> level, frontier)) {
+      if (!frontier
+          .getNode(level, provedSize >>> level)
+          .equals(findNode(level, provedSize >>> level))) {
         break;
       }
       provedSize += entryCount;
@@ -184,6 +188,24 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     }
     pinnedNodes.removeAbove(verifiedSize);
     return verifiedSize;
+  }
+
+  @Override
+  public boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier) {
+    List<Runnable> replacements = new ArrayList<>();
+    frontier.forEachNode(
+        (level, index, expected) -> {
+          Hash actual = findNode(level, index);
+          if (actual != null && !actual.equals(expected)) {
+            replacements.add(() -> replaceNode(level, index, expected));
+          }
+        });
+    if (replacements.isEmpty()) {
+      return false;
+    }
+    verifier.run();
+    replacements.forEach(Runnable::run);
+    return true;
   }
 
   /** Makes all entries durable and closes the files. */
@@ -207,12 +229,21 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     return cursor;
   }
 
-  private boolean hasNode(int level, long index, MerkleNodeSource expected) {
+  private @Nullable Hash findNode(int level, long index) {
     try {
-      return resolveNode(level, index, new EntryCursor()).equals(expected.getNode(level, index));
+      return resolveNode(level, index, new EntryCursor());
     } catch (MissingNodeException _) {
-      return false;
+      return null;
     }
+  }
+
+  /** The new node comes last, because it hides the conflict from a comparison after a crash. */
+  private void replaceNode(int level, long index, Hash node) {
+    long lastPosition = SegmentLayout.getLastPosition(level, index);
+    files.quarantinePosition(lastPosition);
+    pinnedNodes.removeDescendants(level, index, layout.getSegmentStart(lastPosition));
+    pinnedNodes.addNode(level, index, node);
+    pinnedNodes.sync();
   }
 
   private void submitFlush() {

@@ -105,6 +105,11 @@ public final class WriteOnceEntryStore implements EntryStore {
   }
 
   @Override
+  public boolean quarantineConflicts(MerkleFrontier certified, Runnable verifier) {
+    throw new UnsupportedOperationException("this baseline only appends and reads");
+  }
+
+  @Override
   public long quarantineUnverified(MerkleFrontier certified, long trustedSize) {
     throw new UnsupportedOperationException("this baseline only appends and reads");
   }

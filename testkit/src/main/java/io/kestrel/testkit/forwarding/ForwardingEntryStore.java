@@ -72,6 +72,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier) {
+    return delegate.quarantineConflicts(frontier, verifier);
+  }
+
+  @Override
   public long quarantineUnverified(MerkleFrontier frontier, long trustedSize) {
     return delegate.quarantineUnverified(frontier, trustedSize);
   }

@@ -40,6 +40,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -157,6 +158,40 @@ class DivergenceTest {
     replica.start();
 
     checkRecovery(simulation, replica);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,0", "3,1", "4,1", "5,20", "6,20"})
+  void replicaThatJumpsBeforeAnyComparisonReplacesItsStoredNodes(long seed, int callsPerSecond) {
+    Simulation simulation = new Simulation(SimulationSettings.create(seed, 4));
+    AtomicBoolean areReportsSent = new AtomicBoolean();
+    for (SimulatedReplica voter : simulation.getReplicas(0)) {
+      voter.setHooks(
+          createSendFilter(topic -> topic != Topic.STATE_REPORTS || areReportsSent.get()));
+    }
+    SimulatedReplica replica = startTraffic(simulation).getReplicas(0).getLast();
+    replica.corruptState(StateCorruption.MERKLE_FRONTIER);
+    simulation.runFor(Duration.ofSeconds(15));
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(Duration.ofSeconds(5));
+    replica.kill();
+    if (callsPerSecond > 0) {
+      simulation.getBanks().startTraffic(callsPerSecond);
+    }
+    simulation.runFor(MembershipScenario.LONG_OUTAGE);
+
+    replica.start();
+    simulation.runUntil(
+        "the jump", () -> simulation.getLog().getCount("snapshot_installed") > 0, TIMEOUT);
+    if (seed % 2 == 0) {
+      replica.losePower();
+      replica.start();
+    }
+    areReportsSent.set(true);
+
+    checkRecovery(simulation, replica);
+    assertThat(replica.getRepairCount()).isZero();
+    assertThat(simulation.getLog().getCount("stored_entries_diverged")).isPositive();
   }
 
   @Test
