@@ -26,10 +26,11 @@ No signed format changes, and nothing is retained longer than before.
 - If that cut ends an epoch, the lost certificate is a configuration proof that nobody can sign again. So it counts as the coordinator's acceptance only with the next batch.
 - A replica that executed the end of a network epoch on a snapshot's word, and then restarted, would fall back behind its own votes. So the proof is a log record.
 - `complete` in the ledger is a fact of the past: a complete voter can jump later. A removed voter could be switched off with a region's last copy. It now asks its successors.
-- Replicas upgrade from different snapshots, so a list that began at the upgrade would differ between them. It begins with rules version 2. Until then a snapshot proves only cuts of its own term.
-
-The list drops a term once every cluster has accepted a cut 1,024 terms later. That is a margin and not a proof: a cluster could in theory accept that many terms without holding the
-acceptances of any. An exact rule needs reports of execution, which did not seem worth a new signed field.
+- Replicas upgrade from different snapshots, so a list that began at the upgrade would differ between them. At first it began with rules version 2, and an upgraded network
+  still lost an entry across a change of coordinator. Now leaders mark their payloads (version 3) until one has executed, and the list begins there. Release 0.1.0 rejects that
+  version, so no older batch has it. Voters wait for the mark or its execution, so a liar cannot leave it out.
+- The list first dropped a term once every cluster had accepted a cut 1,024 terms later. That was a margin and not a proof, since a term can commit without any of its cuts covering an
+  acceptance. Execution sees which headers a cut covers, so one bit per term makes the rule exact, without a signed field.
 
 ## Checks
 

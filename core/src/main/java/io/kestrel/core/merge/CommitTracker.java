@@ -44,13 +44,19 @@ final class CommitTracker {
     if (header.clusterId() == cut.clusterId()) {
       heldHeights.merge(withHeight(cut, 0), cut.height(), Math::max);
     }
-    // The certificate of a cut that ends an epoch is a configuration proof, which must survive.
-    // The coordinator's voters hold it durably only from their next batch on.
-    if (!header.isCut() || header.nextConfigurationHash() == null) {
+    if (countsAsAcceptance(header)) {
       acceptedHeights
           .computeIfAbsent(withHeight(cut, 0), _ -> new HashMap<>())
           .merge(header.clusterId(), cut.height(), Math::max);
     }
+  }
+
+  /**
+   * The certificate of a cut that ends an epoch is a configuration proof, which must survive. The
+   * coordinator's voters hold it durably only from their next batch on.
+   */
+  static boolean countsAsAcceptance(BatchHeader header) {
+    return !header.isCut() || header.nextConfigurationHash() == null;
   }
 
   void recordCommitted(CutId cut) {

@@ -23,7 +23,6 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +93,14 @@ public final class CutExecutor implements ChainListener {
 
   public DayHistory getDayHistory() {
     return dayHistory;
+  }
+
+  /**
+   * Returns whether snapshots list the ended terms. Replicas upgrade from different snapshots, so
+   * under rules version 1 the list starts with the first batch that asks for it.
+   */
+  public boolean hasTermHistory() {
+    return !termHistory.isEmpty() || ledger.getRulesVersion() >= RulesVersions.V2;
   }
 
   public long getExecutedHeight(int clusterId) {
@@ -212,6 +219,9 @@ public final class CutExecutor implements ChainListener {
   }
 
   private long executeCut(Cut cut) {
+    if (!cut.id().hasSameTerm(executedCut) && hasTermHistory()) {
+      recordTermEnd();
+    }
     long firstPosition = ledger.getSize();
     long executedBytes = 0;
     for (Map.Entry<Integer, Long> executed : executedHeights.entrySet()) {
@@ -221,10 +231,6 @@ public final class CutExecutor implements ChainListener {
         executed.setValue(height);
         executedBytes += executeBatch(chain.getLink(height));
       }
-    }
-    // Replicas upgrade from different snapshots, so the history starts with the rules.
-    if (!cut.id().hasSameTerm(executedCut) && ledger.getRulesVersion() >= RulesVersions.V2) {
-      recordTermEnd();
     }
     if (ledger.getRulesVersion() >= RulesVersions.V2) {
       dayHistory = dayHistory.appendCut(firstPosition, listExecutedTimesMillis());
@@ -250,18 +256,19 @@ public final class CutExecutor implements ChainListener {
   }
 
   private void recordTermEnd() {
-    CutId oldestAcceptedCut =
-        getExecutionPoint().chains().stream()
-            .map(chain -> chain.header().merge().acceptedCut())
-            .min(Comparator.naturalOrder())
-            .orElseThrow();
-    termHistory = termHistory.appendTerm(executedCut, oldestAcceptedCut);
+    termHistory =
+        termHistory.appendTerm(
+            executedCut,
+            getExecutionPoint().chains().stream().map(ExecutionPoint.ChainPoint::header).toList());
   }
 
   private int executeBatch(ChainLink link) {
     BatchHeader header = link.getHeader();
     Payload payload = chains.loadPayload(link);
     chains.releasePayload(link);
+    if (payload.startsTermHistory() && termHistory.isEmpty()) {
+      termHistory = TermHistory.startAt(executedCut);
+    }
     long firstPosition = ledger.executeBatch(header, payload);
     Certificate certificate = link.getTip().certificate();
     if (payload.nextConfiguration() != null

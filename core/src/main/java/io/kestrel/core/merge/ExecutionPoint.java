@@ -63,7 +63,8 @@ public record ExecutionPoint(
 
   /** Returns the newest cut of each term up to this point, if it is after {@code executedCut}. */
   List<CutId> listCommittedCutsAfter(CutId executedCut) {
-    return Stream.concat(termHistory.lastCuts().stream(), Stream.of(cut))
+    return Stream.concat(
+            termHistory.terms().stream().map(TermHistory.Term::lastCut), Stream.of(cut))
         .filter(committed -> committed.isAfter(executedCut))
         .toList();
   }

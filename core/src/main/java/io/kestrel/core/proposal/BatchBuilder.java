@@ -164,7 +164,8 @@ public final class BatchBuilder {
             control.nonces(),
             next,
             importRules.listImportHashes(parent, plan.imports(), plan.merge()),
-            epochEnd.proofs());
+            epochEnd.proofs(),
+            !executor.hasTermHistory());
     Batch batch =
         Batch.create(
             payload.toBytes(),

@@ -122,6 +122,7 @@ public final class ProposalValidator {
                 .allMatch(
                     command ->
                         controlRecords.meetsPreconditions(command, header.timestampMillis())),
+        () -> payload.startsTermHistory() || executor.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload.importHashes()),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload));
   }

@@ -26,9 +26,7 @@ public record Snapshot(
   /** The encoding starts with its own version and that of the ledger state. */
   public static final int FORMAT_PREFIX_BYTES = 2;
 
-  /**
-   * Version 1 has no history of terms or days, and is written while the ledger has rules version 1.
-   */
+  /** Version 1 has no history of terms or days, and is written until the term history starts. */
   private static final int VERSION = 2;
 
   public static Snapshot fromBytes(byte[] bytes) {
@@ -49,7 +47,8 @@ public record Snapshot(
   /** The ledger state comes first, so that its offsets, and its unchanged chunks, stay the same. */
   @Override
   public void encode(ByteWriter writer) {
-    boolean hasHistories = ledgerState.getRulesVersion() >= RulesVersions.V2;
+    boolean hasHistories =
+        ledgerState.getRulesVersion() >= RulesVersions.V2 || !point.termHistory().isEmpty();
     writer.writeByte(hasHistories ? VERSION : 1).write(ledgerState);
     writer.writeLong(sequence).writeLong(timestampMillis);
     point.encode(writer, hasHistories);

@@ -13,15 +13,25 @@ class TermHistoryTest {
   void keepsEveryTermThatAClusterHasNotPassedAndShrinksOnceItHas() {
     TermHistory history = TermHistory.EMPTY;
     for (int term = 0; term < TERM_COUNT; term++) {
-      history = history.appendTerm(createCut(term), createCut(3));
+      history = history.appendTerm(new TermHistory.Term(createCut(term), true), createCut(3));
     }
-    assertThat(history.lastCuts()).hasSize(TERM_COUNT);
+    assertThat(history.terms()).hasSize(TERM_COUNT);
 
-    history = history.appendTerm(createCut(TERM_COUNT), createCut(TERM_COUNT));
-    assertThat(history.lastCuts())
-        .hasSize(TermHistory.RETAINED_TERM_COUNT + 1)
-        .endsWith(createCut(TERM_COUNT));
+    TermHistory.Term last = new TermHistory.Term(createCut(TERM_COUNT), true);
+    history = history.appendTerm(last, createCut(TERM_COUNT));
+    assertThat(history.terms()).hasSize(TermHistory.RETAINED_TERM_COUNT + 1).endsWith(last);
     assertThat(ByteReader.decode(history.toBytes(), TermHistory::decode)).isEqualTo(history);
+  }
+
+  @Test
+  void keepsEveryTermWhoseProofNoAcceptedCutCovers() {
+    TermHistory history = TermHistory.EMPTY;
+    for (int term = 0; term < TERM_COUNT; term++) {
+      history =
+          history.appendTerm(new TermHistory.Term(createCut(term), term == 5), createCut(term));
+    }
+
+    assertThat(history.terms().getFirst().lastCut()).isEqualTo(createCut(5));
   }
 
   private static CutId createCut(int term) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param nextConfiguration present only in the last batch of an epoch
  * @param importHashes in a cut, the hash of the header at each of its imports; otherwise empty
  * @param readinessProofs what allows {@code nextConfiguration} to take effect; voters check them
+ * @param startsTermHistory makes snapshots list the ended terms under rules version 1 too. No batch
+ *     of release 0.1.0 has it, so all upgraded replicas start that list at the same cut.
  */
 public record Payload(
     List<MarkedRequest> requests,
@@ -25,12 +27,16 @@ public record Payload(
     List<RestartNonce> nonces,
     @Nullable Configuration nextConfiguration,
     List<Hash> importHashes,
-    List<ReadinessProof> readinessProofs)
+    List<ReadinessProof> readinessProofs,
+    boolean startsTermHistory)
     implements Encodable {
   public static final int VERSION = 1;
 
   /** Adds the readiness proofs. A payload without any has version 1, so each has one encoding. */
   public static final int VERSION_WITH_PROOFS = 2;
+
+  /** Has the fields of version 2, and stands for {@code startsTermHistory}. */
+  private static final int VERSION_STARTING_TERM_HISTORY = 3;
 
   public static final int MAX_SIZE_BYTES = 4 << 20;
   public static final int MAX_REQUEST_COUNT = 16_384;
@@ -58,13 +64,28 @@ public record Payload(
     this(requests, commands, complaints, nonces, nextConfiguration, importHashes, List.of());
   }
 
+  /** Creates a payload that does not start the term history. */
+  public Payload(
+      List<MarkedRequest> requests,
+      List<EncodedCommand> commands,
+      List<Complaint> complaints,
+      List<RestartNonce> nonces,
+      @Nullable Configuration nextConfiguration,
+      List<Hash> importHashes,
+      List<ReadinessProof> readinessProofs) {
+    this(
+        requests,
+        commands,
+        complaints,
+        nonces,
+        nextConfiguration,
+        importHashes,
+        readinessProofs,
+        false);
+  }
+
   public static Payload decode(ByteReader reader) {
-    int version = reader.readByte();
-    if (version != VERSION && version != VERSION_WITH_PROOFS) {
-      throw new DecodeException(
-          "payload has version=%d, expected %d or %d"
-              .formatted(version, VERSION, VERSION_WITH_PROOFS));
-    }
+    int version = reader.readVersion("payload", VERSION_STARTING_TERM_HISTORY);
     return new Payload(
         reader.readList(MAX_REQUEST_COUNT, MarkedRequest::decode),
         reader.readList(MAX_COMMAND_COUNT, EncodedCommand::decode),
@@ -72,12 +93,13 @@ public record Payload(
         reader.readList(Configuration.MAX_VOTER_COUNT, RestartNonce::decode),
         reader.readOptional(Configuration::decode),
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, Hash::decode),
-        version == VERSION ? List.of() : decodeProofs(reader));
+        version == VERSION ? List.of() : decodeProofs(reader, version),
+        version == VERSION_STARTING_TERM_HISTORY);
   }
 
-  private static List<ReadinessProof> decodeProofs(ByteReader reader) {
+  private static List<ReadinessProof> decodeProofs(ByteReader reader, int version) {
     List<ReadinessProof> proofs = ReadinessProof.decodeList(reader);
-    if (proofs.isEmpty()) {
+    if (proofs.isEmpty() && version == VERSION_WITH_PROOFS) {
       throw new DecodeException("payload of version=2 has no readiness proof, expected at least 1");
     }
     return proofs;
@@ -90,12 +112,19 @@ public record Payload(
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(readinessProofs.isEmpty() ? VERSION : VERSION_WITH_PROOFS);
+    writer.writeByte(getVersion());
     writer.writeList(requests).writeList(commands);
     writer.writeList(complaints).writeList(nonces).writeOptional(nextConfiguration);
     writer.writeList(importHashes);
-    if (!readinessProofs.isEmpty()) {
+    if (getVersion() != VERSION) {
       writer.writeList(readinessProofs);
     }
+  }
+
+  private int getVersion() {
+    if (startsTermHistory) {
+      return VERSION_STARTING_TERM_HISTORY;
+    }
+    return readinessProofs.isEmpty() ? VERSION : VERSION_WITH_PROOFS;
   }
 }

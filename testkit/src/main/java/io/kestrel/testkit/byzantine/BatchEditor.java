@@ -31,6 +31,7 @@ final class BatchEditor {
   MergeFields merge;
   final List<EncodedCommand> commands;
   private final BatchHeader original;
+  private final boolean startsTermHistory;
 
   BatchEditor(Batch batch) {
     Payload payload = batch.decodePayload();
@@ -41,6 +42,7 @@ final class BatchEditor {
     importHashes = new ArrayList<>(payload.importHashes());
     nextConfiguration = payload.nextConfiguration();
     readinessProofs = new ArrayList<>(payload.readinessProofs());
+    startsTermHistory = payload.startsTermHistory();
     original = batch.getHeader();
     height = original.height();
     parentHash = original.parentHash();
@@ -58,7 +60,8 @@ final class BatchEditor {
                 nonces,
                 nextConfiguration,
                 importHashes,
-                readinessProofs)
+                readinessProofs,
+                startsTermHistory)
             .toBytes(),
         payloadHash ->
             new BatchHeader(

@@ -34,7 +34,7 @@ class CommitProofTest {
             new CutId(0, 1, 1, 7),
             CutId.GENESIS,
             List.of(),
-            new TermHistory(List.of(provedCut)),
+            TermHistory.startAt(provedCut),
             DayHistory.EMPTY));
     assertThat(harness.executor.getExecutedCut()).isEqualTo(provedCut);
 

@@ -12,6 +12,7 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -51,12 +52,15 @@ abstract class MembershipScenario {
   final Map<SimulatedReplica, BiFunction<Environment, ReplicaStorage, Network>> liars =
       new HashMap<>();
   Simulation simulation;
+  int genesisRulesVersion = RulesVersions.LATEST;
 
   /**
    * Creates a network whose sync messages pass through {@link #interceptor}, without starting it.
    */
   void createNetwork(UnaryOperator<SimulationSettings> adjustment, int... voterCounts) {
-    simulation = new Simulation(adjustment.apply(SimulationSettings.create(SEED, voterCounts)));
+    simulation =
+        new Simulation(
+            adjustment.apply(SimulationSettings.create(SEED, voterCounts)), genesisRulesVersion);
     simulation.getReplicas().forEach(this::installHooks);
   }
 

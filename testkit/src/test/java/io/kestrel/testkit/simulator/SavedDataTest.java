@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,17 @@ class SavedDataTest extends MembershipScenario {
   private static final int PRUNING_TRANSFER_COUNT = 12;
 
   @Test
+  void snapshotsProveEarlierTermsUnderRulesVersion1() {
+    genesisRulesVersion = RulesVersions.V1;
+    assertLockedCutSurvivesAChangeOfTerm();
+  }
+
+  @Test
   void coordinatorRestoresItsLastCutFromALockAfterAChangeOfTerm() {
+    assertLockedCutSurvivesAChangeOfTerm();
+  }
+
+  private void assertLockedCutSurvivesAChangeOfTerm() {
     startWithSaoPauloBehindThePrunedLog();
     List<SimulatedReplica> frankfurt = simulation.getReplicas(FRANKFURT);
     // The cut is on its way to Singapore, and no later lock has synced its certificate.
