@@ -4,9 +4,11 @@ import io.kestrel.storage.disk.Directory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedDisk {
   private final NavigableMap<String, SimulatedDirectory> directoriesByPath = new TreeMap<>();
+  private final Set<String> corruptedPaths = new HashSet<>();
   private boolean isFull;
-  private boolean isCorrupted;
   private long remainingChangeCount = Long.MAX_VALUE;
 
   public Directory getRoot() {
@@ -59,13 +61,18 @@ public final class SimulatedDisk {
   }
 
   public void flipBit(String path, int offset, int bitIndex) {
-    isCorrupted = true;
+    corruptedPaths.add(path);
     getContent(path).flipBit(offset, bitIndex);
   }
 
   /** Returns whether a bit has ever been flipped on this disk. */
   public boolean isCorrupted() {
-    return isCorrupted;
+    return !corruptedPaths.isEmpty();
+  }
+
+  /** Returns the number of files under {@code directoryPath} in which a bit has been flipped. */
+  public long countCorruptedFiles(String directoryPath) {
+    return corruptedPaths.stream().filter(path -> path.startsWith(directoryPath + "/")).count();
   }
 
   /** Flips one bit of a random file, and returns its path; null if no file has content. */
@@ -82,7 +89,7 @@ public final class SimulatedDisk {
   /** Returns an independent disk with the current content, such as a backup to restore later. */
   public SimulatedDisk copy() {
     SimulatedDisk copy = new SimulatedDisk();
-    copy.isCorrupted = isCorrupted;
+    copy.corruptedPaths.addAll(corruptedPaths);
     directoriesByPath.forEach(
         (path, directory) -> copy.getDirectory(path).copyFilesFrom(directory));
     return copy;

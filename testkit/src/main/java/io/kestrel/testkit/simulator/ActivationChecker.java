@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  *   <li>Every added voter listens on its API address.
  *   <li>A voter that stays and holds its current key also holds its next one, or recently ran with
  *       it. One that was restored from a copy of a disk is exempt: it may lack keys that it
- *       registered.
+ *       registered. So is a single key whose file the scenario has corrupted.
  * </ol>
  */
 final class ActivationChecker {
@@ -36,6 +36,7 @@ final class ActivationChecker {
   private final Map<Member, List<PublicKey>> lastKeysByMember = new HashMap<>();
   private final Set<SimulatedDisk> knownDisks = new HashSet<>();
   private final Set<Member> restoredMembers = new HashSet<>();
+  private final Map<SimulatedDisk, Set<PublicKey>> corruptedKeysByDisk = new HashMap<>();
 
   private record CertifiedTip(long height, Configuration configuration, long certifiedNanos) {}
 
@@ -47,6 +48,19 @@ final class ActivationChecker {
   void recordDisk(SimulatedReplica replica, EpochKeyStore keyStore) {
     if (knownDisks.add(replica.getDisk()) && !keyStore.listPublicKeys().isEmpty()) {
       restoredMembers.add(replica.getMember());
+    }
+    recordCorruptedKeys(replica, keyStore);
+  }
+
+  /** Each corrupted key file explains the loss of one key between a stop and the next start. */
+  private void recordCorruptedKeys(SimulatedReplica replica, EpochKeyStore keyStore) {
+    SimulatedDisk disk = replica.getDisk();
+    Set<PublicKey> lostKeys =
+        new HashSet<>(lastKeysByMember.getOrDefault(replica.getMember(), List.of()));
+    keyStore.listPublicKeys().forEach(lostKeys::remove);
+    lostKeys.addAll(corruptedKeysByDisk.getOrDefault(disk, Set.of()));
+    if (lostKeys.size() <= disk.countCorruptedFiles("epoch-keys")) {
+      corruptedKeysByDisk.put(disk, lostKeys);
     }
   }
 
@@ -96,6 +110,7 @@ final class ActivationChecker {
             heldKey
                 || hasKey(keys, voter)
                 || !hasKey(keys, previous)
+                || isKeyCorrupted(voter)
                 || restoredMembers.contains(member),
             "P5",
             "epoch=%d takes the vote from %s",
@@ -110,6 +125,11 @@ final class ActivationChecker {
         next.clusterId(),
         next.epoch(),
         holderCount);
+  }
+
+  private boolean isKeyCorrupted(Voter voter) {
+    return corruptedKeysByDisk.values().stream()
+        .anyMatch(keys -> keys.contains(voter.signingKey()));
   }
 
   private boolean isApiReachable(int clusterId, Member member) {

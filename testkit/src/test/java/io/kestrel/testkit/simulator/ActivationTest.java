@@ -141,6 +141,29 @@ class ActivationTest extends ReviewScenario {
   }
 
   @Test
+  void voterWhoseNextKeyIsCorruptedDelaysNoChangeAndRegainsItsVote() {
+    startNetwork(4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    SimulatedReplica voter = followers.getFirst();
+    PublicKey nextKey = getMemberState(voter).getEpochKeys().getFirst();
+    voter.losePower();
+    voter.getDisk().flipBit("epoch-keys/0000000000000000001.key", 20, 0);
+    Cancellable isolation = simulation.getLinks().cutLinks((sender, _) -> sender.equals(voter.getHost()));
+    voter.start();
+    assertThat(voter.getStorage().epochKeys().listPublicKeys()).doesNotContain(nextKey);
+
+    waitUntilVoting(replaceMember(followers.getLast()));
+    runUntil("epoch 1", () -> getEpoch(FRANKFURT) == 1);
+    assertThat(getClusterState(FRANKFURT).getConfiguration().findSigningKey(voter.getMember().identityKey())).isEqualTo(nextKey);
+
+    isolation.cancel();
+    runUntil("the renewal", () -> getEpoch(FRANKFURT) == 2);
+    waitUntilVoting(voter);
+    followers.get(1).destroy();
+    assertThat(isAnyTransferSaved(FRANKFURT, TIMEOUT)).isTrue();
+  }
+
+  @Test
   void proofThatIsWithheldFromTheLeaderCausesNoChangeOfLeader() {
     startNetwork(4);
     PublicKey leader = getLeader(FRANKFURT).getMember().identityKey();
