@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * does not, so a transfer does not fill the queues of a slow link. Its timeout grows when a
  * response arrives late and no peer is faster, so such a link still completes a request, and a dead
  * peer never holds one for long.
+ *
+ * <p>Only a few consecutive peers of a list are active. While no peer delivers, each failure moves
+ * that range to a random index, so no run of dead peers, such as a destroyed region, can hold it.
  */
 final class PeerSelector {
   static final int MAX_WINDOW_SIZE = 4;
@@ -65,13 +69,23 @@ final class PeerSelector {
     long excludedUntilNanos = Long.MIN_VALUE;
     long nextMeasurementNanos = Long.MIN_VALUE;
     long lastRequestIndex;
+
+    /** It has answered late, and gets the next request even if the active range has moved. */
+    boolean retryDue;
   }
 
+  /** The usable peers of one list, and the index of the last request to any peer of that list. */
+  private record CandidateList(List<PublicKey> peers, long lastRequestIndex) {}
+
   private final Scheduler scheduler;
+  private final RandomGenerator random;
   private final SyncClient client;
 
   /** Differs between replicas, so that they spread over the sources. */
-  private final int rotation;
+  private int rotation;
+
+  /** Until then the last valid response keeps {@link #rotation} unchanged. */
+  private long rotationExpiryNanos = Long.MIN_VALUE;
 
   /** In order of last use. */
   private final LinkedHashMap<PublicKey, PeerState> states = new LinkedHashMap<>(16, 0.75f, true);
@@ -80,6 +94,7 @@ final class PeerSelector {
 
   PeerSelector(Scheduler scheduler, RandomGenerator random, SyncClient client) {
     this.scheduler = scheduler;
+    this.random = random;
     this.client = client;
     this.rotation = random.nextInt(MAX_TRACKED_PEER_COUNT);
   }
@@ -90,7 +105,7 @@ final class PeerSelector {
    * peers are then measured periodically, and used if they are clearly faster.
    */
   @Nullable PublicKey selectPeer(List<List<PublicKey>> peersByPriority) {
-    List<List<PublicKey>> candidatesByPriority = new ArrayList<>();
+    List<CandidateList> candidatesByPriority = new ArrayList<>();
     double bestRate = 0;
     for (int index = 0;
         index < peersByPriority.size() && bestRate < SUFFICIENT_BYTES_PER_SECOND;
@@ -108,14 +123,17 @@ final class PeerSelector {
         }
       }
       if (!candidates.isEmpty()) {
-        candidates.sort(Comparator.comparingLong(peer -> getState(peer).lastRequestIndex));
-        candidatesByPriority.add(candidates);
+        candidates.sort(
+            Comparator.comparing((PublicKey peer) -> !getState(peer).retryDue)
+                .thenComparingLong(peer -> getState(peer).lastRequestIndex));
+        candidatesByPriority.add(
+            new CandidateList(candidates, findLastRequestIndex(peersByPriority.get(index))));
       }
     }
     // The lists alternate, so that a long list of dead peers does not delay a short one.
     return candidatesByPriority.stream()
-        .sorted(Comparator.comparingLong(peers -> getState(peers.getLast()).lastRequestIndex))
-        .flatMap(List::stream)
+        .sorted(Comparator.comparingLong(CandidateList::lastRequestIndex))
+        .flatMap(candidates -> candidates.peers().stream())
         .filter(peer -> getState(peer).inFlightCount < getState(peer).windowSize)
         .findFirst()
         .orElse(null);
@@ -130,6 +148,8 @@ final class PeerSelector {
       Function<SyncResponse, T> verifier,
       Consumer<RequestOutcome<T>> onOutcome) {
     PeerState state = getState(peer);
+    boolean isRetry = state.retryDue;
+    state.retryDue = false;
     state.inFlightCount++;
     state.lastRequestIndex = ++requestCount;
     long startNanos = scheduler.getMonotonicNanos();
@@ -157,21 +177,28 @@ final class PeerSelector {
           }
           onOutcome.accept(outcome);
         },
-        responseTimeNanos -> extendTimeout(state, responseTimeNanos));
+        responseTimeNanos -> {
+          extendTimeout(state, responseTimeNanos);
+          // One retry at most, or a liar could take every request by answering late.
+          state.retryDue |= !isRetry && !hasFasterAlternative(state);
+        });
+  }
+
+  private long findLastRequestIndex(List<PublicKey> peers) {
+    return peers.stream().mapToLong(peer -> getState(peer).lastRequestIndex).max().orElse(0);
   }
 
   private List<PublicKey> listActivePeers(List<PublicKey> peers) {
-    List<PublicKey> active = new ArrayList<>();
-    for (int index = 0; index < peers.size() && active.size() < MAX_ACTIVE_PEER_COUNT; index++) {
-      PublicKey peer = peers.get((rotation + index) % peers.size());
-      if (getState(peer).excludedUntilNanos <= scheduler.getMonotonicNanos()) {
-        active.add(peer);
-      }
-    }
-    return active;
+    return IntStream.range(0, peers.size())
+        .mapToObj(index -> peers.get((rotation + index) % peers.size()))
+        .filter(peer -> getState(peer).excludedUntilNanos <= scheduler.getMonotonicNanos())
+        .sorted(Comparator.comparing(peer -> !getState(peer).retryDue))
+        .limit(MAX_ACTIVE_PEER_COUNT)
+        .toList();
   }
 
   private void recordSuccess(PeerState state, long responseTimeNanos) {
+    rotationExpiryNanos = scheduler.getMonotonicNanos() + MEASUREMENT_INTERVAL_NANOS;
     if (responseTimeNanos < FAST_RESPONSE_NANOS) {
       state.windowSize = Math.min(state.windowSize + 1, MAX_WINDOW_SIZE);
       state.timeoutNanos = MIN_TIMEOUT_NANOS;
@@ -213,6 +240,9 @@ final class PeerSelector {
   }
 
   private void recordFailure(PeerState state, RequestOutcome.Cause cause) {
+    if (scheduler.getMonotonicNanos() >= rotationExpiryNanos) {
+      rotation = random.nextInt(MAX_TRACKED_PEER_COUNT);
+    }
     state.windowSize = 1;
     switch (cause) {
       case INVALID -> excludePeer(state, INVALID_RESPONSE_BACKOFF_NANOS);

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last copies of an entry survive jumps to snapshots, removals and destroyed regions. */
 class SavedDataTest extends MembershipScenario {
@@ -113,6 +115,30 @@ class SavedDataTest extends MembershipScenario {
                     simulation.getReplicas(SAO_PAULO).stream()
                         .allMatch(replica -> getSyncStatus(replica).historyComplete())))
         .isLessThan(Duration.ofSeconds(25));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void backfillFindsTheSurvivorsAmongManyDestroyedSources(int responseDelaySeconds) {
+    startNetwork(13, 13, 4, 4, 4);
+    simulation.getBanks().startTraffic(2);
+    List<SimulatedReplica> region = simulation.getReplicas(SAO_PAULO);
+    createGaps(region);
+    region.forEach(SimulatedReplica::kill);
+    simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::destroy);
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::destroy);
+    interceptor.clearRule();
+    Duration responseDelay = Duration.ofSeconds(responseDelaySeconds);
+    var _ = simulation.getBackfillFaults().delayResponses(_ -> true, responseDelay);
+
+    // Each runs alone, so that it has no local source.
+    for (SimulatedReplica replica : region) {
+      replica.start();
+      simulation.runFor(Duration.ofMillis(20));
+      assertThat(getSyncStatus(replica).missingEntryCount()).isPositive();
+      waitUntilComplete(replica);
+      replica.kill();
+    }
   }
 
   @Test
