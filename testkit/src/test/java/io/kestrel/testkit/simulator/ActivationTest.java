@@ -148,13 +148,19 @@ class ActivationTest extends ReviewScenario {
     PublicKey nextKey = getMemberState(voter).getEpochKeys().getFirst();
     voter.losePower();
     voter.getDisk().flipBit("epoch-keys/0000000000000000001.key", 20, 0);
-    Cancellable isolation = simulation.getLinks().cutLinks((sender, _) -> sender.equals(voter.getHost()));
+    Cancellable isolation =
+        simulation.getLinks().cutLinks((sender, _) -> sender.equals(voter.getHost()));
     voter.start();
     assertThat(voter.getStorage().epochKeys().listPublicKeys()).doesNotContain(nextKey);
+    simulation.runFor(LONG_WAIT);
 
     waitUntilVoting(replaceMember(followers.getLast()));
     runUntil("epoch 1", () -> getEpoch(FRANKFURT) == 1);
-    assertThat(getClusterState(FRANKFURT).getConfiguration().findSigningKey(voter.getMember().identityKey())).isEqualTo(nextKey);
+    assertThat(
+            getClusterState(FRANKFURT)
+                .getConfiguration()
+                .findSigningKey(voter.getMember().identityKey()))
+        .isEqualTo(nextKey);
 
     isolation.cancel();
     runUntil("the renewal", () -> getEpoch(FRANKFURT) == 2);
