@@ -3,18 +3,22 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.Signer;
+import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
+import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.testkit.fixture.CommandSigner;
@@ -108,6 +112,22 @@ public final class SimulatedOperator {
 
   public CompletableFuture<ResultCode> retireRegion(int clusterId, int successorId) {
     return submit(Scope.NETWORK, List.of(new RegionOperation.RetireRegion(clusterId, successorId)));
+  }
+
+  /**
+   * Returns the activation of rules version 2, with a report of each voter of {@code clusterIds}.
+   */
+  public ActivateRules createActivation(List<Integer> clusterIds) {
+    SigningContext signing =
+        new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
+    List<RulesReport> reports = new ArrayList<>();
+    for (int clusterId : clusterIds) {
+      for (SimulatedReplica voter : simulation.getVoters(clusterId)) {
+        PrivateKey key = simulation.getKeys().getIdentityKey(voter.getName());
+        reports.add(RulesReport.create(signing, clusterId, key, RulesVersions.V2));
+      }
+    }
+    return new ActivateRules(RulesVersions.V2, reports);
   }
 
   private void submitChange(SimulatedReplica learner, MemberOperation operation) {

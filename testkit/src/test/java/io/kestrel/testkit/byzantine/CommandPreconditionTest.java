@@ -7,16 +7,12 @@ import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
-import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.RulesVersions;
-import io.kestrel.testkit.simulator.FastSignatureScheme;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,18 +110,8 @@ class CommandPreconditionTest {
         .allMatch(voter -> voter.getReplica().getStatus().rulesVersion() == 2);
   }
 
-  private ActivateRules createActivation(int... clusterIds) {
-    SigningContext signing =
-        new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
-    List<RulesReport> reports = new ArrayList<>();
-    for (int clusterId : clusterIds) {
-      for (SimulatedReplica voter : simulation.getVoters(clusterId)) {
-        reports.add(
-            RulesReport.create(
-                signing, clusterId, simulation.getKeys().getIdentityKey(voter.getName()), 2));
-      }
-    }
-    return new ActivateRules(2, reports);
+  private ActivateRules createActivation(Integer... clusterIds) {
+    return simulation.getOperator().createActivation(List.of(clusterIds));
   }
 
   private void forceProposal(Scope scope, Operation operation) {

@@ -314,7 +314,7 @@ class DivergenceTest {
   }
 
   /** Checks each stored entry, and each Merkle node that it completes. */
-  private static void checkStoredLedger(Simulation simulation, SimulatedReplica replica) {
+  static void checkStoredLedger(Simulation simulation, SimulatedReplica replica) {
     EntryStore store = replica.getStorage().entries();
     MerkleFrontier frontier = new MerkleFrontier();
     for (int position = 0; position < store.getSize(); position++) {
