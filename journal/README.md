@@ -57,6 +57,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Failover from a silent replica](failover-from-a-silent-replica.md)
 - [Checkpoint signatures on demand](checkpoints-on-demand.md)
 - [Reads without extra state](reads-without-extra-state.md)
+- [Reads that stopped the writes](reads-and-writes.md)
+- [One bank that holds everything](one-bank-holds-everything.md)
 - [The payee's latency](feed-latency.md)
 - [Connected banks](connected-banks.md)
 - [Catching up on a feed](feed-catch-up.md)
