@@ -11,7 +11,7 @@ without it. All times are wall times of `account balance` on 8 virtual AMD EPYC 
 | G1 starts threads and tables that a short process never uses. | | The serial collector, as a default that `KESTREL_JAVA_OPTIONS` can override. | 0 to 0.04 |
 | Netty's transport, BoringSSL, the Corretto provider and protobuf's descriptors initialized in turn, after the arguments were parsed. | 0.33 | Three threads initialize them while the main thread parses. | the rest |
 
-Together they give 0.61 s instead of 1.07 s, and 1.5 s instead of 2.1 s without a cache. [docs/sizing.md](../docs/sizing.md#commands-and-range-reads) has each command.
+Together they give 0.61 s instead of 1.07 s, and 1.5 s instead of 2.1 s without a cache. [sizing-runs.md](sizing-runs.md#commands-and-range-reads) has each command.
 
 **Wrong guesses.**
 

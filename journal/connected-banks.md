@@ -17,7 +17,7 @@ With 4,000 banks the first run failed: the median was 169 ms instead of 26, the 
 | An idle SDK returned to a restarted voter, which was busy with handshakes. | It changes its preference when the connection ends. |
 
 They were not measured one by one, except the last: the highest p99 of a second after the restart was 736 ms without it, and 793 to 880 ms with it. So it gained nothing that this run shows.
-[docs/sizing.md](../docs/sizing.md#connected-banks) has the results.
+[sizing-runs.md](sizing-runs.md#connected-banks) has the results.
 
 **Trade-offs.** A longer interval delays the SDK's notice of a hung voter. Its resend after 750 ms still bounds a transfer, and a hung region is refused within 5 s instead of 3, which sets the limit of 2.5 s.
 Putting every client on the second thread would be simpler, but would add two hand-offs to each transfer of a network with few connections. That was not measured.

@@ -1,7 +1,7 @@
 # Design review
 
-**Question.** What would a new maintainer stumble over? A model that wrote none of the code followed one transfer from `BankClient` through the pool, agreement
-and execution to its receipt, read the guides as a new bank developer and a new operator, and ran scripts over the whole tree. It then read the product code that the work on speed added from `007cdda` to `aec46db`. No change below alters the protocol.
+**Question.** What would a new maintainer stumble over? The check was independent of the writing of the code. It followed one transfer from `BankClient` through the pool, agreement
+and execution to its receipt, took the guides from the viewpoints of a new bank developer and a new operator, and ran scripts over the whole tree. It then covered the product code that the work on speed added from `007cdda` to `aec46db`. No change below alters the protocol.
 
 ## Found and fixed
 

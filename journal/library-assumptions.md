@@ -1,6 +1,6 @@
 # What the code assumes of its libraries
 
-Each assumption was checked against the library's source, by a reader who wrote none of the code that relies on it. The sources were
+Each assumption was checked against the library's source, independently of the writing of the code that relies on it. The sources were
 gRPC 1.85.0-SNAPSHOT (in use: 1.85.1), Netty 4.2.8-SNAPSHOT (4.2.21), RocksDB 11.9 (11.8.1, whose Java source and `OPTIONS` file were read too),
 the Corretto provider's main branch and 2.5.0 tag, and JDK 25.
 

@@ -1,7 +1,7 @@
 # Long histories and long runs
 
 **Problem.** Nothing but entries and proofs may grow with time. These are the bottlenecks in the order found.
-[docs/sizing.md](../docs/sizing.md) has the final figures. All runs are on virtual machines with virtual disks.
+[sizing-runs.md](sizing-runs.md) has the final figures. All runs are on virtual machines with virtual disks.
 
 ## 1. The runner
 
@@ -9,7 +9,7 @@ An hour at 40,000 transfers/s is 17 GB of entries, and a machine had 24 GB free.
 ledger once per host, and wrote it twice more for the report. It now deletes, hard-links, and has `--report-only`. The record itself fits:
 checking 147 million submissions took 6.5 minutes with a 30 GiB heap. Replacing the *newest* voter keeps three per region alive for the hour.
 
-The default 38 replicas did not fit the compute budget, so the hour has 20. It was started first, and so ran without any fix below.
+The default 38 replicas did not fit the available machines, so the hour has 20. It was started first, and so ran without any fix below.
 
 ## 2. Memory followed the ID index
 

@@ -1,7 +1,7 @@
 # 142 replicas on one machine
 
 **Problem.** `many-regions.toml` should have a p99 under 600 ms on 32 cores. It had 3.4 to 4.8 s on 28, and left 2% unsaved. **The goal is still missed;**
-[docs/sizing.md](../docs/sizing.md#replicas-and-clusters) has the figures.
+[sizing-runs.md](sizing-runs.md#replicas-and-clusters) has the figures.
 
 **Roofline.** A replica has 0.225 core. The longest path is 290 ms, and a transfer waits for up to two batch intervals, so at 100 ms about 110 ms remain for its 30 or so
 wake-ups. At 80% utilization a wake-up waits about 1 ms on average, and much longer when a cut makes all 142 replicas work at once.

@@ -1,6 +1,6 @@
 # From 38 replicas to 1,000
 
-[docs/sizing.md](../docs/sizing.md#replicas-and-clusters) has the final figures. Each run below happened once, and steps 3 to 6 were first run together, so their
+[sizing-runs.md](sizing-runs.md#replicas-and-clusters) has the final figures. Each run below happened once, and steps 3 to 6 were first run together, so their
 separate gains are known only where the simulator counts them.
 
 **Roofline.** With 25 clusters the longest path is about 290 ms. A transfer also waits for up to two batch intervals and three local agreements, so a p99 of 600 ms needs an

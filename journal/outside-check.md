@@ -64,7 +64,7 @@ any of the 24. 169e717 differs from it only in two JIT options.
 | `join.toml` | 1 | 2,825,694 | 2.2 |
 | `overload.toml`, with the replicas on 4 cores | 1 | 1,309,846 | 1.0 |
 
-Four of the 17 files are new: `wide-cluster`, `hot-accounts`, `withholding-relays` and `shrinking-network`. Their author had read the code, and they had passed once
+Four of the 17 files are new: `wide-cluster`, `hot-accounts`, `withholding-relays` and `shrinking-network`. They were written with knowledge of the code, and they had passed once
 before, on a19d626. The same commit had a [campaign](separate-machines.md#campaign) and a run with [power losses](separate-machines.md#with-the-outages-declared).
 
 ## Findings

@@ -1,7 +1,7 @@
 # Review of the protocol code
 
-The code of agreement, merge, pool, ledger, sync, API, storage, transport and SDK was read against the rules in docs/, by a reader
-who wrote none of it. The reading found no way to fork the ledger, record an ID twice or report a false refusal within the fault
+The code of agreement, merge, pool, ledger, sync, API, storage, transport and SDK was read against the rules in docs/,
+independently of its writing. The reading found no way to fork the ledger, record an ID twice or report a false refusal within the fault
 model. Most faults let one liar, or one host without a key, stop service. The random scenarios had missed them because their liars
 send wrong messages, not many or slow ones.
 
@@ -45,9 +45,9 @@ send wrong messages, not many or slow ones.
 
 ## Second review: the changes after ebe661d
 
-A model that wrote none of them read the changes against docs/protocol.md and docs/promises.md: deferred certificates and import hashes, unchecked forwarding,
+The changes were read, independently of their writing, against docs/protocol.md and docs/promises.md: deferred certificates and import hashes, unchecked forwarding,
 the duplicate check's tables, block reuse, log allocation, the ID filter, backfill, the scrubber, chunks, congestion, budgets, the clock, and the SDK's window,
-re-signing and polls. It found no fork, repeated ID, lost transfer, false refusal, or exception on remote input. That is a reading, not a proof.
+re-signing and polls. The reading found no fork, repeated ID, lost transfer, false refusal, or exception on remote input. That is a reading, not a proof.
 
 | fault | effect | fix | test |
 | --- | --- | --- | --- |
@@ -75,8 +75,8 @@ Not read: the command line, the test kit, `MergePlanner`, `BatchPacer`, `RouteSc
 
 ## Third review: agreement, the unread classes and the defaults
 
-A model that wrote none of it read `consensus` against each rule of docs/agreement.md, for both engines. It also read the classes listed above as not read,
-except the command line, the test kit and `ReplicaMetrics`, and the caveats of the guides. It found no broken voting, restart or view rule.
+`consensus` was read, independently of its writing, against each rule of docs/agreement.md, for both engines. So were the classes listed above as not read,
+except the command line, the test kit and `ReplicaMetrics`, and the caveats of the guides. The reading found no broken voting, restart or view rule.
 
 | fault | effect | fix | test |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Review of changed tests
 
-A fault test that fails is evidence against the system until somebody shows that the test is wrong. Each change below was checked by a
-reader who did not make it, by running the earlier test on the later code.
+A fault test that fails is evidence against the system until somebody shows that the test is wrong. Each change below was checked
+independently of its making, by running the earlier test on the later code.
 
 | test | change | finding | verdict |
 | --- | --- | --- | --- |
