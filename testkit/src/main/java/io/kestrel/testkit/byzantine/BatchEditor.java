@@ -24,6 +24,7 @@ final class BatchEditor {
   final List<Hash> importHashes;
   final List<ReadinessProof> readinessProofs;
   @Nullable Configuration nextConfiguration;
+  boolean startsTermHistory;
   long height;
   Hash parentHash;
   long timestampMillis;
@@ -31,7 +32,6 @@ final class BatchEditor {
   MergeFields merge;
   final List<EncodedCommand> commands;
   private final BatchHeader original;
-  private final boolean startsTermHistory;
 
   BatchEditor(Batch batch) {
     Payload payload = batch.decodePayload();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
@@ -131,8 +132,55 @@ class EntryStoreTest {
     store.flush(() -> {});
     harness.runAllTasks();
     assertThat(store.getMissingRanges()).containsExactly(new PositionRange(0, 10));
+    assertThat(harness.listPaths(".damaged")).as("files with the replaced entries").hasSize(1);
     store.reset(store.copyFrontier());
     assertThat(store.readEntries(new PositionRange(10, 11), 1)).containsExactly(new byte[] {-1});
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.kestrel.testkit.disk.StorageHarness#listSeeds")
+  void conflictsLeadToEveryWrongEntryBelowASnapshot(long seed) {
+    StorageHarness harness = new StorageHarness(seed);
+    EntryStore source = writeEntries(new StorageHarness(seed), 1_500);
+    EntryStore store = writeEntries(harness, 0);
+    for (int count = 0; count < 2; count++) {
+      appendEntries(harness, store, (int) store.getSize() + harness.random.nextInt(400));
+      store.append(new byte[] {-1}, 0, 1);
+    }
+    appendEntries(harness, store, (int) store.getSize() + harness.random.nextInt(300));
+    store.flush(() -> {});
+    harness.runAllTasks();
+    int size = (int) store.getSize() + (harness.random.nextInt(300) >> harness.random.nextInt(10));
+
+    store.quarantineConflicts(FRONTIERS.get(size), () -> {});
+    if (seed % 2 == 0) {
+      store = harness.openStorage().entries();
+    }
+    store.reset(FRONTIERS.get(size));
+    for (int count = 0; count < MAX_SIZE && !store.getMissingRanges().isEmpty(); count++) {
+      List<PositionRange> ranges = store.getMissingRanges();
+      PositionRange range = ranges.get(harness.random.nextInt(ranges.size()));
+      List<byte[]> entries = ENTRIES.subList((int) range.start(), (int) range.end());
+      MerkleProof proof = MerkleProof.createRangeProof(source, range.start(), entries.size(), size);
+      store.quarantineConflicts(proof.extractPrefix(size, range.start(), entries.size()), () -> {});
+      store.fillMissingRange(range.start(), entries, _ -> {});
+    }
+
+    checkCompleteStore(store);
+  }
+
+  @Test
+  void unprovedFrontierQuarantinesNothing() {
+    EntryStore store = writeEntries(new StorageHarness(1), 100);
+    Runnable verifier =
+        () -> {
+          throw new VerificationException("forged");
+        };
+
+    assertThatThrownBy(
+            () -> store.quarantineConflicts(MerkleFrontier.load((_, _) -> Hash.ZERO, 99), verifier))
+        .hasMessage("forged");
+    checkCompleteStore(store);
   }
 
   @Test

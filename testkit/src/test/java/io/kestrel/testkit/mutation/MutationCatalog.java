@@ -310,6 +310,14 @@ long committedHeight =
             coordinator,
             TOO_FEW_COPIES),
         new Mutation(
+            "leader need not start the term history",
+            "core.proposal.ProposalValidator",
+            "payload.startsTermHistory() || executor.hasTermHistory()",
+            "true",
+            Detector.create(
+                "byzantine.TermHistoryStartTest", "leaderThatDoesNotStartTheTermHistoryIsReplaced"),
+            "votes for the batch"),
+        new Mutation(
             "jump drops a locked proposal",
             "core.chain.ChainStore",
             "append(new CertifiedBatch(NO_CERTIFICATE, proposal));",

@@ -195,6 +195,26 @@ class DivergenceTest {
   }
 
   @Test
+  void repairReplacesAWrongEntryOnDiskBeforeAnyLaterWrite() {
+    Simulation simulation =
+        new Simulation(
+            SimulationSettings.create(8, 4)
+                .withSnapshotInterval(new SnapshotInterval(1_000_000, 3_600_000)));
+    simulation.start().runFor(Duration.ofSeconds(3));
+    SimulatedReplica replica = simulation.getReplicas(0).getLast();
+    replica.corruptState(StateCorruption.BALANCE);
+    replica.getStorage().entries().append(new byte[] {-1}, 0, 1);
+    replica.getStorage().entries().flush(() -> {});
+    var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(0));
+
+    simulation.runUntil("the repair", () -> replica.getRepairCount() == 1, DETECTION_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(replica.getDisk().listPaths()).anyMatch(path -> path.endsWith(".damaged"));
+    checkRecovery(simulation, replica);
+  }
+
+  @Test
   void toleratedLiarsCauseNoDispute() {
     Simulation simulation = new Simulation(SimulationSettings.create(5, 7, 4, 4));
     for (SimulatedReplica liar : simulation.getReplicas(0).subList(0, 2)) {
