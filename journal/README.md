@@ -30,6 +30,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What a lying replica can do with its own commands](replica-commands.md)
 - [Which epoch keys to erase](erasing-epoch-keys.md)
 - [Snapshots and backfill](state-transfer.md)
+- [Saved data across jumps to snapshots](saved-data.md)
+- [Judging the sources of a state transfer](sync-sources.md)
 - [Trusting a region that is not in the genesis](trust-in-added-regions.md)
 
 ## Ledger and storage
@@ -44,6 +46,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The transfer ID index](id-index.md)
 - [Writing a payload twice](writing-payloads-twice.md)
 - [Bursts on the disk](disk-bursts.md)
+- [A replica that distrusts its own state](divergence.md)
+- [Labels on data directories](data-labels.md)
+- [Accidents of the host](host-accidents.md)
 
 ## Clients and reads
 
@@ -101,8 +106,3 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
-- [A replica that distrusts its own state](divergence.md)
-- [Labels on data directories](data-labels.md)
-- [Accidents of the host](host-accidents.md)
-- [Saved data across jumps to snapshots](saved-data.md)
-- [Judging the sources of a state transfer](sync-sources.md)
