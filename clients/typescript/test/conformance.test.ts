@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { rmSync } from "node:fs";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { after, before, test, type TestContext } from "node:test";
 import { createClients, HOME_REGION, type Client, type Outcome } from "./conformance/clients.js";
-import { findFreeAddress, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
+import { findFreeAddress, killProcess, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
 
 /** How often the last scenario replaces every voter. */
 const ROTATION_COUNT = Number(process.env.KESTREL_ROTATION_COUNT ?? 1);
@@ -217,12 +218,25 @@ test(
   async (context) => {
     const numbers = [1, 2, 3, 4].map((number) => number + 4 * ROTATION_COUNT);
     const readers = listReaders().slice(0, 3);
+    // The payee learns of the new entries only from its feed.
+    const payeeOptions = "--timeout 15s --profile clients/bank-2.toml";
+    const feed = sandbox.startProcess(LAUNCHER, `feed --follow ${payeeOptions}`.split(" "));
+    const feedLines = createInterface(feed.stdout)[Symbol.asyncIterator]();
+    await feedLines.next();
     await stopReplicas("lagos", numbers);
+    let lastId = "";
     for (const client of readers) {
       await client.killProcess();
-      await assertStatus(client.submitTransfer(randomUUID(), 1), "saved");
+      lastId = randomUUID();
+      await assertStatus(client.submitTransfer(lastId, 1), "saved");
       await client.killProcess();
     }
+    for await (const line of feedLines) {
+      if (line.includes(lastId)) {
+        break;
+      }
+    }
+    await killProcess(feed);
     await stopReplicas(HOME_REGION, numbers);
     await stopReplicas("nairobi");
     for (const number of numbers) {
@@ -237,6 +251,10 @@ test(
       context,
       async (client) => assert.equal((await client.readBalance!()).ledger_size, undefined),
       readers,
+    );
+    await assert.rejects(
+      sandbox.runKestrel(`account balance 3 ${payeeOptions}`),
+      /expected at least ledgerSize=\d+, which this client has verified/,
     );
   },
 );
