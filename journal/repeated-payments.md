@@ -27,7 +27,7 @@ have let version 0.1.0 pay that row again. The name is claimed by a separate tra
 
 Batches of 0.1.0 have no claim. Their entries are recognized in the feed, by deriving the ID from the name and the entry. A search of the last
 100,000 positions paid an older batch again if every row was edited. No position bounds the search, since a bank may keep running 0.1.0 on an upgraded network.
-So a new name reads the whole feed, unless the user passes `--skip-history`.
+So a new name reads the whole feed, unless the user passes `--skip-history`. With 326,000 entries, all of one bank, a search added 2.5 s in one run on a busy sandbox.
 
 Rows with one content are numbered in the file's order. Accepting an entry if any row had its details gave an inserted row the result of the paid one below it.
 Each row now takes the ID of the entry with its own details.
@@ -51,3 +51,4 @@ It does not find a resend that also has a later settlement date.
 
 The variants of the samples changed one thing each, and both samples end in a column that is not read. No test cut a file or moved its header.
 The checks now ask whether the text has a second valid reading, such as the row with the amount joined to the next cell, and reject only then.
+At first they expected each cell in its own column, so a stray quote before `Doe, J` still hid a payment.

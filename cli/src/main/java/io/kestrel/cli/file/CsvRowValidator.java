@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.cli.file.CsvHeader.Column;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,8 @@ final class CsvRowValidator {
   private static final Set<Column> TRUNCATABLE_COLUMNS =
       Set.of(Column.ID, Column.FROM, Column.TO, Column.AMOUNT);
 
+  private static final int MAX_SHIFT = 3;
+
   private final CsvHeader header;
   private final String delimiter;
   private final SpreadsheetAmounts.@Nullable Separator decimalSeparator;
@@ -40,7 +45,7 @@ final class CsvRowValidator {
 
   /** Checks the header, or a record above it. */
   void validateTitle(List<String> cells) {
-    if (resemblesPayment(cells) || countPaymentLines(cells) > 0) {
+    if (resemblesPayment(cells) || isShiftedPayment(cells) || countPaymentLines(cells) > 0) {
       throw new IllegalArgumentException(
           "a payment is above the header or inside its quotes, expected only titles there; make the"
               + " header the first row");
@@ -54,10 +59,15 @@ final class CsvRowValidator {
           "the row has %d cells, expected the header's %d; quote a value that contains the delimiter, or remove the extra cell"
               .formatted(cells.size(), header.names().size()));
     }
-    if (cells.stream().anyMatch(CsvRowValidator::hasLineBreak) && countPaymentLines(cells) > 1) {
+    if (countPaymentLines(cells) > 1) {
       throw new IllegalArgumentException(
           "a quote (\") opens a cell that contains the next payment, expected one payment in a row;"
               + " remove the quote, or write it as \"\"\"\"");
+    }
+    if (cells.stream().anyMatch(cell -> cell.indexOf('\0') >= 0)) {
+      throw new IllegalArgumentException(
+          "a cell has NUL characters, as after an incomplete write, expected text; get the complete"
+              + " file");
     }
     validateAmountBoundary(cells);
   }
@@ -113,12 +123,45 @@ final class CsvRowValidator {
 
   /** Counts the payments that the record would be if its multi-line cells were not quoted. */
   private long countPaymentLines(List<String> cells) {
+    if (cells.stream().noneMatch(CsvRowValidator::hasLineBreak)) {
+      return 0;
+    }
     return cells.stream()
         .map(cell -> hasLineBreak(cell) ? cell : cell.replace(delimiter, " "))
         .collect(Collectors.joining(delimiter))
         .lines()
-        .filter(line -> resemblesPayment(List.of(line.split(Pattern.quote(delimiter), -1))))
+        .map(line -> List.of(line.split(Pattern.quote(delimiter), -1)))
+        .filter(line -> resemblesPayment(line) || containsPaymentCells(line))
         .count();
+  }
+
+  /** A missing cell or an unquoted delimiter moves the cells after it. */
+  private boolean isShiftedPayment(List<String> cells) {
+    List<String> shifted = new ArrayList<>(Collections.nCopies(MAX_SHIFT, ""));
+    shifted.addAll(cells);
+    return IntStream.rangeClosed(0, Math.min(2 * MAX_SHIFT, shifted.size()))
+        .anyMatch(
+            start ->
+                countPaymentCells(shifted.subList(start, shifted.size())) == PAYMENT_CELLS.size());
+  }
+
+  /**
+   * Returns whether a payment's cells occur in the header's order, with any others between them.
+   */
+  private boolean containsPaymentCells(List<String> cells) {
+    List<Pattern> forms =
+        header.indexes().entrySet().stream()
+            .sorted(Map.Entry.comparingByValue())
+            .flatMap(column -> Stream.ofNullable(PAYMENT_CELLS.get(column.getKey())))
+            .toList();
+    int matchCount = 0;
+    for (String cell : cells) {
+      if (forms.get(matchCount).matcher(CsvHeader.stripSpace(cell)).matches()
+          && ++matchCount == forms.size()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A payment with one invalid cell must not be skipped either. */

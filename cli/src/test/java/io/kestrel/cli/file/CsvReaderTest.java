@@ -159,6 +159,10 @@ class CsvReaderTest {
     assertError("id,from,to,sum,currency\n", null, "the columns [amount]");
     assertError("id,from,to,amount,Amount,currency\n", null, "amount twice");
     assertError(HEADER, null, "no transfers");
+    assertError(
+        "id,from,to,amount,currency,note\nA1,1,3,5,EUR,re" + "\0".repeat(99),
+        null,
+        "line 2: a cell has NUL");
     assertError(CLEAN + "\"" + "x".repeat(1 << 20), null, "line 4", "has over 262144 bytes");
     assertError(HEADER + "x\n".repeat(1000), null, "line 22: more errors follow");
   }
@@ -181,6 +185,10 @@ class CsvReaderTest {
           id,currency,amount,from,to,note/U-1,EUR,1,250,1,3/ | line 2: amount="1" and
           id,from,to,amount,currency,note/A1,1,3,5,EUR,"/A2,1,3,6,EUR,"/A3,1,3,7,EUR,/ | line 2: a quote
           id;note;from;to;amount;currency/A1;";1;3;5;EUR/A2;";1;3;6;EUR/ | line 2: a quote
+          name,id,from,to,amount,currency/"Doe, J,A1,1,3,5,EUR/Tan",A2,1,3,6,EUR/ | line 2: a quote
+          id,from,name,to,amount,currency/A1,1,"Doe, J,3,5,EUR/A2,1,Tan",3,6,EUR/ | line 2: a quote
+          1,3,5.00,EUR/id,from,to,amount,currency/Z1,1,3,5,EUR/ | line 1: a payment is above
+          A1,Doe, J,1,3,5,EUR/id,name,from,to,amount,currency/Z1,,1,3,5,EUR/ | line 1: a payment is above
           """)
   void rejectsRowThatMayBeDroppedOrMisread(String lines, String expectedText) {
     assertError(lines.replace('/', '\n'), null, expectedText);
