@@ -92,10 +92,6 @@ public final class DivergenceMonitor {
 
   /** Starts after the replay of the log. */
   public void start() {
-    if (disputedCut != null) {
-      // The store compares the entries of the second execution with its files when it writes them.
-      storage.entries().flush(() -> {});
-    }
     runTick();
     environment.scheduler().schedulePeriodically(TICK_NANOS, this::runTick);
   }

@@ -40,6 +40,7 @@ final class EntryBackfill {
   private final RangeSet missingPositions = new RangeSet();
   private int inFlightCount;
   private long fetchedBytes;
+  private boolean replayCompared;
 
   /** The store's missing ranges changed. They are read again once no request is in flight. */
   private boolean reloadPending;
@@ -61,6 +62,22 @@ final class EntryBackfill {
         "the stored Merkle tree of ledgerSize=%d differs from the peers'; its files are fetched"
             + " again",
         ledgerSize);
+  }
+
+  /**
+   * Writes the entries that the replay of the log has appended. That compares them with the files
+   * of the previous execution, and leaves a gap for each file that differs.
+   */
+  void compareReplayedEntries() {
+    entries.flush(
+        () -> {
+          replayCompared = true;
+          reloadMissingRanges();
+        });
+  }
+
+  boolean isComplete() {
+    return replayCompared && missingPositions.isEmpty();
   }
 
   RangeSet getMissingPositions() {

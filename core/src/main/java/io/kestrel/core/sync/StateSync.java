@@ -157,6 +157,7 @@ public final class StateSync implements ExecutionListener {
   /** Starts after the replay of the log, once the network has started. */
   public void start() {
     locator.loadStoredProofs();
+    entryBackfill.compareReplayedEntries();
     scrubber.start();
     scheduler.schedule(0, this::runTick);
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
@@ -194,7 +195,7 @@ public final class StateSync implements ExecutionListener {
         missingEntryCount,
         unindexedEntryCount,
         entryBackfill.getFetchedBytes(),
-        missingEntryCount == 0 && unindexedEntryCount == 0 && proofBackfill.isComplete());
+        entryBackfill.isComplete() && unindexedEntryCount == 0 && proofBackfill.isComplete());
   }
 
   /** Handles a message of either sync topic. {@code sender} need not be a known peer. */
@@ -251,7 +252,7 @@ public final class StateSync implements ExecutionListener {
   private boolean isCompleteVoter(@Nullable MemberState member) {
     return member != null
         && member.getRole() == MemberRole.VOTER
-        && entryBackfill.getMissingPositions().isEmpty()
+        && entryBackfill.isComplete()
         && proofBackfill.isComplete();
   }
 

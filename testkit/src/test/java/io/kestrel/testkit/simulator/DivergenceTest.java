@@ -215,6 +215,46 @@ class DivergenceTest {
   }
 
   @Test
+  void historyIsCompleteOnlyOnceTheReplayedEntriesAreComparedWithTheDisk() {
+    Simulation simulation =
+        new Simulation(
+                SimulationSettings.create(4, 4).withSnapshotInterval(SnapshotInterval.DEFAULT))
+            .start();
+    SimulatedReplica replica = simulation.getReplicas(0).getLast();
+    saveTransfers(simulation, 4);
+    replica.corruptState(StateCorruption.MERKLE_FRONTIER);
+    saveTransfers(simulation, 8);
+    flushEntries(simulation, replica);
+    assertThat(replica.getRepairCount()).isZero();
+
+    replica.kill();
+    replica.setDiskDelayFactor(500);
+    replica.start();
+    simulation.runUntil(
+        "a complete history",
+        () -> replica.getReplica().getStatus().sync().historyComplete(),
+        TIMEOUT);
+
+    assertThat(replica.getDisk().listPaths()).anyMatch(path -> path.endsWith(".damaged"));
+    flushEntries(simulation, replica);
+    assertThat(replica.getStorage().entries().getMissingRanges()).isEmpty();
+  }
+
+  private static void saveTransfers(Simulation simulation, int transferCount) {
+    for (int index = 0; index < transferCount; index++) {
+      var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(0));
+    }
+    simulation.runUntil(
+        "the receipts", () -> simulation.getBanks().getOpenSubmissionCount() == 0, TIMEOUT);
+  }
+
+  private static void flushEntries(Simulation simulation, SimulatedReplica replica) {
+    AtomicBoolean isDurable = new AtomicBoolean();
+    replica.getStorage().entries().flush(() -> isDurable.set(true));
+    simulation.runUntil("the flush", isDurable::get, TIMEOUT);
+  }
+
+  @Test
   void toleratedLiarsCauseNoDispute() {
     Simulation simulation = new Simulation(SimulationSettings.create(5, 7, 4, 4));
     for (SimulatedReplica liar : simulation.getReplicas(0).subList(0, 2)) {
