@@ -34,6 +34,31 @@ No epoch is now decided for re-keying alone unless every other voter keeps two r
 that lost its keys from voting, until the operators' next change. Both count toward f, and the cluster goes on while they stay within it. The seed does not replay on other code;
 `MembershipTest.rekeyingCannotUseUpTheKeysOfAVoterThatIsDown` has the rule.
 
+## The wider campaign
+
+The first 10,000 seeds of the mixed scenarios had four failures, with two causes.
+
+**A backfill asked only destroyed replicas, for ever.** Seed 146 destroyed three neighboring regions of four voters. A transfer used the first four peers that were
+not excluded, counted from a fixed index. A timeout took 2 s and excluded a peer for at most 8 s, so the first dead peers returned before the last were tried.
+A trace showed 120 requests in a row to 12 peers. One region lacked 7 entries and refused all writes. Earlier tests destroyed at most 7 consecutive sources; Frankfurt has 13.
+
+| option | verdict, by reasoning |
+| --- | --- |
+| Longer exclusions | Any constant fails at some size of network, and each delays the recovery from a short outage. |
+| Move a failed peer to the end of a queue | It takes 2 s per dead peer. Liars that deliver little, and never fail, come to hold all four slots. |
+| Draw a new index at each failure, while nothing was delivered for 10 s | Chosen. A transfer that advances is unchanged. |
+
+The new index alone would leave a slow peer before its longer timeout is used, so a late response earns one retry.
+`SavedDataTest.backfillFindsTheSurvivorsAmongManyDestroyedSources` has both cases.
+
+**The activation check took a faulty voter for a correct one.** In seeds 2333, 6088 and 6851 a flipped bit destroyed the file of a voter's next epoch key, and the epoch changed
+before its report was executed. No system can prevent that: a voter that is cut off cannot report, and no change may wait for one voter. The check now exempts one lost key
+per corrupted key file. Exempting every replica with a corrupted disk would have hidden wrong erasures. `ActivationTest` asserts that such a voter regains its vote.
+
+**A repaired replica reported a whole history too early.** `DivergenceProcessTest` found this one on a loaded machine. Entries that were executed again were compared with the disk only at the next flush, up to a
+snapshot interval later. If that flush was the shutdown's, it quarantined the file and left a gap. A start now flushes after the replay, and the history is complete only after that.
+The simulator's blocks have 4 entries and its tests waited for several snapshots, which hid the delay.
+
 ## Deadlines and clocks
 
 Each was seen on real processes, and then reproduced on virtual time.

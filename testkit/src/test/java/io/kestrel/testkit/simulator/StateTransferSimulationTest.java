@@ -174,7 +174,10 @@ class StateTransferSimulationTest extends MembershipScenario {
     var cappedLink = SyncInterceptor.createCappedLink(CAPPED_BYTES_PER_SECOND);
     interceptor.setRule(cappedLink);
     SimulatedReplica joiner = addMember(FRANKFURT);
-    runUntil("a snapshot", () -> getSyncStatus(joiner).missingEntryCount() > 0);
+    runUntil("its admission", () -> joiner.getReplica().getStatus().membership().role() != null);
+    // It may have installed the previous snapshot while the voters wrote that of its admission.
+    long installedCount = getEventCount("snapshot_installed");
+    assertThat(installedCount).isBetween(1L, 2L);
     long halfCount = getSyncStatus(joiner).missingEntryCount() / 2;
     runUntil("half the backfill", () -> getSyncStatus(joiner).missingEntryCount() <= halfCount);
     List<PositionRange> missingAtKill = joiner.getStorage().entries().getMissingRanges();
@@ -191,7 +194,7 @@ class StateTransferSimulationTest extends MembershipScenario {
     simulation.finish(TIMEOUT);
 
     assertThat(requested).isNotEmpty().isSubsetOf(missingAtKill);
-    assertThat(getEventCount("snapshot_installed")).isEqualTo(1);
+    assertThat(getEventCount("snapshot_installed")).isEqualTo(installedCount);
   }
 
   @Test
