@@ -1,5 +1,6 @@
 package io.kestrel.core.exchange;
 
+import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.ChainHeights;
@@ -155,6 +156,23 @@ public sealed interface ExchangeMessage extends Encodable {
           "batch has clusterId=%d height=%d, expected clusterId=%d height=%d"
               .formatted(header.clusterId(), header.height(), clusterId, height));
     }
+  }
+
+  /**
+   * Returns how an encoded message crosses between regions. A fetch and its answer keep their
+   * order.
+   */
+  static DeliveryMode selectWideAreaMode(byte[] message) {
+    if (message.length < 3) {
+      return DeliveryMode.ORDERED;
+    }
+    int type = message[1];
+    if (type == Type.BATCH.ordinal()) {
+      return message[2] == Delivery.FETCH.ordinal() ? DeliveryMode.ORDERED : DeliveryMode.UNORDERED;
+    }
+    return type == Type.FETCH.ordinal() || type == Type.FETCH_END.ordinal()
+        ? DeliveryMode.ORDERED
+        : DeliveryMode.BEST_EFFORT;
   }
 
   static ExchangeMessage decode(ByteReader reader) {

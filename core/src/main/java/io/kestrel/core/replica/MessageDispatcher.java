@@ -3,6 +3,8 @@ package io.kestrel.core.replica;
 import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
+import io.kestrel.core.exchange.ExchangeMessage;
+import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.VerificationException;
@@ -13,7 +15,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,12 @@ final class MessageDispatcher implements NetworkListener {
   @Override
   public void onMessage(PublicKey peer, Topic topic, byte[] message) {
     boolean known = directory.recordMessage(peer);
-    Route route = Objects.requireNonNull(routes.get(topic));
+    Route route = routes.get(topic);
+    if (route == null) {
+      diagnostics.recordRejection(
+          "invalid_peer_message", "topic=%s peer=%s: the topic has no handler", topic, peer);
+      return;
+    }
     boolean permitted =
         switch (route.senders()) {
           case OWN_CLUSTER -> directory.isLocalPeer(peer);
@@ -102,5 +108,12 @@ final class MessageDispatcher implements NetworkListener {
   public @Nullable String findAddress(PublicKey peer) {
     Peer known = directory.findPeer(peer);
     return known == null ? null : known.member().peerAddress();
+  }
+
+  @Override
+  public DeliveryMode selectDeliveryMode(PublicKey peer, Topic topic, byte[] message) {
+    return topic == Topic.EXCHANGE && !directory.isLocalPeer(peer)
+        ? ExchangeMessage.selectWideAreaMode(message)
+        : DeliveryMode.ORDERED;
   }
 }

@@ -4,8 +4,9 @@ import io.kestrel.protocol.crypto.PublicKey;
 
 /**
  * Authenticated links to other replicas, which are named by identity key. Used on the replica
- * thread. Delivery is in order while a connection lasts, and a message can be lost: when a
- * connection breaks, or when its bounded send queue is full. Every protocol retries.
+ * thread. Delivery is in order while a connection lasts, unless the listener selects another {@link
+ * DeliveryMode}. A message can arrive twice, and it can be lost: when a connection breaks, or when
+ * its bounded send queue is full. Every protocol retries.
  */
 public interface Network {
   int MAX_MESSAGE_BYTES = 5 << 20;

@@ -16,4 +16,9 @@ public interface NetworkListener {
 
   /** Returns the {@code host:port} of {@code peer}, or null if it is not a known replica. */
   @Nullable String findAddress(PublicKey peer);
+
+  /** Returns what {@code message}, which this replica sends to {@code peer}, needs. */
+  default DeliveryMode selectDeliveryMode(PublicKey peer, Topic topic, byte[] message) {
+    return DeliveryMode.ORDERED;
+  }
 }

@@ -12,7 +12,9 @@ public enum Topic {
   BULK_SYNC(true),
   ATTESTATIONS(false),
   STATE_REPORTS(false),
-  READINESS(false);
+  READINESS(false),
+  /** The handshakes of datagram sessions, which the transport itself consumes. */
+  TRANSPORT(false);
 
   private final boolean bulk;
 

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * Free loopback ports that stay free while a replica is down. They lie outside the ephemeral range,
- * so no outgoing connection takes one, and the UDP port of the same number is held as a lock
+ * so no outgoing connection takes one, and they are even: the next UDP port is held as a lock
  * against other local networks.
  */
 public final class PortReservations implements AutoCloseable {
@@ -33,7 +33,11 @@ public final class PortReservations implements AutoCloseable {
 
   public PortReservations() {
     List<Integer> ports =
-        new ArrayList<>(IntStream.rangeClosed(FIRST_PORT, LAST_PORT).boxed().toList());
+        new ArrayList<>(
+            IntStream.rangeClosed(FIRST_PORT, LAST_PORT)
+                .filter(port -> port % 2 == 0)
+                .boxed()
+                .toList());
     Collections.shuffle(ports);
     // Ephemeral ports come last, for a system on which they are all there is.
     ports.sort(Comparator.comparing(readEphemeralRange()::test));
@@ -45,8 +49,9 @@ public final class PortReservations implements AutoCloseable {
     InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
     while (candidates.hasNext()) {
       int port = candidates.next();
-      try (var _ = new ServerSocket(port, 1, loopback)) {
-        locks.add(new DatagramSocket(port, loopback));
+      try (var _ = new ServerSocket(port, 1, loopback);
+          var _ = new DatagramSocket(port, loopback)) {
+        locks.add(new DatagramSocket(port + 1, loopback));
         return loopback.getHostAddress() + ":" + port;
       } catch (BindException _) {
         // The port is in use; the loop tries the next one.

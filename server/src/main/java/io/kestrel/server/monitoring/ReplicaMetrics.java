@@ -10,6 +10,7 @@ import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.server.api.ApiEndpoint;
 import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.WorkerPools;
+import io.kestrel.server.transport.DatagramStatistics;
 import io.kestrel.server.transport.NettyNetwork;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -152,6 +153,33 @@ public final class ReplicaMetrics {
     text.add("kestrel_api_connections", "The open client connections.", api.getConnectionCount());
     text.add(
         "kestrel_api_buffer_bytes", "The network buffers of all clients.", api.getBufferBytes());
+    addDatagramMetrics(text);
+  }
+
+  private void addDatagramMetrics(PrometheusText text) {
+    DatagramStatistics statistics = network.getDatagramStatistics();
+    text.add(
+        "kestrel_datagram_peers",
+        "The peers in other regions that datagrams reach.",
+        statistics.datagramPeerCount());
+    text.add(
+        "kestrel_datagram_fallback_peers",
+        "The peers in other regions that get live messages over TCP instead.",
+        statistics.fallbackPeerCount());
+    text.add(
+        "kestrel_datagram_sent_bytes_total",
+        "The sent datagrams, with parity and IP headers.",
+        network.getSentDatagramBytes());
+    text.add(
+        "kestrel_datagram_round_trip_seconds",
+        "The smoothed round trip to a peer in another region.",
+        "peer",
+        statistics.roundTripSecondsByAddress());
+    text.add(
+        "kestrel_datagram_loss_ratio",
+        "The share of recent datagrams to a peer that were lost.",
+        "peer",
+        statistics.lossRateByAddress());
   }
 
   private void addProcessMetrics(PrometheusText text) {

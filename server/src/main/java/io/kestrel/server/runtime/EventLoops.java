@@ -5,19 +5,22 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A replica's two event loops. They use epoll where it is available, whose timers are precise to
+ * A replica's three event loops. They use epoll where it is available, whose timers are precise to
  * microseconds, and otherwise NIO, whose timers are precise to a millisecond.
  */
 public final class EventLoops implements AutoCloseable {
@@ -25,6 +28,7 @@ public final class EventLoops implements AutoCloseable {
 
   private final EventLoopGroup replicaGroup = createGroup("replica");
   private final EventLoopGroup backgroundGroup = createGroup("background");
+  private final EventLoopGroup datagramGroup = createGroup("datagram");
 
   public static SocketChannel createSocketChannel() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
@@ -32,6 +36,10 @@ public final class EventLoops implements AutoCloseable {
 
   public static ServerSocketChannel createServerSocketChannel() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  public static DatagramChannel createDatagramChannel() {
+    return Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
   }
 
   public static IoHandlerFactory createIoHandlerFactory() {
@@ -53,10 +61,16 @@ public final class EventLoops implements AutoCloseable {
     return backgroundGroup.next();
   }
 
-  /** Closes every channel, and waits for both threads to end. */
+  /** Returns the loop that runs the UDP socket, its encryption and its parity. */
+  public EventLoop getDatagramLoop() {
+    return datagramGroup.next();
+  }
+
+  /** Closes every channel, and waits for the threads to end. */
   @Override
   public void close() {
-    for (EventLoopGroup group : new EventLoopGroup[] {backgroundGroup, replicaGroup}) {
+    for (EventLoopGroup group :
+        new EventLoopGroup[] {datagramGroup, backgroundGroup, replicaGroup}) {
       group
           .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);

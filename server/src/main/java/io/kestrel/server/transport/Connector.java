@@ -101,14 +101,20 @@ final class Connector {
 
   /** Resolves {@code address} and connects to it. Fails {@code result} if either step fails. */
   void openChannel(String address, Promise<?> result, Consumer<Channel> addHandlers) {
+    resolveAddress(address, resolved -> connect(resolved, result, addHandlers), result::tryFailure);
+  }
+
+  /** Resolves {@code address} anew, then calls one of the callbacks on a resolver thread. */
+  void resolveAddress(
+      String address, Consumer<InetSocketAddress> onResolved, Consumer<Exception> onFailed) {
     resolver.execute(
         () -> {
           try {
             HostPort hostPort = HostPort.parse(address);
-            InetAddress host = InetAddress.getByName(hostPort.host());
-            connect(new InetSocketAddress(host, hostPort.port()), result, addHandlers);
+            onResolved.accept(
+                new InetSocketAddress(InetAddress.getByName(hostPort.host()), hostPort.port()));
           } catch (UnknownHostException | IllegalArgumentException exception) {
-            result.tryFailure(exception);
+            onFailed.accept(exception);
           }
         });
   }
@@ -159,6 +165,7 @@ final class Connector {
     return result.addListener(
         _ -> {
           if (result.isSuccess()) {
+            TcpCongestionControl.selectAlgorithm(result.getNow().getChannel(), diagnostics);
             onConnected.accept(result.getNow());
           } else if (!result.isCancelled()) {
             onFailed.accept(describeError(result.cause()));

@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.runtime.Backoff;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * no keepalives and times out, so nothing in flight on it is lost.
  */
 final class Link implements Connection.Owner {
-  private static final long MIN_BACKOFF_MILLIS = 20;
-  private static final long MAX_BACKOFF_MILLIS = 1_000;
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final PublicKey peer;
   private final boolean prefersOutbound;
@@ -30,6 +31,7 @@ final class Link implements Connection.Owner {
   private final Diagnostics diagnostics;
   private final SendQueue queue;
   private final Runnable flushTask = this::flush;
+  private final Backoff dialBackoff = new Backoff(MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
 
   /** Null for a peer that is not a known replica, which only its own connection reaches. */
   private @Nullable String address;
@@ -39,7 +41,7 @@ final class Link implements Connection.Owner {
   private boolean dialing;
   private boolean backingOff;
   private boolean flushScheduled;
-  private long backoffMillis = MIN_BACKOFF_MILLIS;
+
   private int connectedTicks;
   private int idleTicks;
   private String lastDialError = "";
@@ -132,7 +134,7 @@ final class Link implements Connection.Owner {
       connection.countWriteTick(limits.keepaliveTicks());
     }
     if (++connectedTicks >= limits.keepaliveTicks()) {
-      backoffMillis = MIN_BACKOFF_MILLIS;
+      dialBackoff.reset();
     }
   }
 
@@ -262,9 +264,9 @@ final class Link implements Connection.Owner {
     queue.clear();
     if (!backingOff) {
       backingOff = true;
-      long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
-      backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-      var _ = loop.schedule(this::endBackoff, delayMillis, TimeUnit.MILLISECONDS);
+      long maxDelayNanos = dialBackoff.recordFailure(System.nanoTime());
+      long delayNanos = ThreadLocalRandom.current().nextLong(maxDelayNanos / 2, maxDelayNanos);
+      var _ = loop.schedule(this::endBackoff, delayNanos, TimeUnit.NANOSECONDS);
     }
     table.getListener().onDisconnected(peer);
   }

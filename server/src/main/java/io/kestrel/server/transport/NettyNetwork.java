@@ -1,8 +1,11 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.server.runtime.EventLoops;
@@ -11,20 +14,33 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The links to other replicas. Ordering links run on the replica thread itself, so a message costs
- * no thread hand-off. Bulk links run on the background loop, which pays for their encryption.
+ * no thread hand-off. Bulk links run on the background loop, which pays for their encryption. Live
+ * messages between regions take the {@link DatagramTransport}.
  */
 public final class NettyNetwork implements Network {
+  /** What a message that waits for the replica thread occupies besides its content. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 1_024;
+
   private final ReplicaThread replicaThread;
   private final EventLoop backgroundLoop;
   private final Connector connector;
   private final LinkTable orderingLinks;
   private final LinkTable bulkLinks;
+  private final DatagramTransport datagrams;
+  private final TransportLimits limits;
+  private final Diagnostics diagnostics;
+
+  /** The size of each peer's datagram messages that wait for the replica thread. */
+  private final Map<PublicKey, Integer> undeliveredBytesByPeer = new ConcurrentHashMap<>();
+
   private final AtomicLongArray sentBytes = new AtomicLongArray(Topic.values().length);
   private final AtomicLongArray receivedBytes = new AtomicLongArray(Topic.values().length);
 
@@ -56,15 +72,30 @@ public final class NettyNetwork implements Network {
     bulkLinks =
         new LinkTable(
             TrafficClass.BULK, backgroundLoop, connector, limits, diagnostics, this::onBulkMessage);
+    this.limits = limits;
+    this.diagnostics = diagnostics;
+    datagrams =
+        new DatagramTransport(
+            loops.getDatagramLoop(),
+            tls,
+            connector,
+            limits,
+            diagnostics,
+            this::sendOnConnection,
+            this::onDatagramMessage,
+            replicaThread::fail);
   }
 
   /**
-   * Binds {@code address} and returns its port. Connections wait in the backlog until the start.
+   * Binds {@code address} for TCP and UDP, and returns its port. Connections wait in the backlog
+   * until the start.
    */
   public int bind(InetSocketAddress address) throws IOException {
     serverChannel =
         connector.bind(address, connection -> replicaThread.execute(() -> accept(connection)));
-    return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+    int port = ((InetSocketAddress) serverChannel.localAddress()).getPort();
+    datagrams.bind(new InetSocketAddress(address.getAddress(), port));
+    return port;
   }
 
   @Override
@@ -84,7 +115,10 @@ public final class NettyNetwork implements Network {
     }
     sentBytes.addAndGet(topic.ordinal(), message.length);
     String address = getListener().findAddress(peer);
-    if (topic.isBulk()) {
+    DeliveryMode mode = getListener().selectDeliveryMode(peer, topic, message);
+    if (mode != DeliveryMode.ORDERED && address != null) {
+      datagrams.send(peer, address, topic, message, mode);
+    } else if (topic.isBulk()) {
       // Only its ordering link knows the address of a seed.
       String bulkAddress = address != null ? address : orderingLinks.findAddress(peer);
       backgroundLoop.execute(() -> bulkLinks.send(peer, bulkAddress, topic, message));
@@ -118,6 +152,16 @@ public final class NettyNetwork implements Network {
     return orderingLinks.getQueuedBytes() + bulkLinks.getQueuedBytes();
   }
 
+  /** Returns the state of the paths to other regions. Thread-safe. */
+  public DatagramStatistics getDatagramStatistics() {
+    return datagrams.getStatistics();
+  }
+
+  /** Returns the size of the sent datagrams, with parity and IP headers. Thread-safe. */
+  public long getSentDatagramBytes() {
+    return datagrams.getSentBytes();
+  }
+
   private NetworkListener getListener() {
     return Objects.requireNonNull(listener, "start must precede every other call");
   }
@@ -130,6 +174,43 @@ public final class NettyNetwork implements Network {
   private void deliverMessage(PublicKey peer, Topic topic, byte[] message) {
     receivedBytes.addAndGet(topic.ordinal(), message.length);
     getListener().onMessage(peer, topic, message);
+  }
+
+  private void sendOnConnection(PublicKey peer, Topic topic, byte[] message) {
+    replicaThread.execute(
+        () -> orderingLinks.send(peer, getListener().findAddress(peer), topic, message));
+  }
+
+  private void onDatagramMessage(PublicKey peer, Topic topic, byte[] message) {
+    int sizeBytes = MESSAGE_OVERHEAD_BYTES + message.length;
+    if (undeliveredBytesByPeer.getOrDefault(peer, 0) + sizeBytes > limits.maxQueuedBytes()) {
+      diagnostics.countEvent("datagram_receive_queue_full");
+      return;
+    }
+    undeliveredBytesByPeer.merge(peer, sizeBytes, Integer::sum);
+    replicaThread.execute(
+        () -> {
+          undeliveredBytesByPeer.computeIfPresent(
+              peer, (_, total) -> total == sizeBytes ? null : total - sizeBytes);
+          deliverMessage(peer, topic, message);
+        });
+  }
+
+  private void onOrderingMessage(PublicKey peer, Topic topic, byte[] message) {
+    if (topic != Topic.TRANSPORT) {
+      deliverMessage(peer, topic, message);
+      return;
+    }
+    String address = getListener().findAddress(peer);
+    if (address == null) {
+      diagnostics.countEvent("unknown_peer_message");
+      return;
+    }
+    try {
+      datagrams.onFlight(peer, address, ByteReader.decode(message, HandshakeFlight::decode));
+    } catch (DecodeException exception) {
+      diagnostics.recordRejection("datagram_handshake_failed", "peer=%s: %s", peer, exception);
+    }
   }
 
   /** Pauses the connection until the replica thread has the message, which bounds its queue. */
@@ -145,7 +226,7 @@ public final class NettyNetwork implements Network {
   private final class OrderingListener implements LinkTable.Listener {
     @Override
     public void onMessage(Connection connection, Topic topic, byte[] message) {
-      replicaThread.dispatch(() -> deliverMessage(connection.getPeer(), topic, message));
+      replicaThread.dispatch(() -> onOrderingMessage(connection.getPeer(), topic, message));
     }
 
     @Override

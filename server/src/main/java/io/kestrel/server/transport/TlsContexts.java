@@ -17,8 +17,17 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManager;
 
 /** A replica's TLS 1.3 settings on BoringSSL, with one certificate for peers and clients. */
 public final class TlsContexts {
@@ -63,6 +72,31 @@ public final class TlsContexts {
   SslHandler createDialerHandler(TrafficClass trafficClass, ByteBufAllocator allocator) {
     return (trafficClass == TrafficClass.BULK ? bulkDialerContext : orderingDialerContext)
         .newHandler(allocator);
+  }
+
+  /** Returns a DTLS engine that accepts only {@code peer}. Its own context resumes no session. */
+  SSLEngine createDatagramEngine(PublicKey peer, boolean isClient)
+      throws GeneralSecurityException, IOException {
+    char[] password = new char[0];
+    KeyStore keyStore = KeyStore.getInstance("JKS");
+    keyStore.load(null, password);
+    keyStore.setKeyEntry(
+        "replica", identity.privateKey(), password, new X509Certificate[] {identity.certificate()});
+    KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
+    keyManagers.init(keyStore, password);
+    SSLContext context = SSLContext.getInstance("DTLSv1.2");
+    context.init(
+        keyManagers.getKeyManagers(),
+        new TrustManager[] {new IdentityTrustManager(signingContext, peer)},
+        null);
+    SSLParameters parameters =
+        new SSLParameters(
+            new String[] {"TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256"}, new String[] {"DTLSv1.2"});
+    parameters.setNeedClientAuth(true);
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(isClient);
+    engine.setSSLParameters(parameters);
+    return engine;
   }
 
   SslContext createDialerContext(String... protocolNames) throws SSLException {

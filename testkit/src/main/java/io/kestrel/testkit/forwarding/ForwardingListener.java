@@ -1,5 +1,6 @@
 package io.kestrel.testkit.forwarding;
 
+import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -31,5 +32,10 @@ public abstract class ForwardingListener implements NetworkListener {
   @Override
   public @Nullable String findAddress(PublicKey peer) {
     return delegate.findAddress(peer);
+  }
+
+  @Override
+  public DeliveryMode selectDeliveryMode(PublicKey peer, Topic topic, byte[] message) {
+    return delegate.selectDeliveryMode(peer, topic, message);
   }
 }

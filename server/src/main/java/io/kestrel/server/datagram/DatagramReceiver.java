@@ -1,0 +1,141 @@
+package io.kestrel.server.datagram;
+
+import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.BitSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The receiving end of a {@link DatagramSender}. It delivers each message as soon as it is whole.
+ */
+public final class DatagramReceiver {
+  private static final long FEEDBACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** Bounds the decoding that one sender can cause: 3% loss at 200 Mbit/s. */
+  private static final int MAX_EQUATIONS_PER_SECOND = 600;
+
+  private final Scheduler scheduler;
+  private final Diagnostics diagnostics;
+  private final Consumer<byte[]> packetSink;
+  private final BiConsumer<Topic, byte[]> messageSink;
+  private final TokenBucket equationBudget;
+  private final ReplayWindow replayWindow = new ReplayWindow();
+  private final ParityDecoder decoder = new ParityDecoder();
+  private final MessageAssembler assembler = new MessageAssembler();
+
+  /** The received symbols above {@link #firstMissingIndex}. */
+  private final NavigableSet<Long> receivedIndexes = new TreeSet<>();
+
+  private long firstMissingIndex;
+  private long abandonedIndex;
+  private long highestArrivalNanos;
+  private long packetCount;
+  private long gapCount;
+  private long feedbackCount;
+  private boolean feedbackScheduled;
+
+  public DatagramReceiver(
+      Scheduler scheduler,
+      Diagnostics diagnostics,
+      Consumer<byte[]> packetSink,
+      BiConsumer<Topic, byte[]> messageSink) {
+    this.scheduler = scheduler;
+    this.diagnostics = diagnostics;
+    this.packetSink = packetSink;
+    this.messageSink = messageSink;
+    this.equationBudget = new TokenBucket(scheduler, MAX_EQUATIONS_PER_SECOND);
+  }
+
+  /** Handles an authenticated packet, or throws {@link DecodeException}. */
+  public void onPacket(byte[] bytes) {
+    Packet packet = Packet.fromBytes(bytes);
+    long expectedNumber = replayWindow.getHighestNumber() + 1;
+    if (!replayWindow.tryAccept(packet.number())) {
+      diagnostics.countEvent("datagram_replayed");
+      return;
+    }
+    packetCount++;
+    if (packet.number() >= expectedNumber) {
+      highestArrivalNanos = scheduler.getMonotonicNanos();
+      gapCount += packet.number() > expectedNumber ? 1 : 0;
+    }
+    switch (packet.body()) {
+      case Packet.Source source -> {
+        acceptSymbol(source);
+        decoder.addSource(source).forEach(this::acceptSymbol);
+      }
+      case Packet.Parity parity -> onParity(parity);
+      case Packet.BestEffort single -> messageSink.accept(single.topic(), single.message());
+      case Packet.Probe probe -> skipTo(probe.firstIndex());
+      case Packet.Feedback _ ->
+          throw new DecodeException("type=FEEDBACK, expected a sender's packet");
+    }
+    if (!feedbackScheduled) {
+      feedbackScheduled = true;
+      scheduler.schedule(FEEDBACK_DELAY_NANOS, this::sendFeedback);
+    }
+  }
+
+  private void onParity(Packet.Parity parity) {
+    if (decoder.isUseful(parity) && equationBudget.tryAcquire()) {
+      for (Packet.Source source : decoder.addParity(parity)) {
+        diagnostics.countEvent("datagram_recovered");
+        acceptSymbol(source);
+      }
+    }
+  }
+
+  private void acceptSymbol(Packet.Source source) {
+    Packet.requireAtMost(
+        "index", source.index(), firstMissingIndex + Packet.MAX_OUTSTANDING_SYMBOL_COUNT - 1);
+    if (source.index() < firstMissingIndex || !receivedIndexes.add(source.index())) {
+      return;
+    }
+    advanceFirstMissingIndex();
+    Fragment fragment = Fragment.fromSymbol(source.symbol());
+    byte[] message = assembler.addFragment(fragment);
+    if (message != null) {
+      messageSink.accept(fragment.topic(), message);
+    }
+  }
+
+  private void skipTo(long index) {
+    if (index > abandonedIndex) {
+      abandonedIndex = index;
+      assembler.clear();
+      receivedIndexes.headSet(index).clear();
+      firstMissingIndex = Math.max(firstMissingIndex, index);
+      advanceFirstMissingIndex();
+    }
+  }
+
+  private void advanceFirstMissingIndex() {
+    while (receivedIndexes.remove(firstMissingIndex)) {
+      firstMissingIndex++;
+    }
+  }
+
+  private void sendFeedback() {
+    feedbackScheduled = false;
+    BitSet received = new BitSet();
+    receivedIndexes.forEach(index -> received.set((int) (index - firstMissingIndex)));
+    long delayMicros =
+        TimeUnit.NANOSECONDS.toMicros(scheduler.getMonotonicNanos() - highestArrivalNanos);
+    Packet.Feedback feedback =
+        new Packet.Feedback(
+            replayWindow.getHighestNumber(),
+            delayMicros,
+            packetCount,
+            gapCount,
+            firstMissingIndex,
+            received);
+    packetSink.accept(new Packet(feedbackCount++, feedback).toBytes());
+  }
+}

@@ -1,0 +1,231 @@
+package io.kestrel.server.datagram;
+
+import io.kestrel.core.runtime.DeliveryMode;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Sends messages to one {@link DatagramReceiver}. Used on its scheduler's thread.
+ *
+ * <ol>
+ *   <li>Messages take the fallback until the receiver has answered a probe of full size.
+ *   <li>A message leaves as source symbols, which its parity follows at once. More parity follows
+ *       over {@link ParityPolicy#SPAN_NANOS}, unless that of later messages does.
+ *   <li>A symbol that the receiver still lacks after all that parity is sent again.
+ *   <li>When feedback stops, the unacknowledged messages take the fallback, and step 1 applies.
+ * </ol>
+ */
+public final class DatagramSender {
+  private static final long MIN_PATH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Packets that the pacing rate allows within this time leave in one system call. */
+  private static final long PACING_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final Scheduler scheduler;
+  private final Diagnostics diagnostics;
+  private final Consumer<byte[]> packetSink;
+  private final BiConsumer<Topic, byte[]> fallback;
+  private final SymbolQueue queue = new SymbolQueue();
+  private final ParityEncoder encoder = new ParityEncoder();
+  private final PathState path;
+  private boolean pathConfirmed;
+  private long abandonedIndex;
+  private long nextProbeNanos = Long.MIN_VALUE;
+  private long lastSendNanos;
+  private long trailingParityNanos;
+  private double dueParityCount;
+  private boolean flushScheduled;
+  private boolean parityScheduled;
+  private boolean tickScheduled;
+
+  /** Counts ticks, so that a sender that was itself paused does not mistake the path for failed. */
+  private int ticksSinceProgress;
+
+  public DatagramSender(
+      Scheduler scheduler,
+      Diagnostics diagnostics,
+      Consumer<byte[]> packetSink,
+      BiConsumer<Topic, byte[]> fallback) {
+    this.scheduler = scheduler;
+    this.diagnostics = diagnostics;
+    this.packetSink = packetSink;
+    this.fallback = fallback;
+    this.path = new PathState(scheduler.getMonotonicNanos());
+  }
+
+  /** Returns whether messages leave as datagrams. */
+  public boolean isPathConfirmed() {
+    return pathConfirmed;
+  }
+
+  public long getRoundTripNanos() {
+    return path.getRoundTrip().getSmoothedNanos();
+  }
+
+  public double getLossRate() {
+    return path.getParityPolicy().getLossRate();
+  }
+
+  public void send(Topic topic, byte[] message, DeliveryMode mode) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    int fragmentCount = Fragment.countFragments(message);
+    if (!pathConfirmed || fragmentCount > Fragment.MAX_COUNT_PER_MESSAGE) {
+      fallback.accept(topic, message);
+      probePath();
+    } else if (mode == DeliveryMode.BEST_EFFORT && fragmentCount == 1) {
+      sendPacket(new Packet.BestEffort(topic, message));
+    } else if (queue.offer(topic, message, nowNanos)) {
+      flushQueue();
+    } else {
+      diagnostics.countEvent("peer_send_queue_full");
+    }
+  }
+
+  /** Tests an unconfirmed path, at most once per timeout. */
+  public void probePath() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (!pathConfirmed && nowNanos >= nextProbeNanos) {
+      nextProbeNanos = nowNanos + path.getRoundTrip().getTimeoutNanos();
+      sendPacket(new Packet.Probe(abandonedIndex, Packet.MAX_SYMBOL_BYTES));
+    }
+  }
+
+  /** Handles an authenticated packet of the receiver, or throws {@link DecodeException}. */
+  public void onPacket(byte[] bytes) {
+    if (!(Packet.fromBytes(bytes).body() instanceof Packet.Feedback feedback)) {
+      throw new DecodeException("a sender's packet, expected type=FEEDBACK");
+    }
+    OptionalLong sentNanos = path.recordFeedback(feedback, scheduler.getMonotonicNanos());
+    if (sentNanos.isPresent()) {
+      pathConfirmed = true;
+      boolean progressed =
+          queue.recordFeedback(feedback, sentNanos.getAsLong() - ParityPolicy.SPAN_NANOS);
+      // A path that drops only large packets answers the small ones, and has failed all the same.
+      if (progressed || queue.isEmpty()) {
+        ticksSinceProgress = 0;
+      }
+      flushQueue();
+    }
+  }
+
+  /**
+   * Passes every unacknowledged message to the fallback, as it does new ones until a probe returns.
+   */
+  public void abandonPath() {
+    pathConfirmed = false;
+    abandonedIndex = queue.getNextIndex();
+    dueParityCount = 0;
+    encoder.clear();
+    path.abandonPackets();
+    queue.drainTo(fallback);
+  }
+
+  private void flushQueue() {
+    while ((dueParityCount > 0 || queue.hasLostSymbol() || queue.hasNewSymbol())
+        && path.admitsPacket()) {
+      long nowNanos = scheduler.getMonotonicNanos();
+      long delayNanos = path.getPacingDelayNanos(nowNanos);
+      if (delayNanos > PACING_QUANTUM_NANOS) {
+        scheduleFlush(delayNanos - PACING_QUANTUM_NANOS / 2);
+        return;
+      }
+      if (queue.hasLostSymbol()) {
+        diagnostics.countEvent("datagram_retransmitted");
+        sendPacket(queue.takeLostSymbol(nowNanos));
+      } else if (dueParityCount < 1 && queue.hasNewSymbol()) {
+        sendSource(queue.takeNewSymbol(nowNanos));
+      } else {
+        sendParity(nowNanos);
+      }
+    }
+  }
+
+  private void sendSource(Packet.Source source) {
+    sendPacket(source);
+    if (path.isLinkFull()) {
+      encoder.clear();
+      dueParityCount = 0;
+    } else {
+      encoder.addSource(source);
+      dueParityCount += path.getParityPolicy().getRatio();
+      trailingParityNanos = lastSendNanos;
+    }
+  }
+
+  private void sendParity(long nowNanos) {
+    int depth = path.getParityPolicy().getDepth();
+    sendPacket(encoder.createParity(depth));
+    dueParityCount = Math.max(0, dueParityCount - 1);
+    trailingParityNanos += ParityPolicy.SPAN_NANOS / depth;
+    scheduleTrailingParity(nowNanos);
+  }
+
+  private void scheduleTrailingParity(long nowNanos) {
+    if (!parityScheduled) {
+      parityScheduled = true;
+      scheduler.schedule(Math.max(0, trailingParityNanos - nowNanos), this::onParityTimer);
+    }
+  }
+
+  private void onParityTimer() {
+    parityScheduled = false;
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (nowNanos < trailingParityNanos) {
+      scheduleTrailingParity(nowNanos);
+    } else if (encoder.needsParity(path.getParityPolicy().getDepth())) {
+      dueParityCount = 1;
+      flushQueue();
+    }
+  }
+
+  private void scheduleFlush(long delayNanos) {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            flushScheduled = false;
+            flushQueue();
+          });
+    }
+  }
+
+  private void sendPacket(Packet.Body body) {
+    lastSendNanos = scheduler.getMonotonicNanos();
+    packetSink.accept(path.encodePacket(body, lastSendNanos));
+    scheduleTick();
+  }
+
+  private void scheduleTick() {
+    if (pathConfirmed && !tickScheduled) {
+      tickScheduled = true;
+      scheduler.schedule(Scheduler.TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    tickScheduled = false;
+    if (!pathConfirmed || (queue.isEmpty() && !path.hasPacketsInFlight())) {
+      return;
+    }
+    long timeoutNanos = path.getRoundTrip().getTimeoutNanos();
+    long silenceNanos = ++ticksSinceProgress * Scheduler.TICK_NANOS;
+    if (silenceNanos > Math.max(MIN_PATH_TIMEOUT_NANOS, 3 * timeoutNanos)) {
+      diagnostics.countEvent("datagram_path_failed");
+      abandonPath();
+      return;
+    }
+    // Only the feedback on a later packet shows that the last ones are lost.
+    if ((!queue.isEmpty() || silenceNanos > timeoutNanos)
+        && scheduler.getMonotonicNanos() - lastSendNanos > ParityPolicy.SPAN_NANOS) {
+      sendPacket(new Packet.Probe(abandonedIndex, 0));
+    }
+    scheduleTick();
+  }
+}

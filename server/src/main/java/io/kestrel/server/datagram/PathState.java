@@ -1,0 +1,107 @@
+package io.kestrel.server.datagram;
+
+import io.kestrel.core.runtime.RoundTripEstimator;
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A sender's packets in flight, and what their feedback shows: round trip, loss and congestion. */
+final class PathState {
+  /** Bounds the records of packets that bypass the congestion window, and of very small ones. */
+  private static final int MAX_FLIGHT_PACKET_COUNT = 2 * Packet.MAX_OUTSTANDING_SYMBOL_COUNT;
+
+  private record SentPacket(long number, int sizeBytes, long sentNanos) {}
+
+  private final ArrayDeque<SentPacket> flight = new ArrayDeque<>();
+  private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+  private final ParityPolicy parityPolicy = new ParityPolicy();
+  private final CongestionController congestion;
+  private Packet.@Nullable Feedback previousFeedback;
+  private long nextNumber;
+  private long flightBytes;
+  private long pacedUntilNanos;
+
+  PathState(long nowNanos) {
+    congestion = new CongestionController(nowNanos);
+    pacedUntilNanos = nowNanos;
+  }
+
+  RoundTripEstimator getRoundTrip() {
+    return roundTrip;
+  }
+
+  ParityPolicy getParityPolicy() {
+    return parityPolicy;
+  }
+
+  boolean isLinkFull() {
+    return congestion.isLinkFull();
+  }
+
+  boolean hasPacketsInFlight() {
+    return !flight.isEmpty();
+  }
+
+  boolean admitsPacket() {
+    return congestion.admitsPacket(flightBytes);
+  }
+
+  long getPacingDelayNanos(long nowNanos) {
+    return pacedUntilNanos - nowNanos;
+  }
+
+  /** Gives {@code body} the next packet number, and counts it as sent. */
+  byte[] encodePacket(Packet.Body body, long nowNanos) {
+    byte[] bytes = new Packet(nextNumber, body).toBytes();
+    if (flight.size() == MAX_FLIGHT_PACKET_COUNT) {
+      flightBytes -= flight.removeFirst().sizeBytes();
+    }
+    flight.add(new SentPacket(nextNumber++, bytes.length, nowNanos));
+    flightBytes += bytes.length;
+    pacedUntilNanos =
+        Math.max(pacedUntilNanos, nowNanos)
+            + congestion.computePacingNanos(bytes.length, roundTrip.getSmoothedNanos());
+    return bytes;
+  }
+
+  /**
+   * Returns when the newest packet that {@code feedback} acknowledges left, unless it is outdated.
+   */
+  OptionalLong recordFeedback(Packet.Feedback feedback, long nowNanos) {
+    Packet.requireAtMost("highestNumber", feedback.highestNumber(), nextNumber - 1);
+    SentPacket newest = null;
+    while (!flight.isEmpty() && flight.getFirst().number() <= feedback.highestNumber()) {
+      newest = flight.removeFirst();
+      flightBytes -= newest.sizeBytes();
+    }
+    if (newest == null) {
+      return OptionalLong.empty();
+    }
+    long sampleNanos =
+        Math.max(
+            0,
+            nowNanos - newest.sentNanos() - TimeUnit.MICROSECONDS.toNanos(feedback.delayMicros()));
+    roundTrip.recordSample(sampleNanos);
+    if (previousFeedback != null) {
+      long packetCount = feedback.highestNumber() - previousFeedback.highestNumber();
+      long lostCount =
+          packetCount - Math.max(0, feedback.packetCount() - previousFeedback.packetCount());
+      long burstCount =
+          Math.clamp(feedback.gapCount() - previousFeedback.gapCount(), 0, packetCount);
+      congestion.recordFeedback(nowNanos, sampleNanos, packetCount, lostCount, burstCount);
+      if (!congestion.isLinkFull()) {
+        parityPolicy.recordPackets(packetCount, lostCount, burstCount);
+      }
+    }
+    previousFeedback = feedback;
+    return OptionalLong.of(newest.sentNanos());
+  }
+
+  /** Forgets the packets in flight. An outage says nothing about the loss rate after it. */
+  void abandonPackets() {
+    flight.clear();
+    flightBytes = 0;
+    previousFeedback = null;
+  }
+}
