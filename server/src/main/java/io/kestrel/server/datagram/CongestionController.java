@@ -4,8 +4,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the bytes in flight on one path (RFC 8085). It is CUBIC (RFC 9438), evaluated once per
- * round trip, with another congestion signal: loss counts only if it is heavy or the round trip
- * shows a queue, and a long queue counts without loss. Random loss therefore costs no throughput.
+ * round trip, with another congestion signal: loss counts only if it is heavy, or above the usual
+ * rate while the round trip shows a queue, and a long queue counts without loss. Random loss
+ * therefore costs no throughput.
  */
 final class CongestionController {
   /** A new sender takes over a running stream: this is 32 Mbit/s at a round trip of 250 ms. */
@@ -17,6 +18,7 @@ final class CongestionController {
   private static final double DECREASE_FACTOR = 0.7;
   private static final double CUBIC_BYTES = 0.4 * Packet.MAX_BYTES;
   private static final double PACING_GAIN = 4;
+  private static final double BASELINE_DECAY = 0.99;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long LONG_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -33,6 +35,12 @@ final class CongestionController {
   private long previousRoundTripNanos;
   private int ineffectiveDecreaseCount;
   private boolean linkFull;
+  private boolean recovering;
+
+  /** Decaying totals of the rounds without a queue. */
+  private double baselinePacketCount = 1;
+
+  private double baselineBurstCount;
   private Round round;
 
   private static final class Round {
@@ -83,25 +91,33 @@ final class CongestionController {
   }
 
   private void finishRound(long nowNanos) {
+    if (recovering) {
+      // The packets of this round left before the last decrease.
+      recovering = false;
+      return;
+    }
     long queueNanos = round.minRoundTripNanos - baseRoundTripNanos;
     boolean hasQueue = queueNanos > QUEUE_NANOS;
     boolean heavyLoss =
         round.burstCount >= HEAVY_LOSS_BURST_COUNT
             && round.lostCount > HEAVY_LOSS_RATE * round.packetCount;
     boolean congested =
-        heavyLoss || (hasQueue && round.lostCount > 0) || queueNanos > LONG_QUEUE_NANOS;
+        heavyLoss || (hasQueue && exceedsRandomLoss()) || queueNanos > LONG_QUEUE_NANOS;
     boolean windowLimited = round.maxFlightBytes >= windowBytes;
     linkFull = congested || (linkFull && (hasQueue || windowLimited));
     if (congested) {
       decreaseWindow(nowNanos);
       return;
     }
+    if (!hasQueue) {
+      baselinePacketCount = BASELINE_DECAY * baselinePacketCount + round.packetCount;
+      baselineBurstCount = Math.max(0, BASELINE_DECAY * baselineBurstCount + round.burstCount);
+    }
     double targetBytes = 2 * windowBytes;
     if (plateauNanos != Long.MIN_VALUE) {
       double seconds = (nowNanos - plateauNanos) / 1e9;
       double cubicBytes = plateauBytes + CUBIC_BYTES * Math.pow(seconds, 3);
-      // Past the plateau and without a queue, the link has more capacity than it had.
-      boolean hasCapacity = seconds > 0 && !hasQueue;
+      boolean hasCapacity = !hasQueue && (seconds > 0 || !windowLimited);
       targetBytes = hasCapacity ? 1.5 * windowBytes : Math.min(cubicBytes, 1.5 * windowBytes);
     }
     double usableBytes =
@@ -109,8 +125,17 @@ final class CongestionController {
     windowBytes = Math.max(windowBytes, Math.min(targetBytes, usableBytes));
   }
 
+  /**
+   * Returns whether the round's bursts exceed the path's usual count by four standard deviations.
+   */
+  private boolean exceedsRandomLoss() {
+    double expectedCount = round.packetCount * baselineBurstCount / baselinePacketCount;
+    return round.lostCount > 0 && round.burstCount > expectedCount + 4 * Math.sqrt(expectedCount);
+  }
+
   /** A stream that uses under half of its window is slowed only by the second decrease in a row. */
   private void decreaseWindow(long nowNanos) {
+    recovering = true;
     boolean windowLimited = round.maxFlightBytes >= windowBytes;
     boolean beforePlateau = windowBytes < (1 + DECREASE_FACTOR) / 2 * plateauBytes;
     plateauBytes = Math.min(windowBytes, 2.0 * round.maxFlightBytes);

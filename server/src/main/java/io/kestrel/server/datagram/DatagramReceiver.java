@@ -37,7 +37,7 @@ public final class DatagramReceiver {
   private long abandonedIndex;
   private long highestArrivalNanos;
   private long packetCount;
-  private long gapCount;
+
   private long feedbackCount;
   private boolean feedbackScheduled;
 
@@ -56,15 +56,14 @@ public final class DatagramReceiver {
   /** Handles an authenticated packet, or throws {@link DecodeException}. */
   public void onPacket(byte[] bytes) {
     Packet packet = Packet.fromBytes(bytes);
-    long expectedNumber = replayWindow.getHighestNumber() + 1;
+
     if (!replayWindow.tryAccept(packet.number())) {
       diagnostics.countEvent("datagram_replayed");
       return;
     }
     packetCount++;
-    if (packet.number() >= expectedNumber) {
+    if (packet.number() == replayWindow.getHighestNumber()) {
       highestArrivalNanos = scheduler.getMonotonicNanos();
-      gapCount += packet.number() > expectedNumber ? 1 : 0;
     }
     switch (packet.body()) {
       case Packet.Source source -> {
@@ -133,7 +132,7 @@ public final class DatagramReceiver {
             replayWindow.getHighestNumber(),
             delayMicros,
             packetCount,
-            gapCount,
+            replayWindow.getGapCount(),
             firstMissingIndex,
             received);
     packetSink.accept(new Packet(feedbackCount++, feedback).toBytes());

@@ -27,7 +27,7 @@ final class ParityPolicy {
     packetCount = packetCount * decay + newPacketCount;
     // A reordered packet first counts as lost, and then as a negative loss.
     lostCount = Math.max(0, lostCount * decay + newLostCount);
-    burstCount = Math.min(lostCount, burstCount * decay + newBurstCount);
+    burstCount = Math.clamp(burstCount * decay + newBurstCount, 0, lostCount);
     // Gilbert model: after each lost packet, a burst continues with a fixed probability.
     double continuation =
         Math.max(MIN_CONTINUATION_PROBABILITY, 1 - (burstCount + 1) / (lostCount + 1));

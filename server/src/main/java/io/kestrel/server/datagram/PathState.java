@@ -88,7 +88,7 @@ final class PathState {
       long lostCount =
           packetCount - Math.max(0, feedback.packetCount() - previousFeedback.packetCount());
       long burstCount =
-          Math.clamp(feedback.gapCount() - previousFeedback.gapCount(), 0, packetCount);
+          Math.clamp(feedback.gapCount() - previousFeedback.gapCount(), -packetCount, packetCount);
       congestion.recordFeedback(nowNanos, sampleNanos, packetCount, lostCount, burstCount);
       if (!congestion.isLinkFull()) {
         parityPolicy.recordPackets(packetCount, lostCount, burstCount);

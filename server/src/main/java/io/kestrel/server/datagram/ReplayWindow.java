@@ -13,6 +13,7 @@ final class ReplayWindow {
   private final long[] numbers = new long[SIZE];
 
   private long highestNumber = -1;
+  private long runCount;
 
   ReplayWindow() {
     Arrays.fill(numbers, -1);
@@ -24,11 +25,21 @@ final class ReplayWindow {
       return false;
     }
     numbers[slot] = number;
+    runCount += 1 - countAccepted(number - 1) - countAccepted(number + 1);
     highestNumber = Math.max(highestNumber, number);
     return true;
   }
 
   long getHighestNumber() {
     return highestNumber;
+  }
+
+  /** Returns the runs of missing numbers between accepted ones. A late packet can close one. */
+  long getGapCount() {
+    return Math.max(0, runCount - 1);
+  }
+
+  private int countAccepted(long number) {
+    return number >= 0 && numbers[(int) (number % SIZE)] == number ? 1 : 0;
   }
 }

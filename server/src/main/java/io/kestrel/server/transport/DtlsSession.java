@@ -28,15 +28,18 @@ final class DtlsSession {
   /** Half of what one AES-GCM key may encrypt in records of this size (RFC 8446, 5.5). */
   private static final long MAX_RECORD_COUNT = 1L << 27;
 
+  /** The engine demands room for a record of 16 KiB, whatever it writes. */
+  private static final int BUFFER_BYTES = 18 << 10;
+
   private final long id;
   private final SSLEngine engine;
-  private final ByteBuffer buffer;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private long recordCount;
 
   DtlsSession(long id, SSLEngine engine) throws SSLException {
     this.id = id;
     this.engine = engine;
-    this.buffer = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+
     engine.beginHandshake();
   }
 

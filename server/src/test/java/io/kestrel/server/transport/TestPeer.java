@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -32,6 +33,8 @@ final class TestPeer implements NetworkListener, AutoCloseable {
   final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
   final BlockingQueue<PublicKey> connected = new LinkedBlockingQueue<>();
   final BlockingQueue<PublicKey> disconnected = new LinkedBlockingQueue<>();
+
+  volatile DeliveryMode exchangeMode = DeliveryMode.ORDERED;
 
   TestPeer(SigningContext signing, PrivateKey privateKey, int port, TransportLimits limits)
       throws IOException {
@@ -73,6 +76,11 @@ final class TestPeer implements NetworkListener, AutoCloseable {
   @Override
   public String findAddress(PublicKey peer) {
     return addresses.get(peer);
+  }
+
+  @Override
+  public DeliveryMode selectDeliveryMode(PublicKey peer, Topic topic, byte[] message) {
+    return topic == Topic.EXCHANGE ? exchangeMode : DeliveryMode.ORDERED;
   }
 
   @Override

@@ -4,10 +4,13 @@ package io.kestrel.testkit.emulation;
 final class Bottleneck {
   static final long DROPPED = -1;
 
-  private static final long MAX_BACKLOG_NANOS = 2_000_000_000;
-
+  private final long maxBacklogNanos;
   private double nanosPerByte;
   private long idleAtNanos = Long.MIN_VALUE;
+
+  Bottleneck(long maxBacklogNanos) {
+    this.maxBacklogNanos = maxBacklogNanos;
+  }
 
   /** Sets the cap; 0 removes it. */
   void setRate(double megabitsPerSecond) {
@@ -20,7 +23,7 @@ final class Bottleneck {
       return 0;
     }
     long startNanos = Math.max(nowNanos, idleAtNanos);
-    if (startNanos - nowNanos > MAX_BACKLOG_NANOS) {
+    if (startNanos - nowNanos > maxBacklogNanos) {
       return DROPPED;
     }
     idleAtNanos = startNanos + (long) (sizeBytes * nanosPerByte);

@@ -9,6 +9,7 @@ import io.kestrel.testkit.forwarding.ForwardingListener;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -18,13 +19,15 @@ import org.HdrHistogram.Histogram;
  * measured. A cut link loses messages silently. Used on the replica thread.
  */
 public final class EmulatedNetwork implements Network {
+  private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Network transport;
   private final Scheduler scheduler;
   private final SplittableRandom random = new SplittableRandom();
   private final Map<String, WideAreaLink> linksByRegion = new HashMap<>();
   private final Map<PublicKey, WideAreaLink> linksByPeer = new HashMap<>();
-  private final Bottleneck uplink = new Bottleneck();
-  private final Bottleneck downlink = new Bottleneck();
+  private final Bottleneck uplink = new Bottleneck(MAX_BACKLOG_NANOS);
+  private final Bottleneck downlink = new Bottleneck(MAX_BACKLOG_NANOS);
   private final DelayLine inboundLine;
   private final Histogram delayErrorMicros = Histograms.createEmpty();
   private LinkConditions conditions = LinkConditions.UNIMPAIRED;

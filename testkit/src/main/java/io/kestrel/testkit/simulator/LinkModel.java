@@ -1,12 +1,18 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.testkit.emulation.PacketLink;
+import io.kestrel.testkit.workload.PacketConditions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The delay and the faults of the links between hosts. */
 public final class LinkModel {
@@ -15,6 +21,8 @@ public final class LinkModel {
   private final RandomGenerator random;
   private final ToLongBiFunction<String, String> oneWayNanos;
   private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
+  private final Map<List<String>, PacketLink> packetLinksByRegions = new HashMap<>();
+  private @Nullable PacketConditions packetConditions;
   private long jitterNanos = LOCAL_DELAY_NANOS;
   private double lossProbability;
   private double duplicationProbability;
@@ -39,6 +47,21 @@ public final class LinkModel {
     this.duplicationProbability = duplicationProbability;
   }
 
+  /**
+   * Applies {@code conditions} between all regions. From then on, handshakes take their round
+   * trips.
+   */
+  public void setPacketConditions(PacketConditions conditions) {
+    packetConditions = conditions;
+  }
+
+  /**
+   * Returns the size of the packets from one region to another, since conditions were first set.
+   */
+  public long getOfferedBytes(String senderRegion, String receiverRegion) {
+    return getPacketLink(senderRegion, receiverRegion).getOfferedBytes();
+  }
+
   public boolean isCut(Host sender, Host receiver) {
     for (BiPredicate<Host, Host> cut : cuts) {
       if (cut.test(sender, receiver)) {
@@ -46,6 +69,23 @@ public final class LinkModel {
       }
     }
     return false;
+  }
+
+  boolean hasPacketConditions(Host sender, Host receiver) {
+    return packetConditions != null && !sender.region().equals(receiver.region());
+  }
+
+  /** Returns the result of {@link PacketLink#admitPacket}, or 0 where no conditions apply. */
+  long admitPacket(Host sender, Host receiver, long nowNanos, int sizeBytes, boolean isUdp) {
+    return hasPacketConditions(sender, receiver)
+        ? getPacketLink(sender.region(), receiver.region())
+            .admitPacket(Objects.requireNonNull(packetConditions), nowNanos, sizeBytes, isUdp)
+        : 0;
+  }
+
+  private PacketLink getPacketLink(String senderRegion, String receiverRegion) {
+    return packetLinksByRegions.computeIfAbsent(
+        List.of(senderRegion, receiverRegion), _ -> new PacketLink(random));
   }
 
   long drawDelayNanos(Host sender, Host receiver) {

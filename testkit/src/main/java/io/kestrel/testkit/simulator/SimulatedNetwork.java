@@ -1,11 +1,13 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,9 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connections between simulated replicas. Like the real transport, it dials lazily by address,
- * keeps each connection's order, and reports a peer whose process has ended.
+ * keeps each connection's order, sends live messages between regions as datagrams, and reports a
+ * peer whose process has ended.
  */
 final class SimulatedNetwork {
+  /** TCP and TLS 1.3. */
+  private static final int CONNECTION_ROUND_TRIP_COUNT = 2;
+
+  private static final int DTLS_ROUND_TRIP_COUNT = 3;
+
   private final EventQueue events;
   private final LinkModel links;
   private final BackfillFaults backfillFaults = new BackfillFaults();
@@ -38,14 +46,18 @@ final class SimulatedNetwork {
     return backfillFaults;
   }
 
-  Endpoint createEndpoint(Host host, Member member, SimulatedProcess process) {
-    return new Endpoint(host, member, process);
+  Endpoint createEndpoint(
+      Host host, Member member, SimulatedProcess process, Diagnostics diagnostics) {
+    return new Endpoint(host, member, process, diagnostics);
   }
 
   /** One direction of a connection. */
   private static final class Channel {
     final long[] lastArrivalNanos = new long[2];
+    final Map<Boolean, SimulatedStream> streamsByBulk = new HashMap<>();
     boolean announced;
+    long connectedNanos;
+    @Nullable SimulatedDatagramSession datagrams;
   }
 
   /** The network of one process. */
@@ -53,12 +65,14 @@ final class SimulatedNetwork {
     private final Host host;
     private final Member member;
     private final SimulatedProcess process;
+    private final SimulatedDatagramSession.End sessionEnd;
     private final Map<Endpoint, Channel> channels = new LinkedHashMap<>();
     private final Map<PublicKey, String> connectedAddresses = new HashMap<>();
     private final Set<PublicKey> failingDials = new HashSet<>();
     private @Nullable NetworkListener listener;
 
-    private Endpoint(Host host, Member member, SimulatedProcess process) {
+    private Endpoint(Host host, Member member, SimulatedProcess process, Diagnostics diagnostics) {
+      this.sessionEnd = new SimulatedDatagramSession.End(host, process, diagnostics);
       this.host = host;
       this.member = member;
       this.process = process;
@@ -83,23 +97,16 @@ final class SimulatedNetwork {
       if (receivers.isEmpty() && failingDials.add(peer)) {
         process.schedule(TimeUnit.MILLISECONDS.toNanos(100), () -> reportFailedDial(peer));
       }
+      DeliveryMode mode = getListener().selectDeliveryMode(peer, topic, message);
       for (Endpoint receiver : receivers) {
-        if (receiver.member.identityKey().equals(peer) && !links.isCut(host, receiver.host)) {
-          for (int copy = links.drawCopyCount(); copy > 0; copy--) {
-            deliver(
-                receiver,
-                topic.isBulk(),
-                () ->
-                    backfillFaults.deliverMessage(
-                        host,
-                        topic,
-                        message,
-                        receiver.process,
-                        () ->
-                            receiver
-                                .getListener()
-                                .onMessage(member.identityKey(), topic, message)));
-          }
+        if (!receiver.member.identityKey().equals(peer)) {
+          continue;
+        }
+        Channel channel = channels.get(receiver);
+        if (mode == DeliveryMode.ORDERED || channel == null) {
+          sendOnConnection(receiver, topic, message);
+        } else {
+          getDatagramSession(receiver, channel).send(topic, message, mode);
         }
       }
     }
@@ -110,7 +117,7 @@ final class SimulatedNetwork {
         if (!receiver.equals(this)
             && !links.isCut(host, receiver.host)
             && !links.isCut(receiver.host, host)) {
-          deliver(receiver, false, () -> {});
+          deliver(receiver, false, 0, () -> {});
         }
       }
     }
@@ -120,7 +127,7 @@ final class SimulatedNetwork {
       findEndpoints(member.peerAddress()).removeIf(this::equals);
       for (Endpoint peer : List.copyOf(channels.keySet())) {
         if (resetsConnections && !links.isCut(host, peer.host)) {
-          schedule(peer, false, () -> peer.getListener().onDisconnected(member.identityKey()));
+          schedule(peer, false, 0, () -> peer.getListener().onDisconnected(member.identityKey()));
         }
         peer.channels.remove(this);
       }
@@ -133,19 +140,62 @@ final class SimulatedNetwork {
       }
     }
 
-    private void deliver(Endpoint receiver, boolean bulk, Runnable task) {
+    private void sendOnConnection(Endpoint receiver, Topic topic, byte[] message) {
+      if (!links.isCut(host, receiver.host) && receiver.process.isAlive()) {
+        Runnable onArrival =
+            () -> receiver.getListener().onMessage(member.identityKey(), topic, message);
+        for (int copy = links.drawCopyCount(); copy > 0; copy--) {
+          deliver(
+              receiver,
+              topic.isBulk(),
+              message.length,
+              () ->
+                  backfillFaults.deliverMessage(host, topic, message, receiver.process, onArrival));
+        }
+      }
+    }
+
+    private SimulatedDatagramSession getDatagramSession(Endpoint receiver, Channel channel) {
+      if (channel.datagrams == null) {
+        channel.datagrams =
+            new SimulatedDatagramSession(
+                events,
+                links,
+                sessionEnd,
+                receiver.sessionEnd,
+                (topic, message) ->
+                    receiver.getListener().onMessage(member.identityKey(), topic, message),
+                (topic, message) -> sendOnConnection(receiver, topic, message));
+        long connectingNanos = Math.max(0, channel.connectedNanos - events.getNowNanos());
+        process.schedule(
+            connectingNanos + drawHandshakeNanos(receiver, DTLS_ROUND_TRIP_COUNT),
+            channel.datagrams::establish);
+      }
+      return channel.datagrams;
+    }
+
+    private long drawHandshakeNanos(Endpoint receiver, int roundTripCount) {
+      return links.hasPacketConditions(host, receiver.host)
+          ? 2L * roundTripCount * links.drawDelayNanos(host, receiver.host)
+          : 0;
+    }
+
+    private void deliver(Endpoint receiver, boolean bulk, int sizeBytes, Runnable task) {
       announceTo(receiver);
       receiver.announceTo(this);
-      schedule(receiver, bulk, task);
+      schedule(receiver, bulk, sizeBytes, task);
     }
 
     private void announceTo(Endpoint receiver) {
       Channel channel = channels.computeIfAbsent(receiver, _ -> new Channel());
       if (!channel.announced) {
         channel.announced = true;
+        channel.connectedNanos =
+            events.getNowNanos() + drawHandshakeNanos(receiver, CONNECTION_ROUND_TRIP_COUNT);
         schedule(
             receiver,
             false,
+            0,
             () -> {
               receiver.connectedAddresses.put(member.identityKey(), member.peerAddress());
               receiver.getListener().onConnected(member.identityKey());
@@ -153,9 +203,18 @@ final class SimulatedNetwork {
       }
     }
 
-    private void schedule(Endpoint receiver, boolean bulk, Runnable task) {
-      long[] lastArrivalNanos =
-          channels.computeIfAbsent(receiver, _ -> new Channel()).lastArrivalNanos;
+    private void schedule(Endpoint receiver, boolean bulk, int sizeBytes, Runnable task) {
+      Channel channel = channels.computeIfAbsent(receiver, _ -> new Channel());
+      if (links.hasPacketConditions(host, receiver.host)) {
+        long setupNanos = channel.connectedNanos - events.getNowNanos();
+        channel
+            .streamsByBulk
+            .computeIfAbsent(
+                bulk, _ -> new SimulatedStream(events, links, host, receiver.host, setupNanos))
+            .send(sizeBytes, () -> receiver.process.runTask(task));
+        return;
+      }
+      long[] lastArrivalNanos = channel.lastArrivalNanos;
       int lane = bulk ? 1 : 0;
       long nowNanos = events.getNowNanos();
       lastArrivalNanos[lane] =

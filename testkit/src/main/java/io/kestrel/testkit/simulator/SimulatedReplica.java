@@ -13,6 +13,7 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.disk.SimulatedDisk;
@@ -291,16 +292,12 @@ public final class SimulatedReplica {
                     task -> process.schedule(0, task),
                     FastSignatureScheme.INSTANCE,
                     random)));
+    Diagnostics diagnostics = simulation.getLog().createDiagnostics(getName());
     SimulatedNetwork.Endpoint endpoint =
-        simulation.getNetwork().createEndpoint(host, member, process);
+        simulation.getNetwork().createEndpoint(host, member, process, diagnostics);
     Environment environment =
         new Environment(
-            process,
-            process,
-            endpoint,
-            random,
-            FastSignatureScheme.INSTANCE,
-            simulation.getLog().createDiagnostics(getName()));
+            process, process, endpoint, random, FastSignatureScheme.INSTANCE, diagnostics);
     Replica replica =
         new Replica(
             simulation.getGenesis(),

@@ -20,6 +20,7 @@ import io.kestrel.testkit.simulator.SimulationSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -54,7 +55,8 @@ class PeerMessageFuzzTest {
   void mutatedMessagesOfEveryTopicStopNoReplica(long seed) {
     runScenario(seed);
 
-    assertThat(samplesByTopic.keySet()).containsExactly(Topic.values());
+    assertThat(samplesByTopic.keySet())
+        .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Topic.TRANSPORT)));
     assertThat(simulation.getLog().getCount("invalid_peer_message")).isGreaterThan(1_000);
   }
 
