@@ -18,6 +18,7 @@ final class CongestionController {
   private static final double DECREASE_FACTOR = 0.7;
   private static final double CUBIC_BYTES = 0.4 * Packet.MAX_BYTES;
   private static final double PACING_GAIN = 4;
+  private static final int BASE_DRIFT_ROUND_COUNT = 32;
   private static final double BASELINE_DECAY = 0.99;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long LONG_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -101,13 +102,20 @@ final class CongestionController {
     boolean heavyLoss =
         round.burstCount >= HEAVY_LOSS_BURST_COUNT
             && round.lostCount > HEAVY_LOSS_RATE * round.packetCount;
-    boolean congested =
-        heavyLoss || (hasQueue && exceedsRandomLoss()) || queueNanos > LONG_QUEUE_NANOS;
     boolean windowLimited = round.maxFlightBytes >= windowBytes;
+    boolean congested =
+        heavyLoss
+            || (hasQueue && round.lostCount > 0 && (windowLimited || exceedsRandomLoss()))
+            || queueNanos > LONG_QUEUE_NANOS;
+
     linkFull = congested || (linkFull && (hasQueue || windowLimited));
     if (congested) {
       decreaseWindow(nowNanos);
       return;
+    }
+    if (!windowLimited) {
+      // A delay that lasts while nothing waits here is a longer route.
+      baseRoundTripNanos += queueNanos / BASE_DRIFT_ROUND_COUNT;
     }
     if (!hasQueue) {
       baselinePacketCount = BASELINE_DECAY * baselinePacketCount + round.packetCount;
@@ -130,12 +138,13 @@ final class CongestionController {
    */
   private boolean exceedsRandomLoss() {
     double expectedCount = round.packetCount * baselineBurstCount / baselinePacketCount;
-    return round.lostCount > 0 && round.burstCount > expectedCount + 4 * Math.sqrt(expectedCount);
+    return round.burstCount > expectedCount + 4 * Math.sqrt(expectedCount);
   }
 
   /** A stream that uses under half of its window is slowed only by the second decrease in a row. */
   private void decreaseWindow(long nowNanos) {
     recovering = true;
+
     boolean windowLimited = round.maxFlightBytes >= windowBytes;
     boolean beforePlateau = windowBytes < (1 + DECREASE_FACTOR) / 2 * plateauBytes;
     plateauBytes = Math.min(windowBytes, 2.0 * round.maxFlightBytes);
