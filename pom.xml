@@ -137,18 +137,6 @@
         <classifier>${rocksdb.classifier}</classifier>
       </dependency>
       <dependency>
-        <!-- Only for its Reed-Solomon coder, which needs none of its dependencies. -->
-        <groupId>org.apache.hadoop</groupId>
-        <artifactId>hadoop-common</artifactId>
-        <version>3.5.0</version>
-        <exclusions>
-          <exclusion>
-            <groupId>*</groupId>
-            <artifactId>*</artifactId>
-          </exclusion>
-        </exclusions>
-      </dependency>
-      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>

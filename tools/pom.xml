@@ -64,16 +64,6 @@
                 <copy-unsigned artifact="org.bouncycastle:bcprov-jdk18on:jar" to="bcprov-jdk18on.jar"/>
                 <copy-unsigned to="AmazonCorrettoCryptoProvider.jar"
                     artifact="software.amazon.cryptools:AmazonCorrettoCryptoProvider:jar:${accp.classifier}"/>
-                <!-- A replica gets the Reed-Solomon coder, and none of the rest of Hadoop. -->
-                <zip destfile="${project.build.directory}/repacked/hadoop-reed-solomon.jar">
-                  <zipfileset src="${org.apache.hadoop:hadoop-common:jar}" excludes="**/*Native*">
-                    <include name="org/apache/hadoop/HadoopIllegalArgumentException.class"/>
-                    <include name="org/apache/hadoop/io/erasurecode/ECChunk.class"/>
-                    <include name="org/apache/hadoop/io/erasurecode/ErasureCoderOptions.class"/>
-                    <include name="org/apache/hadoop/io/erasurecode/rawcoder/**"/>
-                    <include name="META-INF/*.txt"/>
-                  </zipfileset>
-                </zip>
                 <!-- An AOT cache cannot hold the Java 5 classes of picocli. -->
                 <exec executable="${project.basedir}/../bin/find-jdk" outputproperty="jdk.home" failonerror="true"/>
                 <exec executable="${jdk.home}/bin/java" failonerror="true">

@@ -72,7 +72,6 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <excludes>
-        <exclude>org.apache.hadoop:hadoop-common</exclude>
         <exclude>io.kestrel:kestrel-testkit</exclude>
         <exclude>io.kestrel:kestrel-tools</exclude>
         <exclude>info.picocli:picocli</exclude>

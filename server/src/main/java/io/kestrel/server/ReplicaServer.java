@@ -2,7 +2,6 @@ package io.kestrel.server;
 
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.divergence.Repair;
-import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.AddressProber;
@@ -45,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The composition root: one {@link Replica} with its threads, sockets and data directory. */
 public final class ReplicaServer implements AutoCloseable {
-  private static final long HANDOVER_TIMEOUT_MILLIS = 2_000;
+  private static final long HANDOVER_TIMEOUT_MILLIS = 4_000;
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Releases the resources, in the order in which they must be released. */
@@ -171,14 +170,17 @@ public final class ReplicaServer implements AutoCloseable {
     return replicaThread.submitQuery(replica::getStatus);
   }
 
-  /** Hands over leadership, so that the cluster waits for no timeout, then stops. Idempotent. */
+  /**
+   * Hands over leadership and routes, so that no transfer waits for a timeout, then stops.
+   * Idempotent.
+   */
   @Override
   public synchronized void close() {
     CompletableFuture<Void> handedOver = new CompletableFuture<>();
     replicaThread.execute(
         () -> {
-          replica.handOverLeadership();
-          completeOnceFollower(handedOver);
+          replica.handOverRoles();
+          completeAfterHandover(handedOver);
         });
     CompletableFuture.anyOf(handedOver, replicaThread.getTermination().exceptionally(_ -> null))
         .completeOnTimeout(null, HANDOVER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
@@ -187,14 +189,13 @@ public final class ReplicaServer implements AutoCloseable {
     closeActions.clear();
   }
 
-  private void completeOnceFollower(CompletableFuture<Void> handedOver) {
+  private void completeAfterHandover(CompletableFuture<Void> handedOver) {
     // The first check is delayed as well, so that the messages of the handover have been written.
     replicaThread.schedule(
         HANDOVER_POLL_NANOS,
         () -> {
-          OrderingStatus ordering = replica.getStatus().ordering();
-          if (ordering != null && ordering.leading()) {
-            completeOnceFollower(handedOver);
+          if (replica.holdsRoles()) {
+            completeAfterHandover(handedOver);
           } else {
             handedOver.complete(null);
           }

@@ -9,6 +9,7 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -21,7 +22,6 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,28 +29,24 @@ import org.jspecify.annotations.Nullable;
  * depends on no leader and on no single sender.
  *
  * <ol>
- *   <li>One replica of each cluster subscribes to each remote chain, and spreads it locally.
- *       Another {@link PayloadRouting} gives that duty to several.
+ *   <li>One replica of each cluster subscribes to each remote chain, and spreads it locally. A
+ *       second one keeps a standby route.
  *   <li>Statuses, imports and proposals show which heights exist.
  *   <li>A height that does not arrive in time is fetched from a peer that claimed it, in any
  *       cluster, and that peer becomes a backup source until the regular route recovers.
  * </ol>
  */
 public final class BatchExchange implements BatchFetcher, ChainListener, ExecutionListener {
-  /** While a batch is missing, the followers are maintained this often, besides at each tick. */
-  private static final long REPAIR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-  private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final SigningContext signing;
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final ClusterClock clock;
   private final Environment environment;
-  private final PayloadRouting routing;
+  private final WideAreaPayloads payloads;
   private final LagTracker lag;
   private final WarmUpTracker warmUp;
-  private final CongestionDetector congestion;
+  private final RoundTripTable roundTrips;
   private final ExchangeTiming timing;
   private final BatchPublisher publisher;
   private final VerificationPolicy policy;
@@ -71,14 +67,13 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     this.directory = directory;
     this.clock = clock;
     this.environment = environment;
-    this.routing = PayloadRouting.create(payloads);
+    this.payloads = payloads;
     this.lag = new LagTracker(chains, directory);
     this.warmUp =
         new WarmUpTracker(chains.getOwnClusterId(), directory, lag, environment.scheduler());
-    this.congestion = new CongestionDetector(directory, environment.scheduler());
+    this.roundTrips = new RoundTripTable(directory, environment.scheduler());
     this.timing = new ExchangeTiming(directory, environment.scheduler());
-    this.publisher =
-        new BatchPublisher(chains, log, directory, warmUp, timing, routing, environment);
+    this.publisher = new BatchPublisher(chains, log, directory, warmUp, timing, environment);
     this.policy =
         new VerificationPolicy(chains, publisher::hasSubscribers, environment.scheduler());
   }
@@ -88,7 +83,10 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     publisher.start();
     chains.addListener(this);
     environment.scheduler().schedulePeriodically(Scheduler.TICK_NANOS, this::onTick);
-    environment.scheduler().schedulePeriodically(CLEANUP_INTERVAL_NANOS, this::forgetUnknownPeers);
+    environment
+        .scheduler()
+        .schedulePeriodically(
+            TimingPolicy.DEFAULT.getShortPenaltyNanos(), this::forgetUnknownPeers);
   }
 
   /** Returns whether a peer claims to have pruned batches that this replica needs. */
@@ -97,11 +95,25 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
         .anyMatch(follower -> follower.getRepairer().isBehindPrunedLog());
   }
 
+  /** Asks the peers to take over this replica's routes, because it is about to stop. */
+  public void handOverRoutes() {
+    warmUp.recordDeclaration(directory.getIdentityKey(), true);
+    publisher.broadcastStatus();
+  }
+
+  /** Returns whether transfers would wait for a repair if this replica stopped now. */
+  public boolean carriesTransfers() {
+    return !timing.isIdle()
+        && followers.entrySet().stream()
+            .anyMatch(
+                entry -> entry.getValue().isRelaying() || publisher.hasSubscribers(entry.getKey()));
+  }
+
   public void onMessage(PublicKey sender, byte[] bytes) {
     switch (ByteReader.decode(bytes, ExchangeMessage::decode)) {
       case ExchangeMessage.Status status -> onStatus(sender, status);
       case ExchangeMessage.Subscribe subscribe -> publisher.onSubscribe(sender, subscribe);
-      case ExchangeMessage.Echo echo -> congestion.recordEcho(sender, echo.timestamp());
+      case ExchangeMessage.Echo echo -> roundTrips.recordEcho(sender, echo.timestamp());
       case ExchangeMessage.Fetch fetch -> publisher.onFetch(sender, fetch);
       case ExchangeMessage.FetchEnd end -> {
         ChainFollower follower = findFollower(end.clusterId());
@@ -109,12 +121,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
           follower.onFetchEnd(sender, end.baseHeight());
         }
       }
-      case ExchangeMessage.ChunkDelivery delivery -> {
-        ChainFollower follower = findFollower(delivery.clusterId());
-        if (follower != null) {
-          follower.onChunk(sender, delivery);
-        }
-      }
+
       case ExchangeMessage.BatchDelivery delivery -> {
         ChainFollower follower = findFollower(delivery.clusterId());
         if (follower != null) {
@@ -123,7 +130,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       }
     }
     if (cutAppended) {
-      maintainVerifiers();
+      resolveDeferredBatches();
     }
   }
 
@@ -151,7 +158,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   @Override
   public void requireImports(BatchHeader proposal) {
     policy.setProposal(proposal);
-    maintainVerifiers();
+    resolveDeferredBatches();
   }
 
   @Override
@@ -167,7 +174,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     getFollower(chain.getClusterId()).recordArrival();
     if (payload.nextConfiguration() != null) {
       // A removed voter may still have subscribers, so it must not miss the next batch.
-      environment.scheduler().schedule(0, this::maintainFollowers);
+      environment.scheduler().schedule(0, this::updateFollowers);
     }
   }
 
@@ -184,6 +191,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     if (directory.isLocalPeer(sender)) {
       clock.recordReport(sender, status.wallClockMillis());
       warmUp.recordUptime(sender, status.uptimeMillis());
+      warmUp.recordDeclaration(sender, status.cold());
       lag.recordHeights(sender, heights);
       directory.recordCold(sender, warmUp.isCold(sender));
       directory.recordCold(directory.getIdentityKey(), warmUp.isCold(directory.getIdentityKey()));
@@ -197,27 +205,28 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   private void forgetUnknownPeers() {
     warmUp.forgetUnknownPeers();
     lag.forgetUnknownPeers();
-    congestion.forgetUnknownPeers();
+    roundTrips.removeExpiredEntries();
     followers.values().forEach(follower -> follower.getRepairer().forgetUnknownPeers());
   }
 
   /** Appends the deferred batches that a cut has proved or that a proposal needs. */
-  private void maintainVerifiers() {
+  private void resolveDeferredBatches() {
     cutAppended = false;
     for (Chain chain : chains.getChains()) {
-      getFollower(chain.getClusterId()).maintainVerifier();
+      getFollower(chain.getClusterId()).resolveDeferred();
     }
   }
 
   private void onTick() {
     timing.onTick();
-    maintainFollowers();
+    updateFollowers();
     publisher.onTick();
   }
 
+  /** While a batch is missing, the followers are also updated between ticks. */
   private void scheduleRepair() {
-    long delayNanos = timing.scalePeriod(REPAIR_INTERVAL_NANOS);
-    if (!repairScheduled && delayNanos < Scheduler.TICK_NANOS) {
+    long delayNanos = timing.scalePeriod(TimingPolicy.DEFAULT.jitterNanos());
+    if (!repairScheduled) {
       repairScheduled = true;
       environment
           .scheduler()
@@ -225,15 +234,15 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
               delayNanos,
               () -> {
                 repairScheduled = false;
-                maintainFollowers();
+                updateFollowers();
               });
     }
   }
 
-  private void maintainFollowers() {
+  private void updateFollowers() {
     followers.keySet().removeIf(clusterId -> chains.findChain(clusterId) == null);
     for (Chain chain : chains.getChains()) {
-      getFollower(chain.getClusterId()).maintain();
+      getFollower(chain.getClusterId()).updateRoutes();
     }
   }
 
@@ -253,19 +262,18 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   }
 
   private ChainFollower createFollower(int clusterId) {
-    ChainRoles roles = new ChainRoles(clusterId, chains, directory, warmUp, routing);
     return new ChainFollower(
         clusterId,
-        signing,
-        chains,
-        policy,
-        directory,
-        roles,
-        congestion,
-        timing,
-        lag,
-        this::countOpenFetches,
-        this::scheduleRepair,
-        environment);
+        new ExchangeContext(
+            chains,
+            directory,
+            timing,
+            lag,
+            roundTrips,
+            this::countOpenFetches,
+            this::scheduleRepair,
+            environment),
+        new ChainRoles(clusterId, chains, directory, warmUp, payloads),
+        new ChainVerifier(clusterId, signing, chains, policy, environment));
   }
 }

@@ -28,13 +28,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending side of the exchange: status, subscriptions and fetches, for any chain it holds. */
 final class BatchPublisher implements ChainListener {
-  static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
   static final int MAX_FETCH_BATCH_COUNT = 256;
 
   private static final int MAX_FETCH_BYTES = 4 << 20;
   static final int MAX_FETCHES_PER_PEER = 8;
   private static final long LOCAL_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long REMOTE_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final long IDLE_STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ChainStore chains;
@@ -46,18 +46,24 @@ final class BatchPublisher implements ChainListener {
   private final Scheduler scheduler;
   private final Workers workers;
 
-  /** Null unless this replica uses chunks itself, so no peer can make it pay for the encoding. */
-  private final @Nullable ChunkPublisher chunks;
-
-  /** The end of each peer's lease. */
-  private final Map<PublicKey, Long> statusLeases = new LinkedHashMap<>();
-
-  private final Map<Integer, Map<PublicKey, Lease>> batchLeasesByClusterId = new TreeMap<>();
+  private final Map<Integer, Map<PublicKey, Lease>> leasesByClusterId = new TreeMap<>();
   private final Map<PublicKey, Integer> fetchCountByPeer = new HashMap<>();
 
   private long tickCount;
+  private @Nullable PublicKey ownLeader;
+  private long standbyStatusNanos = Long.MIN_VALUE;
 
-  private record Lease(Content content, long endNanos) {}
+  private static final class Lease {
+    Content content = Content.NOTHING;
+    long endNanos;
+
+    /** Until when a standby gets batches, even if it moves to another sender meanwhile. */
+    long pushEndNanos = Long.MIN_VALUE;
+
+    boolean includesBatches(long nowNanos) {
+      return content == Content.BATCHES || (content != Content.HEIGHTS && nowNanos < pushEndNanos);
+    }
+  }
 
   BatchPublisher(
       ChainStore chains,
@@ -65,7 +71,6 @@ final class BatchPublisher implements ChainListener {
       PeerDirectory directory,
       WarmUpTracker warmUp,
       ExchangeTiming timing,
-      PayloadRouting routing,
       Environment environment) {
     this.chains = chains;
     this.log = log;
@@ -75,8 +80,6 @@ final class BatchPublisher implements ChainListener {
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.workers = environment.workers();
-    this.chunks =
-        routing.getContent() == Content.CHUNKS ? new ChunkPublisher(directory, network) : null;
   }
 
   void start() {
@@ -102,20 +105,29 @@ final class BatchPublisher implements ChainListener {
   }
 
   void onSubscribe(PublicKey peer, ExchangeMessage.Subscribe subscribe) {
-    long leaseEndNanos = scheduler.getMonotonicNanos() + LEASE_NANOS;
     if (!directory.isLocalPeer(peer)) {
-      statusLeases.put(peer, leaseEndNanos);
       network.send(peer, Topic.EXCHANGE, new ExchangeMessage.Echo(subscribe.timestamp()).toBytes());
     }
-    if (subscribe.content() != Content.NOTHING && chains.findChain(subscribe.clusterId()) != null) {
-      batchLeasesByClusterId
-          .computeIfAbsent(subscribe.clusterId(), _ -> new LinkedHashMap<>())
-          .put(peer, new Lease(subscribe.content(), leaseEndNanos));
+    if (chains.findChain(subscribe.clusterId()) != null) {
+      Lease lease = getLeases(subscribe.clusterId()).computeIfAbsent(peer, _ -> new Lease());
+      lease.content = subscribe.content();
+      lease.endNanos = scheduler.getMonotonicNanos() + timing.getPolicy().leaseNanos();
     }
   }
 
   boolean hasSubscribers(int clusterId) {
-    return !batchLeasesByClusterId.getOrDefault(clusterId, Map.of()).isEmpty();
+    for (Lease lease : getLeases(clusterId).values()) {
+      if (lease.content == Content.BATCHES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Sends the status to the local peers and to the subscribers. */
+  void broadcastStatus() {
+    sendStatus(directory.getLocalPeers());
+    sendStatus(listRemoteSubscribers());
   }
 
   void onFetch(PublicKey peer, ExchangeMessage.Fetch fetch) {
@@ -130,11 +142,13 @@ final class BatchPublisher implements ChainListener {
     fetchCountByPeer.merge(peer, 1, Integer::sum);
     workers.submit(
         Workers.Pool.READS,
-        () -> readMessages(batches),
+        () -> readMessages(batches, fetch.delivery()),
         messages -> {
           fetchCountByPeer.computeIfPresent(peer, (_, count) -> count == 1 ? null : count - 1);
           messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message));
-          network.send(peer, Topic.EXCHANGE, end);
+          if (fetch.delivery() == ExchangeMessage.Delivery.FETCH || messages.isEmpty()) {
+            network.send(peer, Topic.EXCHANGE, end);
+          }
         });
   }
 
@@ -146,14 +160,15 @@ final class BatchPublisher implements ChainListener {
     if (chain.getTip().certificate() == null) {
       return;
     }
-    Map<PublicKey, Lease> leases =
-        batchLeasesByClusterId.getOrDefault(chain.getClusterId(), Map.of());
-    List<PublicKey> chunkSubscribers = new ArrayList<>();
+    Map<PublicKey, Lease> leases = getLeases(chain.getClusterId());
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (chain.getClusterId() == chains.getOwnClusterId()) {
+      notifyStandbys(chain, nowNanos);
+    }
     byte[] message = null;
     for (Map.Entry<PublicKey, Lease> lease : leases.entrySet()) {
       PublicKey peer = lease.getKey();
-      if (lease.getValue().content() == Content.CHUNKS && chunks != null && chunks.canServe(peer)) {
-        chunkSubscribers.add(peer);
+      if (!lease.getValue().includesBatches(nowNanos)) {
         continue;
       }
       if (message == null) {
@@ -163,24 +178,59 @@ final class BatchPublisher implements ChainListener {
       }
       network.send(peer, Topic.EXCHANGE, message);
     }
-    if (chunks != null) {
-      chunks.sendChunks(batch, chunkSubscribers);
+  }
+
+  /** The previous leader may have stopped, and the other regions need time to reach the next. */
+  private void notifyStandbys(Chain ownChain, long nowNanos) {
+    PublicKey leader = ownChain.getTip().getExpectedLeader();
+    List<PublicKey> standbys = new ArrayList<>();
+    getLeases(ownChain.getClusterId())
+        .forEach(
+            (peer, lease) -> {
+              if (lease.content == Content.STANDBY) {
+                standbys.add(peer);
+                if (ownLeader != null && !leader.equals(ownLeader)) {
+                  lease.pushEndNanos = nowNanos + timing.getPolicy().getRouteSetupNanos();
+                }
+              }
+            });
+    ownLeader = leader;
+    if (nowNanos >= standbyStatusNanos && !timing.isIdle()) {
+      standbyStatusNanos = nowNanos + timing.getPolicy().jitterNanos();
+      sendStatus(standbys);
     }
+  }
+
+  private Map<PublicKey, Lease> getLeases(int clusterId) {
+    return leasesByClusterId.computeIfAbsent(clusterId, _ -> new LinkedHashMap<>());
+  }
+
+  private List<PublicKey> listRemoteSubscribers() {
+    return leasesByClusterId.values().stream()
+        .flatMap(leases -> leases.keySet().stream())
+        .filter(peer -> !directory.isLocalPeer(peer))
+        .distinct()
+        .toList();
   }
 
   /** Ends the expired leases, and sends the statuses that are due. */
   void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
-    statusLeases.values().removeIf(endNanos -> endNanos < nowNanos);
-    for (Map<PublicKey, Lease> leases : batchLeasesByClusterId.values()) {
-      leases.values().removeIf(lease -> lease.endNanos() < nowNanos);
+
+    for (Map<PublicKey, Lease> leases : leasesByClusterId.values()) {
+      leases
+          .values()
+          .removeIf(
+              lease ->
+                  nowNanos >= lease.pushEndNanos
+                      && (lease.endNanos < nowNanos || lease.content == Content.NOTHING));
     }
     tickCount++;
     if (isStatusDue(LOCAL_STATUS_INTERVAL_NANOS)) {
       sendStatus(directory.getLocalPeers());
     }
-    if (isStatusDue(timing.scalePeriod(REMOTE_STATUS_INTERVAL_NANOS))) {
-      sendStatus(statusLeases.keySet());
+    if (isStatusDue(timing.scalePeriod(Scheduler.TICK_NANOS))) {
+      sendStatus(listRemoteSubscribers());
     }
   }
 
@@ -211,7 +261,7 @@ final class BatchPublisher implements ChainListener {
   }
 
   /** Runs on a worker. */
-  private List<byte[]> readMessages(List<LoggedBatch> batches) {
+  private List<byte[]> readMessages(List<LoggedBatch> batches, ExchangeMessage.Delivery delivery) {
     List<byte[]> messages = new ArrayList<>();
     for (LoggedBatch logged : batches) {
       Batch batch = log.readBatch(logged.location());
@@ -220,7 +270,7 @@ final class BatchPublisher implements ChainListener {
       }
       messages.add(
           ExchangeMessage.BatchDelivery.encodeMessage(
-              ExchangeMessage.Delivery.FETCH, new CertifiedBatch(logged.certificate(), batch)));
+              delivery, new CertifiedBatch(logged.certificate(), batch)));
     }
     return messages;
   }

@@ -4,6 +4,7 @@ import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.exchange.ExchangeMessage.Content;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
@@ -13,16 +14,13 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving side of the exchange for one chain: it takes in batches, and spreads them. */
 final class ChainFollower {
-  private static final long TIMELY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final int clusterId;
   private final ChainStore chains;
@@ -36,54 +34,31 @@ final class ChainFollower {
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
   private final GapRepairer repairer;
-  private final @Nullable ChunkReceiver chunks;
+  private final EarlyBatches earlyBatches = new EarlyBatches();
   private final LateImportDetector lateImports = new LateImportDetector();
 
   private long spreadHeight;
 
-  ChainFollower(
-      int clusterId,
-      SigningContext signing,
-      ChainStore chains,
-      VerificationPolicy policy,
-      PeerDirectory directory,
-      ChainRoles roles,
-      CongestionDetector congestion,
-      ExchangeTiming timing,
-      LagTracker lag,
-      ToIntFunction<PublicKey> countOpenFetches,
-      Runnable onBatchMissing,
-      Environment environment) {
+  ChainFollower(int clusterId, ExchangeContext context, ChainRoles roles, ChainVerifier verifier) {
+    Environment environment = context.environment();
     this.clusterId = clusterId;
-    this.chains = chains;
-    this.directory = directory;
+    this.chains = context.chains();
+    this.directory = context.directory();
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
     this.roles = roles;
-    this.timing = timing;
-    this.lag = lag;
-    this.verifier = new ChainVerifier(clusterId, signing, chains, policy, environment);
+    this.timing = context.timing();
+    this.lag = context.lag();
+    this.verifier = verifier;
     this.subscriptions =
-        new ChainSubscriptions(clusterId, roles, congestion, directory, environment);
-    this.repairer =
-        new GapRepairer(
-            clusterId,
-            chains,
-            directory,
-            roles,
-            timing,
-            lag,
-            verifier,
-            subscriptions,
-            congestion,
-            countOpenFetches,
-            onBatchMissing,
-            environment);
-    this.chunks =
-        roles.getContent() == ExchangeMessage.Content.CHUNKS
-            ? new ChunkReceiver(verifier, subscriptions, directory, environment)
-            : null;
+        new ChainSubscriptions(clusterId, roles, context.roundTrips(), directory, environment);
+    this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions);
+  }
+
+  /** Returns whether this replica brings the chain into its cluster. */
+  boolean isRelaying() {
+    return !roles.isOwnChain() && subscriptions.receivesBatches();
   }
 
   GapRepairer getRepairer() {
@@ -110,10 +85,10 @@ final class ChainFollower {
   void recordArrival() {
     long height = chains.getHeight(clusterId);
     long nowNanos = scheduler.getMonotonicNanos();
-    if (lateImports.recordArrival(height, nowNanos, timing.getToleranceNanos())) {
+    if (lateImports.recordArrival(height, nowNanos, timing.getPolicy())) {
       diagnostics.countEvent("cut_waited_for_batch");
       if (!roles.isOwnChain() && roles.computeRank(directory.getIdentityKey()) == 0) {
-        subscriptions.addCoordinatorBackup(lateImports.getCoordinatorId(), height, nowNanos);
+        subscriptions.addCoordinatorBackup(lateImports.getCoordinatorId(), height);
       }
     }
   }
@@ -138,6 +113,12 @@ final class ChainFollower {
         throw exception;
       }
       repairer.recordClaim(sender, height);
+      if (!local
+          && !verifier.holdsHeight(height)
+          && !fetched
+          && subscriptions.isSubscribedTo(sender)) {
+        earlyBatches.addBatch(chains.getChain(clusterId), sender, delivery);
+      }
     }
     if (timely && (verifier.holdsHeight(height) || height <= verifier.getReceivedHeight())) {
       subscriptions.recordTimelyCopy(sender, delivery.delivery(), height);
@@ -148,34 +129,48 @@ final class ChainFollower {
     }
   }
 
-  void maintainVerifier() {
-    verifier.maintain();
-  }
-
-  void onChunk(PublicKey sender, ExchangeMessage.ChunkDelivery delivery) {
-    if (chunks != null) {
-      chunks.advanceTo(chains.getHeight(clusterId));
-      chunks.onChunk(sender, delivery, isTimely(delivery.height()));
-    }
+  void resolveDeferred() {
+    verifier.resolveDeferred();
   }
 
   void onFetchEnd(PublicKey sender, long baseHeight) {
     if (repairer.onFetchEnd(sender, baseHeight)) {
-      maintain();
+      updateRoutes();
     }
   }
 
   void onPeerCold(PublicKey peer) {
-    subscriptions.onPeerFailed(peer);
+    subscriptions.onPeerCold(peer, chains.getHeight(clusterId));
   }
 
-  void maintain() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    verifier.maintain();
+  /** Updates the subscriptions and the open fetch. */
+  void updateRoutes() {
+    verifier.resolveDeferred();
     Chain chain = chains.getChain(clusterId);
+    earlyBatches.takeVerifiable(chain).forEach(this::retryBatch);
     int rank = roles.computeRank(directory.getIdentityKey());
-    subscriptions.maintain(chain, rank, timing.isIdle(), nowNanos);
-    repairer.maintain(chain, rank, nowNanos);
+    Content content = roles.selectContent(rank);
+    // Batches that would be dropped must not take the link from the fetch that closes the gap.
+    if (verifier.isBufferFull() && content == Content.BATCHES) {
+      content = Content.HEIGHTS;
+    }
+    if (verifier.isBufferFull() || repairer.isCatchingUp()) {
+      subscriptions.endBackup();
+    }
+    subscriptions.updateRoutes(chain, rank, content, timing.isIdle());
+    repairer.updateFetch(chain, rank);
+  }
+
+  private void retryBatch(EarlyBatches.Entry entry) {
+    try {
+      onBatch(entry.sender(), entry.delivery());
+    } catch (VerificationException | DecodeException exception) {
+      diagnostics.recordRejection(
+          "invalid_peer_message",
+          "peer=%s: %s",
+          entry.sender(),
+          String.valueOf(exception.getMessage()));
+    }
   }
 
   /** A relay verifies what it passes on from other clusters, so that its own cluster need not. */
@@ -195,7 +190,7 @@ final class ChainFollower {
     Chain chain = chains.getChain(clusterId);
     return !chain.holdsHeight(height)
         || scheduler.getMonotonicNanos() - chain.getLink(height).getArrivalNanos()
-            <= TIMELY_MARGIN_NANOS + timing.getToleranceNanos();
+            <= timing.getPolicy().jitterNanos();
   }
 
   /**

@@ -3,6 +3,8 @@ package io.kestrel.core.exchange;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.exchange.ExchangeMessage.Content;
+import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.List;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This replica's duty for one chain. The responsive voters of a cluster are ranked for each remote
- * chain: the first, or as many as the routing says, receive its batches and spread them, and the
+ * chain: the first receives its batches and spreads them, the second is its standby, and the other
  * ranks up to f watch other senders' heights. Replicas may briefly disagree on ranks, which costs a
  * second copy or a fetch.
  *
@@ -24,20 +26,20 @@ final class ChainRoles {
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final WarmUpTracker warmUp;
-  private final PayloadRouting routing;
+  private final WideAreaPayloads payloads;
 
   ChainRoles(
       int clusterId,
       ChainStore chains,
       PeerDirectory directory,
       WarmUpTracker warmUp,
-      PayloadRouting routing) {
+      WideAreaPayloads payloads) {
     this.clusterId = clusterId;
     this.ownClusterId = chains.getOwnClusterId();
     this.chains = chains;
     this.directory = directory;
     this.warmUp = warmUp;
-    this.routing = routing;
+    this.payloads = payloads;
   }
 
   boolean isOwnChain() {
@@ -71,18 +73,18 @@ final class ChainRoles {
     return rank;
   }
 
-  /** Returns whether this replica, which has {@code rank}, subscribes to the chain's content. */
-  boolean isReceiver(int rank) {
+  /** Returns what this replica, which has {@code rank}, subscribes to. */
+  Content selectContent(int rank) {
     if (isOwnChain()) {
-      return !isVoter();
+      return isVoter() ? Content.NOTHING : Content.BATCHES;
     }
-    int voterCount = directory.getVoters(ownClusterId).size();
-    return rank == 0
-        || (rank < routing.countReceivers(voterCount) && isVoter() && !warmUp.isAwaitingReports());
-  }
-
-  ExchangeMessage.Content getContent() {
-    return isOwnChain() ? ExchangeMessage.Content.BATCHES : routing.getContent();
+    if (rank > getWatcherCount()) {
+      return Content.NOTHING;
+    }
+    if (rank == 0 || payloads == WideAreaPayloads.REDUNDANT_COPIES) {
+      return Content.BATCHES;
+    }
+    return rank == 1 ? Content.STANDBY : Content.HEIGHTS;
   }
 
   int getWatcherCount() {

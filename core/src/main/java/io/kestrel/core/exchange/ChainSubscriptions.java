@@ -3,142 +3,147 @@ package io.kestrel.core.exchange;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.ExchangeMessage.Content;
+import io.kestrel.core.runtime.Backoff;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This replica's subscriptions to one chain. The regular one follows from its rank. A backup is
- * added when batches come late, from whichever peer had them, which may be in a third cluster; it
- * ends when a preferred route is as fast again. A subscription that is not renewed runs to the end
- * of its lease, so a change of sender or receiver leaves no gap.
+ * This replica's routes for one chain. Its rank decides what it asks of its <em>sender</em>. A
+ * <em>backup</em> is a second source of batches: a peer that had one which came late, or the
+ * previous sender. It ends once the regular route is as fast, so no change of route leaves a gap.
  */
 final class ChainSubscriptions {
-  private static final long RENEWAL_NANOS = BatchPublisher.LEASE_NANOS / 4;
-  private static final long IDLE_RENEWAL_NANOS = BatchPublisher.LEASE_NANOS / 2;
-  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long SENDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
-  private static final long MAX_SENDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
-  private static final int MIN_WINDOW_BATCH_COUNT = 4;
-
-  /**
-   * A backup outlasts a failed route by this long, or a liar could repeat the delay every window.
-   */
-  static final long BACKUP_HOLD_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  /** The same for a route that only at times leaves a gap, or makes a cut wait. */
-  private static final long SHORT_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MIN_SCORED_BATCH_COUNT = 4;
+  private static final long MAX_LEADER_PENALTY_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final TimingPolicy POLICY = TimingPolicy.DEFAULT;
 
   private final int clusterId;
   private final ChainRoles roles;
-  private final CongestionDetector congestion;
+  private final RoundTripTable roundTrips;
   private final PeerDirectory directory;
   private final Network network;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
-  private final LeaderPreference leaderPreference = new LeaderPreference();
   private final RouteScore senderScore = new RouteScore();
   private final RouteScore backupScore = new RouteScore();
-  private final RouteScore preferredScore = new RouteScore();
+  private final RouteScore regularScore = new RouteScore();
+  private final Backoff stallBackoff =
+      new Backoff(POLICY.leaseNanos(), POLICY.getRouteSetupNanos());
+
+  /** Each retry lets a lying leader delay one batch. */
+  private final Backoff leaderBackoff =
+      new Backoff(POLICY.penaltyNanos(), MAX_LEADER_PENALTY_NANOS);
+
+  private Map<PublicKey, Content> requested = Map.of();
+  private Content content = Content.NOTHING;
   private @Nullable PublicKey sender;
-  private @Nullable PublicKey previousSender;
   private @Nullable PublicKey backup;
-  private boolean receiving;
+  private @Nullable PublicKey failedLeader;
   private boolean senderLeads;
   private boolean chainStalled;
   private boolean backupFromCoordinator;
   private int senderAttempt;
   private int coordinatorAttempt;
-  private long senderTimeoutNanos = SENDER_TIMEOUT_NANOS;
   private long senderStartNanos;
+  private long backupStartNanos;
+  private long backupMinEndNanos = Long.MIN_VALUE;
+  private long congestionEndNanos = Long.MIN_VALUE;
+  private long lastRepairNanos = Long.MIN_VALUE;
   private long renewalNanos = Long.MIN_VALUE;
-  private long windowEndNanos = Long.MIN_VALUE;
-  private long coordinatorChangeNanos = Long.MIN_VALUE;
-  private long lastGapNanos = Long.MIN_VALUE;
-  private long windowStartHeight;
-  private long backupHoldEndNanos = Long.MIN_VALUE;
+  private long scoringEndNanos = Long.MIN_VALUE;
+  private long scoringStartHeight;
 
   ChainSubscriptions(
       int clusterId,
       ChainRoles roles,
-      CongestionDetector congestion,
+      RoundTripTable roundTrips,
       PeerDirectory directory,
       Environment environment) {
     this.clusterId = clusterId;
     this.roles = roles;
-    this.congestion = congestion;
+    this.roundTrips = roundTrips;
     this.directory = directory;
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
   }
 
-  /** Returns whether {@code peer} is the sender, or the one whose lease may still run. */
-  boolean isRecentSender(PublicKey peer) {
-    return peer.equals(sender) || peer.equals(previousSender);
+  boolean receivesBatches() {
+    return requested.containsValue(Content.BATCHES);
+  }
+
+  boolean isSubscribedTo(PublicKey peer) {
+    return requested.containsKey(peer);
+  }
+
+  /** Returns whether the link from {@code source} may carry a second copy of this chain. */
+  boolean hasSpareCapacity(PublicKey source) {
+    return directory.isLocalPeer(source)
+        || (!roundTrips.isCongested(source) && scheduler.getMonotonicNanos() >= congestionEndNanos);
   }
 
   /** Scores a copy of a batch that arrived no later, or barely later, than the first copy. */
   void recordTimelyCopy(PublicKey peer, ExchangeMessage.Delivery delivery, long height) {
     if (delivery == ExchangeMessage.Delivery.SPREAD) {
       if (backup != null && isPreferredToBackup(peer, backup)) {
-        preferredScore.recordTimely(height);
+        regularScore.recordTimely(height);
       }
-    } else if (delivery == ExchangeMessage.Delivery.SUBSCRIPTION
-        && peer.equals(sender)
-        && receiving) {
-      senderScore.recordTimely(height);
-      preferredScore.recordTimely(height);
-    } else if (delivery == ExchangeMessage.Delivery.SUBSCRIPTION && peer.equals(backup)) {
-      backupScore.recordTimely(height);
+    } else if (delivery == ExchangeMessage.Delivery.SUBSCRIPTION) {
+      if (peer.equals(sender) && content == Content.BATCHES) {
+        senderScore.recordTimely(height);
+        regularScore.recordTimely(height);
+      } else if (peer.equals(backup)) {
+        backupScore.recordTimely(height);
+      }
     }
   }
 
-  /**
-   * Subscribes to {@code source}, which had a batch that did not arrive in time. A remote source
-   * replaces a local backup, since no local peer had that batch.
-   */
-  void addBackup(PublicKey source, long height, long nowNanos) {
-    boolean isNeeded =
-        backup == null || (directory.isLocalPeer(backup) && !directory.isLocalPeer(source));
-    if (isNeeded && !(receiving && source.equals(sender))) {
-      startBackup(source, height, nowNanos);
+  /** Subscribes to {@code source}, which has a late batch. A local peer replaces no backup. */
+  void addBackup(PublicKey source, long height) {
+    boolean mayReplace =
+        backup == null || !(directory.isLocalPeer(source) || backupFromCoordinator);
+    if (mayReplace && requested.get(source) != Content.BATCHES && startBackup(source, height)) {
+      diagnostics.countEvent("backup_subscription_started");
+      sendSubscriptions(POLICY.getRenewalNanos());
     }
   }
 
-  /** Notes a fetch of skipped batches. One gap may be a change of relay; several need a backup. */
-  void recordGap(PublicKey source, long height, long nowNanos) {
-    if (nowNanos < lastGapNanos + SHORT_HOLD_NANOS) {
-      addBackup(source, height, nowNanos);
-      holdBackupBriefly(nowNanos);
+  /** Notes that a fetch was faster than every route. If that recurs, the backup stays. */
+  void recordRepair() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (nowNanos < lastRepairNanos + POLICY.getShortPenaltyNanos()) {
+      extendBackup(POLICY.getShortPenaltyNanos());
     }
-    lastGapNanos = nowNanos;
+    lastRepairNanos = nowNanos;
   }
 
   /**
    * Makes a voter of the coordinator the backup. It passes on each batch before the cut that covers
    * it, so no cut waits for this chain. If cuts still wait, another voter follows.
    */
-  void addCoordinatorBackup(int coordinatorId, long height, long nowNanos) {
-    boolean justAdded = backup != null && nowNanos < coordinatorChangeNanos;
-    if (!justAdded) {
-      PublicKey source = roles.selectSender(coordinatorId, coordinatorAttempt++);
-      if (source != null) {
-        startBackup(source, height, nowNanos);
-        backupFromCoordinator = true;
-        coordinatorChangeNanos = nowNanos + WINDOW_NANOS;
-        holdBackupBriefly(nowNanos);
-      }
+  void addCoordinatorBackup(int coordinatorId, long height) {
+    if (backup != null && backupFromCoordinator && !isSetUp(backupStartNanos)) {
+      return;
+    }
+    PublicKey source = roles.selectSender(coordinatorId, coordinatorAttempt++);
+    if (source != null && startBackup(source, height)) {
+      diagnostics.countEvent("backup_subscription_started");
+      backupFromCoordinator = true;
+      extendBackup(POLICY.getShortPenaltyNanos());
     }
   }
 
-  /** Ends the subscriptions to {@code peer}, which has failed or is cold. */
   void onPeerFailed(PublicKey peer) {
     if (peer.equals(backup)) {
       backup = null;
@@ -148,52 +153,71 @@ final class ChainSubscriptions {
     }
   }
 
-  void maintain(Chain chain, int rank, boolean idle, long nowNanos) {
-    boolean receives = roles.isReceiver(rank);
-    boolean watches = !roles.isOwnChain() && rank <= roles.getWatcherCount();
-    if (receives != receiving) {
-      receiving = receives;
-      renewalNanos = nowNanos;
-      startWindow(chain.getHeight(), nowNanos);
-    }
-    if (backup != null && congestion.isCongested(backup)) {
-      backup = null;
-    }
-    if (congestion.isOwnLinkCongested()) {
-      // Another sender would be as late, and its stream would overlap this one's.
-      senderStartNanos = nowNanos;
-      startWindow(chain.getHeight(), nowNanos);
-    }
-    if (nowNanos >= windowEndNanos) {
-      evaluateRoutes(chain.getHeight() - windowStartHeight, nowNanos);
-      startWindow(chain.getHeight(), nowNanos);
-    }
-    if (receives || watches) {
-      maintainSender(chain, rank, nowNanos);
-    } else {
-      sender = null;
-    }
-    if (nowNanos >= renewalNanos) {
-      renewalNanos = nowNanos + (idle ? IDLE_RENEWAL_NANOS : RENEWAL_NANOS);
-      subscribe(sender, receiving ? roles.getContent() : Content.NOTHING);
-      subscribe(backup, Content.BATCHES);
+  /** Moves away from {@code peer}, which still delivers. */
+  void onPeerCold(PublicKey peer, long height) {
+    if (peer.equals(sender)) {
+      keepSenderAsBackup(height);
+      replaceSender();
     }
   }
 
-  private void maintainSender(Chain chain, int rank, long nowNanos) {
-    // Chains have heartbeats, so one that does not grow has a faulty sender or has lost its quorum.
-    long lastArrivalNanos = chain.getLastLink().getArrivalNanos();
-    if (sender != null
-        && nowNanos - Math.max(senderStartNanos, lastArrivalNanos) > senderTimeoutNanos) {
-      senderTimeoutNanos =
-          Math.min(senderTimeoutNanos + SENDER_TIMEOUT_NANOS / 8, MAX_SENDER_TIMEOUT_NANOS);
+  /** Selects the routes that give {@code newContent}, and renews their leases. */
+  void updateRoutes(Chain chain, int rank, Content newContent, boolean idle) {
+    long height = chain.getHeight();
+    if ((newContent == Content.BATCHES) != (content == Content.BATCHES)) {
+      keepSenderAsBackup(height);
+      backupMinEndNanos = Long.MIN_VALUE;
+      senderStartNanos = scheduler.getMonotonicNanos();
+      startScoring(height);
+    }
+    content = newContent;
+    if (backup != null && roundTrips.isCongested(backup)) {
+      backup = null;
+      congestionEndNanos = scheduler.getMonotonicNanos() + POLICY.getShortPenaltyNanos();
+    }
+    long batchCount = height - scoringStartHeight;
+    if (scheduler.getMonotonicNanos() >= scoringEndNanos && batchCount >= MIN_SCORED_BATCH_COUNT) {
+      evaluateSender(batchCount);
+      evaluateBackup(batchCount);
+      startScoring(height);
+    }
+    if (content == Content.NOTHING) {
+      sender = null;
+    } else {
+      detectStall(chain);
+      selectSender(chain, rank);
+    }
+    sendSubscriptions(POLICY.getRenewalNanos() * (idle ? 2 : 1));
+  }
+
+  /** Ends the backup. A replica that is far behind could not use its batches. */
+  void endBackup() {
+    backup = null;
+  }
+
+  /**
+   * Chains have heartbeats, so one that does not grow has a faulty sender or has lost its quorum.
+   */
+  private void detectStall(Chain chain) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    long arrivalNanos = chain.getLastLink().getArrivalNanos();
+    if (nowNanos - arrivalNanos <= POLICY.leaseNanos()) {
+      chainStalled = false;
+      stallBackoff.reset();
+    } else if (sender != null
+        && nowNanos - senderStartNanos > POLICY.leaseNanos()
+        && stallBackoff.isRetryDue(nowNanos)) {
+      stallBackoff.recordFailure(nowNanos);
       // A stall may not be the leader's fault, so it is skipped only until the chain grows.
       chainStalled = true;
-      rotateSender();
-    } else if (lastArrivalNanos > senderStartNanos) {
-      chainStalled = false;
-      senderTimeoutNanos = SENDER_TIMEOUT_NANOS;
+      senderLeads = false;
+      replaceSender();
     }
+  }
+
+  /** Rank 0 prefers the chain's leader, which has each certificate one message delay earlier. */
+  private void selectSender(Chain chain, int rank) {
+    long nowNanos = scheduler.getMonotonicNanos();
     List<PublicKey> relays = directory.getRelays(clusterId);
     PublicKey leader = chain.getTip().getExpectedLeader();
     senderLeads =
@@ -201,48 +225,54 @@ final class ChainSubscriptions {
             && !chainStalled
             && !roles.isOwnChain()
             && relays.contains(leader)
-            && leaderPreference.isPreferred(leader, nowNanos);
+            && (!leader.equals(failedLeader) || leaderBackoff.isRetryDue(nowNanos));
     if (sender == null || !relays.contains(sender) || sender.equals(leader) != senderLeads) {
-      previousSender = sender == null ? previousSender : sender;
-      sender =
-          senderLeads
-              ? leader
-              : roles.selectSender(
-                  relays.stream().filter(relay -> !relay.equals(leader)).toList(), senderAttempt);
+      keepSenderAsBackup(chain.getHeight());
+      List<PublicKey> followers = relays.stream().filter(relay -> !relay.equals(leader)).toList();
+      sender = senderLeads ? leader : roles.selectSender(followers, senderAttempt);
       senderStartNanos = nowNanos;
-      renewalNanos = nowNanos;
-      startWindow(chain.getHeight(), nowNanos);
+      startScoring(chain.getHeight());
     }
   }
 
-  private void evaluateRoutes(long batchCount, long nowNanos) {
-    if (batchCount < MIN_WINDOW_BATCH_COUNT) {
+  private void evaluateSender(long batchCount) {
+    // On a full link another sender would be as late.
+    if (sender == null || !isSetUp(senderStartNanos) || roundTrips.isCongested(sender)) {
       return;
     }
-    if (receiving && senderScore.getTimelyCount() < batchCount / 2) {
+    if (content == Content.BATCHES
+        ? senderScore.getTimelyCount() < batchCount / 2
+        : !directory.isResponsive(sender)) {
       replaceSender();
-    }
-    if (backup != null) {
-      evaluateBackup(batchCount, nowNanos);
     }
   }
 
-  private void evaluateBackup(long batchCount, long nowNanos) {
-    int preferredCount = preferredScore.getTimelyCount();
-    boolean preferredIsFast = preferredCount >= batchCount * 9 / 10;
-    if (preferredCount < batchCount / 2) {
-      backupHoldEndNanos = nowNanos + BACKUP_HOLD_NANOS;
-    } else if (backupFromCoordinator && !preferredIsFast) {
-      holdBackupBriefly(nowNanos);
+  private void evaluateBackup(long batchCount) {
+    if (backup == null) {
+      return;
     }
-    // The coordinator's copy only has to precede its cut, so it may well be the later one. So may
-    // any backup while the preferred route works, or a liar could end the hold with one window.
-    boolean backupIsSlow =
-        !backupFromCoordinator && !preferredIsFast && backupScore.getTimelyCount() < batchCount / 2;
-    // A voter's preferred route for its own chain is the agreement itself, so it tries that again.
-    if (roles.isOwnChain() || backupIsSlow || (preferredIsFast && nowNanos >= backupHoldEndNanos)) {
+    int regularCount = regularScore.getTimelyCount();
+    boolean regularIsFast = regularCount >= batchCount * 9 / 10;
+    if (roles.isOwnChain()
+        || (regularIsFast && scheduler.getMonotonicNanos() >= backupMinEndNanos)) {
+      // A voter's regular route for its own chain is the agreement itself, so it tries that again.
       backup = null;
+    } else if (!regularIsFast && isSetUp(backupStartNanos)) {
+      if (regularCount < batchCount / 2) {
+        // Otherwise a liar could repeat the delay in every scoring period.
+        extendBackup(POLICY.penaltyNanos());
+      }
+      if (backupFromCoordinator) {
+        // Its copy only has to precede its cut, so it may well be the later one.
+        extendBackup(POLICY.getShortPenaltyNanos());
+      } else if (backupScore.getTimelyCount() < batchCount / 2) {
+        backup = null;
+      }
     }
+  }
+
+  private boolean isSetUp(long routeStartNanos) {
+    return scheduler.getMonotonicNanos() - routeStartNanos > POLICY.getRouteSetupNanos();
   }
 
   private boolean isPreferredToBackup(PublicKey localPeer, PublicKey backupSource) {
@@ -250,50 +280,71 @@ final class ChainSubscriptions {
         || roles.computeRank(localPeer) < roles.computeRank(directory.getIdentityKey());
   }
 
-  private void startBackup(PublicKey source, long height, long nowNanos) {
-    if (congestion.isCongested(source)) {
-      return;
+  private void keepSenderAsBackup(long height) {
+    if (backup == null && sender != null && content == Content.BATCHES) {
+      startBackup(sender, height);
     }
-    diagnostics.countEvent("backup_subscription_started");
-    backup = source;
-    backupFromCoordinator = false;
-    subscribe(source, Content.BATCHES);
-    startWindow(height, nowNanos);
   }
 
-  private void holdBackupBriefly(long nowNanos) {
-    backupHoldEndNanos = Math.max(backupHoldEndNanos, nowNanos + SHORT_HOLD_NANOS);
+  private boolean startBackup(PublicKey source, long height) {
+    if (!hasSpareCapacity(source)) {
+      return false;
+    }
+    backup = source;
+    backupFromCoordinator = false;
+    backupStartNanos = scheduler.getMonotonicNanos();
+    startScoring(height);
+    return true;
+  }
+
+  private void extendBackup(long durationNanos) {
+    backupMinEndNanos = Math.max(backupMinEndNanos, scheduler.getMonotonicNanos() + durationNanos);
   }
 
   private void replaceSender() {
-    if (senderLeads && sender != null) {
-      leaderPreference.recordFailure(sender, scheduler.getMonotonicNanos());
-    }
-    rotateSender();
-  }
-
-  private void rotateSender() {
     diagnostics.countEvent("batch_sender_replaced");
-    previousSender = sender;
+    if (senderLeads) {
+      if (!Objects.equals(sender, failedLeader)) {
+        leaderBackoff.reset();
+      }
+      failedLeader = sender;
+      leaderBackoff.recordFailure(scheduler.getMonotonicNanos());
+    }
     sender = null;
     senderAttempt++;
   }
 
-  private void startWindow(long height, long nowNanos) {
-    windowEndNanos = nowNanos + WINDOW_NANOS;
-    windowStartHeight = height;
+  private void startScoring(long height) {
+    scoringEndNanos = scheduler.getMonotonicNanos() + POLICY.getScoringNanos();
+    scoringStartHeight = height;
     senderScore.startWindow(height);
     backupScore.startWindow(height);
-    preferredScore.startWindow(height);
+    regularScore.startWindow(height);
   }
 
-  private void subscribe(@Nullable PublicKey peer, Content content) {
-    if (peer != null) {
-      network.send(
-          peer,
-          Topic.EXCHANGE,
-          new ExchangeMessage.Subscribe(clusterId, content, congestion.createTimestamp())
-              .toBytes());
+  /** Sends a change at once, and again a tick later, since a subscription is one datagram. */
+  private void sendSubscriptions(long intervalNanos) {
+    Map<PublicKey, Content> contents = new LinkedHashMap<>();
+    if (sender != null) {
+      boolean mayPush = content != Content.STANDBY || hasSpareCapacity(sender);
+      contents.put(sender, mayPush ? content : Content.HEIGHTS);
+    }
+    if (backup != null) {
+      contents.put(backup, Content.BATCHES);
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    boolean changed = !contents.equals(requested);
+    if (changed || nowNanos >= renewalNanos) {
+      Map<PublicKey, Content> messages = new LinkedHashMap<>(contents);
+      requested.keySet().forEach(peer -> messages.putIfAbsent(peer, Content.NOTHING));
+      requested = contents;
+      renewalNanos = nowNanos + (changed ? Scheduler.TICK_NANOS / 2 : intervalNanos);
+      messages.forEach(
+          (peer, peerContent) ->
+              network.send(
+                  peer,
+                  Topic.EXCHANGE,
+                  new ExchangeMessage.Subscribe(clusterId, peerContent, nowNanos).toBytes()));
     }
   }
 }

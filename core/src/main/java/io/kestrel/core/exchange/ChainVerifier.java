@@ -4,6 +4,7 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.exchange.DeferredBatches.Entry;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -21,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +29,15 @@ import org.jspecify.annotations.Nullable;
  * certificate, by a proved child, or by an appended cut that lists its hash.
  *
  * <p>A certificate counts only against the configuration at the chain's tip: a batch of a later
- * epoch is dropped and fetched again after the batch that starts that epoch, and one of an earlier
- * epoch is invalid.
+ * epoch must be offered again after the batch that starts that epoch, and one of an earlier epoch
+ * is invalid.
  */
 final class ChainVerifier {
   private static final int MAX_BUFFERED_COUNT = 1_024;
   private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
   /** How long the batches of a peer that sent an invalid one are verified on arrival. */
-  private static final long PENALTY_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long PENALTY_NANOS = 2 * TimingPolicy.DEFAULT.penaltyNanos();
 
   /** A certificate of this size takes about a millisecond, for which no vote should wait. */
   private static final int MIN_WORKER_SIGNATURE_COUNT = 16;
@@ -81,6 +81,11 @@ final class ChainVerifier {
     return height <= chains.getHeight(clusterId) || buffered.containsKey(height);
   }
 
+  /** Returns whether batches above the gap are dropped. */
+  boolean isBufferFull() {
+    return buffered.size() >= MAX_BUFFERED_COUNT || bufferedBytes >= MAX_BUFFERED_BYTES;
+  }
+
   /** Returns how far the newest verified batch is above the tip. */
   long countMissingBatches() {
     return buffered.isEmpty() ? 0 : buffered.lastKey() - chains.getHeight(clusterId);
@@ -109,10 +114,7 @@ final class ChainVerifier {
     Chain chain = chains.getChain(clusterId);
     BatchHeader header = batch.getHeader();
     boolean next = header.height() == chain.getHeight() + 1;
-    if (!next
-        && (header.epoch() > chain.getConfiguration().epoch()
-            || buffered.size() >= MAX_BUFFERED_COUNT
-            || bufferedBytes >= MAX_BUFFERED_BYTES)) {
+    if (!next && (header.epoch() > chain.getConfiguration().epoch() || isBufferFull())) {
       return;
     }
     verifyCertificate(batch);
@@ -125,7 +127,7 @@ final class ChainVerifier {
   void acceptSpread(PublicKey sender, CertifiedBatch batch) {
     if (!penaltyEndNanosByPeer.containsKey(sender)
         && (spread.contains(batch.batch()) || defer(spread, sender, batch))) {
-      maintain();
+      resolveDeferred();
     } else {
       accept(batch);
     }
@@ -154,7 +156,7 @@ final class ChainVerifier {
   }
 
   /** Appends what is proved, and verifies the deferred batches if something waits for them. */
-  void maintain() {
+  void resolveDeferred() {
     long nowNanos = scheduler.getMonotonicNanos();
     penaltyEndNanosByPeer.values().removeIf(endNanos -> endNanos < nowNanos);
     appendProved();
@@ -199,7 +201,7 @@ final class ChainVerifier {
       entries.subList(index < 0 ? entries.size() : index, entries.size()).clear();
       verifyNewest(spread);
     }
-    maintain();
+    resolveDeferred();
   }
 
   /** The chain may keep the unverified certificate, so it must be no larger than a valid one. */

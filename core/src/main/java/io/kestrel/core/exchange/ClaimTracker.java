@@ -1,5 +1,7 @@
 package io.kestrel.core.exchange;
 
+import io.kestrel.core.runtime.Backoff;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,7 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What peers claim to hold of one chain beyond this replica, and which of them have failed it. */
 final class ClaimTracker {
-  private static final long PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long PENALTY_NANOS = TimingPolicy.DEFAULT.getRenewalNanos();
   private static final int MAX_FAILURE_COUNT = 5;
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparingInt(Candidate::faultCount)
@@ -34,6 +35,7 @@ final class ClaimTracker {
     long latestHeight;
     long latestNanos;
     int failureCount;
+    final Backoff backoff = new Backoff(PENALTY_NANOS, TimingPolicy.DEFAULT.getShortPenaltyNanos());
 
     /** Its answers below the limits of a fetch, since this replica last had nothing to fetch. */
     int shortAnswerCount;
@@ -42,8 +44,8 @@ final class ClaimTracker {
 
     /** A stalled chain has no repair for a liar to delay, so its penalties do not grow. */
     boolean isPenalized(long nowNanos, long idleNanos) {
-      int exponent = idleNanos >= PENALTY_NANOS ? 0 : failureCount - 1;
-      return failureCount > 0 && nowNanos - failureNanos < PENALTY_NANOS << exponent;
+      return !backoff.isRetryDue(nowNanos)
+          && Math.min(idleNanos, nowNanos - failureNanos) < PENALTY_NANOS;
     }
 
     void advance(long heldHeight) {
@@ -98,6 +100,11 @@ final class ClaimTracker {
     return Collections.min(candidates, PREFERENCE).peer();
   }
 
+  long getClaimedHeight(PublicKey peer) {
+    Claim claim = claims.get(peer);
+    return claim == null ? 0 : claim.latestHeight;
+  }
+
   boolean hasClaimAbove(long height) {
     for (Claim claim : claims.values()) {
       if (claim.latestHeight > height) {
@@ -110,6 +117,7 @@ final class ClaimTracker {
   void recordSuccess(PublicKey peer, boolean fullAnswer) {
     Claim claim = claims.get(peer);
     if (claim != null) {
+      claim.backoff.reset();
       claim.failureCount = 0;
       claim.shortAnswerCount += fullAnswer ? 0 : 1;
     }
@@ -121,6 +129,7 @@ final class ClaimTracker {
   void recordFailure(PublicKey peer, long nowNanos) {
     Claim claim = claims.computeIfAbsent(peer, _ -> new Claim());
     claim.failureNanos = nowNanos;
+    claim.backoff.recordFailure(nowNanos);
     claim.failureCount = Math.min(claim.failureCount + 1, MAX_FAILURE_COUNT);
     claim.awaitedHeight = 0;
     claim.latestHeight = 0;
@@ -128,6 +137,7 @@ final class ClaimTracker {
 
   void clearFailures() {
     for (Claim claim : claims.values()) {
+      claim.backoff.reset();
       claim.failureCount = 0;
     }
   }

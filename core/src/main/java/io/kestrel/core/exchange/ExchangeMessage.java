@@ -20,16 +20,21 @@ public sealed interface ExchangeMessage extends Encodable {
     FETCH,
     BATCH,
     FETCH_END,
-    CHUNK,
+
     ECHO
   }
 
-  /** What a subscriber gets besides the sender's status. */
+  /** What a subscriber gets. */
   enum Content {
+    /** Ends the subscription. */
     NOTHING,
-    BATCHES,
-    /** A sender that does not use chunks itself sends whole batches instead. */
-    CHUNKS
+    /** The sender's status at each tick. */
+    HEIGHTS,
+    /**
+     * A status after each batch, and the batches while a change of leader moves the regular route.
+     */
+    STANDBY,
+    BATCHES
   }
 
   /** Why a batch was sent. */
@@ -55,7 +60,7 @@ public sealed interface ExchangeMessage extends Encodable {
     }
   }
 
-  /** Asks, for one lease, for the receiver's status and optionally for a chain's new batches. */
+  /** Asks for {@code content} of a chain for one lease. It replaces the previous subscription. */
   record Subscribe(int clusterId, Content content, long timestamp) implements ExchangeMessage {
     @Override
     public void encode(ByteWriter writer) {
@@ -76,12 +81,16 @@ public sealed interface ExchangeMessage extends Encodable {
     }
   }
 
-  /** Asks for consecutive batches, which are followed by a {@link FetchEnd}. */
-  record Fetch(int clusterId, long firstHeight, long lastHeight) implements ExchangeMessage {
+  /**
+   * Asks for consecutive batches as {@code delivery}. Those of {@link Delivery#FETCH} arrive in
+   * order, followed by a {@link FetchEnd}.
+   */
+  record Fetch(int clusterId, long firstHeight, long lastHeight, Delivery delivery)
+      implements ExchangeMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(VERSION).writeEnum(Type.FETCH).writeShort(clusterId);
-      writer.writeLong(firstHeight).writeLong(lastHeight);
+      writer.writeLong(firstHeight).writeLong(lastHeight).writeBoolean(delivery == Delivery.FETCH);
     }
   }
 
@@ -140,15 +149,6 @@ public sealed interface ExchangeMessage extends Encodable {
     }
   }
 
-  /** A chunk of a batch, from a voter of its cluster or from the local voter that received it. */
-  record ChunkDelivery(int clusterId, long height, Chunk chunk) implements ExchangeMessage {
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(VERSION).writeEnum(Type.CHUNK).writeShort(clusterId);
-      writer.writeLong(height).write(chunk);
-    }
-  }
-
   /** Throws {@link DecodeException} unless {@code header} is the one that its message announced. */
   static void requirePosition(BatchHeader header, int clusterId, long height) {
     if (header.clusterId() != clusterId || header.height() != height) {
@@ -191,11 +191,10 @@ public sealed interface ExchangeMessage extends Encodable {
           new Fetch(
               reader.readShort(),
               reader.readNonNegativeLong("firstHeight"),
-              reader.readNonNegativeLong("lastHeight"));
+              reader.readNonNegativeLong("lastHeight"),
+              reader.readBoolean() ? Delivery.FETCH : Delivery.SUBSCRIPTION);
       case FETCH_END -> new FetchEnd(reader.readShort(), reader.readNonNegativeLong("baseHeight"));
-      case CHUNK ->
-          new ChunkDelivery(
-              reader.readShort(), reader.readNonNegativeLong("height"), Chunk.decode(reader));
+
       case BATCH -> {
         BatchDelivery batch =
             new BatchDelivery(

@@ -1,22 +1,23 @@
 package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Adapts the exchange's timers to an idle network, and to one of more than five small clusters.
+ * Adapts the exchange's timers to an idle network, to its batch interval and to this replica's
+ * load.
  *
  * <p>Each fetch and backup adds copies of batches. With many chains, a replica that waits for a
  * core finds some of them late all the time, and those copies would then keep it overloaded. So it
  * tolerates more delay, the later its own timers fire.
  */
 final class ExchangeTiming {
-  private static final long BASE_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long BASE_INTERVAL_NANOS = TimingPolicy.DEFAULT.jitterNanos() / 2;
   private static final int TOLERANCE_PER_LAG = 4;
   private static final int MAX_TOLERANCE_FACTOR = 12;
   private static final int MAX_PERIOD_FACTOR = 4;
-  private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The peak lag loses one part in this many with each tick. */
   private static final int LAG_DECAY_COUNT = 64;
@@ -24,6 +25,7 @@ final class ExchangeTiming {
   private final PeerDirectory directory;
   private final Scheduler scheduler;
   private long tickDueNanos = Long.MAX_VALUE;
+  private TimingPolicy policy = TimingPolicy.DEFAULT;
   private long peakLagNanos;
   private long activeUntilNanos = Long.MIN_VALUE;
 
@@ -32,14 +34,8 @@ final class ExchangeTiming {
     this.scheduler = scheduler;
   }
 
-  /** Returns the time to add to every limit on the delay of a batch. */
-  long getToleranceNanos() {
-    long minNanos = directory.scaleInterval(BASE_TOLERANCE_NANOS) - BASE_TOLERANCE_NANOS;
-    return Math.min(minNanos + TOLERANCE_PER_LAG * peakLagNanos, MAX_TOLERANCE_FACTOR * minNanos);
-  }
-
-  boolean isNetworkLarge() {
-    return directory.scaleInterval(BASE_TOLERANCE_NANOS) > BASE_TOLERANCE_NANOS;
+  TimingPolicy getPolicy() {
+    return policy;
   }
 
   /** Lengthens the period of a task whose cost grows with the network. */
@@ -49,7 +45,7 @@ final class ExchangeTiming {
 
   /** Notes a batch with ledger records, of any chain. */
   void recordActivity() {
-    activeUntilNanos = scheduler.getMonotonicNanos() + IDLE_DELAY_NANOS;
+    activeUntilNanos = scheduler.getMonotonicNanos() + policy.leaseNanos();
   }
 
   /** Returns whether the chains carry only heartbeats, whose repair no client waits for. */
@@ -66,5 +62,10 @@ final class ExchangeTiming {
         Math.max(
             Math.min(lagNanos, TimeUnit.SECONDS.toNanos(1)),
             peakLagNanos - peakLagNanos / LAG_DECAY_COUNT);
+    long excessNanos = directory.scaleInterval(BASE_INTERVAL_NANOS) - BASE_INTERVAL_NANOS;
+    long maxNanos = TimingPolicy.DEFAULT.jitterNanos() + MAX_TOLERANCE_FACTOR * excessNanos;
+    policy =
+        TimingPolicy.DEFAULT.withExtraJitter(
+            Math.min(excessNanos + TOLERANCE_PER_LAG * peakLagNanos, maxNanos));
   }
 }

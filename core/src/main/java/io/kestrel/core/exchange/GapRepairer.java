@@ -3,101 +3,97 @@ package io.kestrel.core.exchange;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Network;
+import io.kestrel.core.exchange.ExchangeMessage.Delivery;
+import io.kestrel.core.runtime.RoundTripEstimator;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.concurrent.TimeUnit;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the batches of one chain that peers claim to hold and that have not arrived in time. It
  * has one open fetch at most. docs/protocol.md lists the rules under "Repair".
+ *
+ * <p>A small gap on a link with spare capacity is <em>urgent</em>: several ranks may fetch it, over
+ * datagrams, and start backups. Any other gap is fetched by one rank at a time, over TCP, and only
+ * while the chain does not grow, so that no batch crosses a full link twice.
  */
 final class GapRepairer {
-  private static final long LOCAL_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long REMOTE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final int MAX_URGENT_BATCH_COUNT = 64;
 
-  /** Each rank waits this much longer, so that usually one replica of a cluster fetches a batch. */
-  private static final long GRACE_PER_RANK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private static final long LOCAL_FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long REMOTE_FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
-
-  /**
-   * The answers to a lagging replica wait for its CPU, so repeating a fetch would only add work.
-   */
-  private static final long LAGGING_FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** A lagging replica asks another region only after its own has failed it for this long. */
-  private static final long LAGGING_REMOTE_GRACE_NANOS = 2 * LAGGING_FETCH_TIMEOUT_NANOS;
-
-  /** A congested peer is asked at most this often, so that a wrong estimate stops no chain. */
-  private static final long CONGESTED_FETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-  private static final int MIN_REMOTE_FETCH_BATCH_COUNT = 32;
-  private static final long PRUNED_REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** A fetch whose batches keep arriving may take this many timeouts in all. */
+  private static final int MAX_TIMEOUT_COUNT = 8;
 
   private final int clusterId;
   private final ChainStore chains;
   private final PeerDirectory directory;
-  private final ChainRoles roles;
   private final ExchangeTiming timing;
   private final LagTracker lag;
+  private final RoundTripTable roundTrips;
+  private final ExchangeContext context;
+  private final ChainRoles roles;
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
-  private final Network network;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
-  private final CongestionDetector congestion;
-  private final ToIntFunction<PublicKey> countOpenFetches;
-  private final Runnable onBatchMissing;
   private final ClaimTracker claims = new ClaimTracker();
 
   private @Nullable OpenFetch fetch;
-  private boolean fetchAnswered;
-  private long congestedFetchNanos = Long.MIN_VALUE;
+  private boolean lastFetchFailed;
 
-  /** Falls after a timeout and doubles after an answer, so that answers fit a thin link. */
-  private int remoteFetchBatchCount = BatchPublisher.MAX_FETCH_BATCH_COUNT;
+  /** The chain's height after the last fetch from another region that succeeded. */
+  private long fetchedHeight = -1;
+
+  /** Doubles after a quick answer and halves after a slow one, so that answers fit a thin link. */
+  private int remoteFetchBatchCount = MAX_URGENT_BATCH_COUNT;
 
   private long catchUpHeight;
   private long catchUpProgressNanos;
   private long prunedHeight = -1;
   private long prunedReportEndNanos;
 
-  private record OpenFetch(PublicKey source, long startHeight, long deadlineNanos) {}
+  private static final class OpenFetch {
+    final PublicKey source;
+    long startHeight;
+    int maxBatchCount;
+    long startNanos;
+    long timeoutNanos;
+    long deliveredHeight;
+    long deliveredNanos;
+
+    /** The height that completes an urgent fetch, whose answer has no end marker. */
+    long endHeight = Long.MAX_VALUE;
+
+    OpenFetch(PublicKey source) {
+      this.source = source;
+    }
+
+    boolean hasTimedOut(long nowNanos) {
+      return nowNanos - deliveredNanos > timeoutNanos
+          || nowNanos - startNanos > MAX_TIMEOUT_COUNT * timeoutNanos;
+    }
+  }
 
   GapRepairer(
       int clusterId,
-      ChainStore chains,
-      PeerDirectory directory,
+      ExchangeContext context,
       ChainRoles roles,
-      ExchangeTiming timing,
-      LagTracker lag,
       ChainVerifier verifier,
-      ChainSubscriptions subscriptions,
-      CongestionDetector congestion,
-      ToIntFunction<PublicKey> countOpenFetches,
-      Runnable onBatchMissing,
-      Environment environment) {
+      ChainSubscriptions subscriptions) {
     this.clusterId = clusterId;
-    this.chains = chains;
-    this.directory = directory;
+    this.context = context;
+    this.chains = context.chains();
+    this.directory = context.directory();
+    this.timing = context.timing();
+    this.lag = context.lag();
+    this.roundTrips = context.roundTrips();
     this.roles = roles;
-    this.timing = timing;
-    this.lag = lag;
     this.verifier = verifier;
     this.subscriptions = subscriptions;
-    this.congestion = congestion;
-    this.countOpenFetches = countOpenFetches;
-    this.onBatchMissing = onBatchMissing;
-    this.network = environment.network();
-    this.scheduler = environment.scheduler();
-    this.diagnostics = environment.diagnostics();
+    this.scheduler = context.environment().scheduler();
+    this.diagnostics = context.environment().diagnostics();
   }
 
   void recordClaim(PublicKey peer, long height) {
@@ -105,36 +101,39 @@ final class GapRepairer {
     if (height > heldHeight && !peer.equals(directory.getIdentityKey())) {
       claims.record(peer, height, heldHeight, scheduler.getMonotonicNanos());
       if (height > verifier.getReceivedHeight()) {
-        onBatchMissing.run();
+        context.onBatchMissing().run();
       }
     }
   }
 
   boolean isFetchingFrom(PublicKey peer) {
-    return fetch != null && fetch.source().equals(peer);
+    return fetch != null && fetch.source.equals(peer);
   }
 
+  /** Notes a batch from {@code sender}, before it is verified. */
   void recordDelivery(PublicKey sender, long height) {
-    if (fetch != null && fetch.source().equals(sender) && height == fetch.startHeight() + 1) {
-      fetchAnswered = true;
+    if (fetch != null && fetch.source.equals(sender) && height == fetch.deliveredHeight + 1) {
+      if (height == fetch.startHeight + 1 && height > verifier.getReceivedHeight()) {
+        subscriptions.recordRepair();
+      }
+      fetch.deliveredHeight = height;
+      if (!directory.isLocalPeer(sender)) {
+        fetch.deliveredNanos = scheduler.getMonotonicNanos();
+      }
     }
   }
 
   /** Ends the open fetch and returns true, unless {@code sender} is not its source. */
   boolean onFetchEnd(PublicKey sender, long baseHeight) {
-    if (fetch == null || !fetch.source().equals(sender)) {
+    if (fetch == null || !fetch.source.equals(sender)) {
       return false;
     }
     if (baseHeight > chains.getHeight(clusterId)) {
       prunedHeight = baseHeight;
-      prunedReportEndNanos = scheduler.getMonotonicNanos() + PRUNED_REPORT_NANOS;
+      prunedReportEndNanos =
+          scheduler.getMonotonicNanos() + timing.getPolicy().getShortPenaltyNanos();
     }
-    fetchAnswered = true;
-    if (!directory.isLocalPeer(sender)) {
-      remoteFetchBatchCount =
-          Math.min(2 * remoteFetchBatchCount, BatchPublisher.MAX_FETCH_BATCH_COUNT);
-    }
-    finishFetch(fetch);
+    finishFetch(fetch, true);
     return true;
   }
 
@@ -143,6 +142,7 @@ final class GapRepairer {
     subscriptions.onPeerFailed(peer);
     if (isFetchingFrom(peer)) {
       fetch = null;
+      lastFetchFailed = true;
     }
   }
 
@@ -152,15 +152,18 @@ final class GapRepairer {
         && scheduler.getMonotonicNanos() < prunedReportEndNanos;
   }
 
-  /** Ends a fetch that has timed out, and starts one that is due. */
-  void maintain(Chain chain, int rank, long nowNanos) {
-    if (fetch != null && nowNanos > fetch.deadlineNanos()) {
-      if (!directory.isLocalPeer(fetch.source())) {
-        remoteFetchBatchCount = Math.max(remoteFetchBatchCount / 4, MIN_REMOTE_FETCH_BATCH_COUNT);
-      }
-      finishFetch(fetch);
+  /** Ends a fetch that is complete or has timed out, and starts one that is due. */
+  void updateFetch(Chain chain, int rank) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (fetch != null && verifier.getReceivedHeight() >= fetch.endHeight) {
+      fetch = null;
+    } else if (fetch != null && fetch.hasTimedOut(nowNanos)) {
+      finishFetch(fetch, fetch.deliveredHeight > fetch.startHeight);
     }
-    trackCatchUp(chain.getHeight(), nowNanos);
+    if (!isCatchingUp() || chain.getHeight() >= catchUpHeight + getMaxFetchBatchCount()) {
+      catchUpHeight = chain.getHeight();
+      catchUpProgressNanos = nowNanos;
+    }
     if (fetch == null) {
       long idleNanos = nowNanos - chain.getLastLink().getArrivalNanos();
       PublicKey source =
@@ -172,11 +175,13 @@ final class GapRepairer {
               peer -> isCatchingUp() ? estimateLoad(peer) : 0);
       if (source != null) {
         verifier.verifyDeferred();
-        startFetch(source, chain.getHeight(), nowNanos);
+        startFetch(source, chain.getHeight());
       }
     }
     if (fetch != null || claims.hasClaimAbove(verifier.getReceivedHeight())) {
-      onBatchMissing.run();
+      context.onBatchMissing().run();
+    } else {
+      lastFetchFailed = false;
     }
   }
 
@@ -189,120 +194,135 @@ final class GapRepairer {
     claims.retainPeers(peer -> directory.findPeer(peer) != null);
   }
 
-  /**
-   * Returns whether this replica is seconds behind its cluster, or behind a verified batch. The
-   * relays of a small network may push such a backlog, which is faster on a thin wide-area link.
-   */
+  /** Returns whether this replica is seconds behind its cluster, or behind a verified batch. */
   boolean isCatchingUp() {
-    return lag.isLagging()
-        || (timing.isNetworkLarge() && verifier.countMissingBatches() > lag.getMaxLagBatchCount());
-  }
-
-  /** Notes when the chain last had no large gap, or had closed it by a full answer. */
-  private void trackCatchUp(long height, long nowNanos) {
-    if (!isCatchingUp() || height >= catchUpHeight + getMaxFetchBatchCount()) {
-      catchUpHeight = height;
-      catchUpProgressNanos = nowNanos;
-    }
+    return lag.isLagging() || verifier.countMissingBatches() > lag.getMaxLagBatchCount();
   }
 
   private int getMaxFetchBatchCount() {
     return directory.scaleBatchCount(BatchPublisher.MAX_FETCH_BATCH_COUNT);
   }
 
-  /**
-   * The first f + 1 ranks include a correct replica. The others would only add copies to a link
-   * that is slow already, so they turn to another cluster only while the chain does not grow at
-   * all.
-   */
+  private boolean isUrgent(PublicKey source) {
+    return !isCatchingUp()
+        && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT
+        && subscriptions.hasSpareCapacity(source);
+  }
+
+  /** Returns how long a claim of {@code source} must be unmet before it is fetched. */
   private long computeGraceNanos(PublicKey source, int rank, long idleNanos) {
-    if (countOpenFetches.applyAsInt(source) >= BatchPublisher.MAX_FETCHES_PER_PEER) {
+    TimingPolicy policy = timing.getPolicy();
+    if (context.countOpenFetches().applyAsInt(source) >= BatchPublisher.MAX_FETCHES_PER_PEER) {
       return Long.MAX_VALUE;
     }
     if (directory.isLocalPeer(source)) {
-      return LOCAL_GRACE_NANOS + timing.getToleranceNanos();
+      return policy.jitterNanos();
     }
-    if (scheduler.getMonotonicNanos() < congestedFetchNanos && congestion.isCongested(source)) {
-      return Long.MAX_VALUE;
-    }
+    RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
+    long graceNanos = (1 + 2L * rank) * (roundTrip.getTimeoutNanos() + policy.jitterNanos());
+    boolean requiresStall = true;
     if (lag.isLagging()) {
-      return idleNanos >= LAGGING_REMOTE_GRACE_NANOS ? LAGGING_REMOTE_GRACE_NANOS : Long.MAX_VALUE;
+      // Its own cluster has the batches, and gets two attempts.
+      graceNanos = 2 * policy.leaseNanos();
+    } else if (isUrgent(source)) {
+      // Rank 1 is the first to see that rank 0, or its sender, is silent. Later ranks, and a source
+      // without a connection, wait for the earlier answers. The first f + 1 include a correct one.
+      int earlierCount = Math.max(0, rank - 1) + (roundTrips.isMeasured(source) ? 0 : 1);
+      graceNanos =
+          policy.getRemoteJitterNanos()
+              + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos());
+      requiresStall = rank > roles.getWatcherCount();
+    } else if (rank == 0) {
+      boolean continues = chains.getHeight(clusterId) == fetchedHeight;
+      return continues || idleNanos >= graceNanos ? policy.getRemoteJitterNanos() : Long.MAX_VALUE;
+    } else if (subscriptions.hasSpareCapacity(source)) {
+      // A liar may close the gap more slowly than the chain grows.
+      requiresStall = scheduler.getMonotonicNanos() - catchUpProgressNanos < graceNanos;
     }
-    if (rank > 0 && isCatchingUp() && !hasCatchUpStalled(rank)) {
-      return Long.MAX_VALUE;
-    }
-    long graceNanos = REMOTE_GRACE_NANOS + timing.getToleranceNanos() + rank * GRACE_PER_RANK_NANOS;
-    return rank <= roles.getWatcherCount() || idleNanos >= graceNanos ? graceNanos : Long.MAX_VALUE;
-  }
-
-  /**
-   * Rank 0 closes a large gap for the whole cluster. The next ranks join it one by one, and only
-   * while it brings less than a full answer per timeout.
-   */
-  private boolean hasCatchUpStalled(int rank) {
-    return scheduler.getMonotonicNanos() - catchUpProgressNanos
-        > REMOTE_FETCH_TIMEOUT_NANOS + rank * (GRACE_PER_RANK_NANOS + timing.getToleranceNanos());
+    return requiresStall && idleNanos < graceNanos ? Long.MAX_VALUE : graceNanos;
   }
 
   /** Spreads the chains over the sources, so that no voter's votes wait behind its answers. */
   private int estimateLoad(PublicKey source) {
-    return countOpenFetches.applyAsInt(source)
+    return context.countOpenFetches().applyAsInt(source)
         + (directory.isCold(source) ? BatchPublisher.MAX_FETCHES_PER_PEER : 0);
   }
 
-  /**
-   * An answer covers the same time in any network, so that the chains catch up together and
-   * execution can follow them.
-   */
-  private void startFetch(PublicKey source, long height, long nowNanos) {
+  private void startFetch(PublicKey source, long height) {
     diagnostics.countEvent("batch_fetch_started");
     boolean local = directory.isLocalPeer(source);
-    int maxBatchCount =
+    OpenFetch started = new OpenFetch(source);
+    started.startHeight = height;
+    started.deliveredHeight = height;
+    started.startNanos = scheduler.getMonotonicNanos();
+    started.deliveredNanos = started.startNanos;
+    started.timeoutNanos = computeTimeoutNanos(source) + 2 * timing.getPolicy().jitterNanos();
+    fetch = started;
+    started.maxBatchCount =
         Math.min(getMaxFetchBatchCount(), local ? Integer.MAX_VALUE : remoteFetchBatchCount);
-    long gapEndHeight = verifier.getGapEndHeight();
-    long timeoutNanos = local ? LOCAL_FETCH_TIMEOUT_NANOS : REMOTE_FETCH_TIMEOUT_NANOS;
-    if (isCatchingUp()) {
-      timeoutNanos =
-          (local ? LAGGING_FETCH_TIMEOUT_NANOS : timeoutNanos) + 2 * timing.getToleranceNanos();
-    } else if (gapEndHeight == Long.MAX_VALUE) {
-      subscriptions.addBackup(source, height, nowNanos);
-    } else {
-      subscriptions.recordGap(source, height, nowNanos);
+    long lastHeight = Math.min(verifier.getGapEndHeight(), height + started.maxBatchCount);
+    Delivery delivery = Delivery.FETCH;
+    if (isUrgent(source)) {
+      subscriptions.addBackup(source, height);
+      // Only an ordered answer can prove a batch whose certificate a lying relay has damaged.
+      if (!local && !lastFetchFailed) {
+        delivery = Delivery.SUBSCRIPTION;
+        started.endHeight = Math.min(lastHeight, claims.getClaimedHeight(source));
+      }
     }
-    fetchAnswered = false;
-    congestedFetchNanos = nowNanos + CONGESTED_FETCH_INTERVAL_NANOS;
-    fetch = new OpenFetch(source, height, nowNanos + timing.getToleranceNanos() + timeoutNanos);
-    long lastHeight = Math.min(gapEndHeight, height + maxBatchCount);
-    network.send(
-        source,
-        Topic.EXCHANGE,
-        new ExchangeMessage.Fetch(clusterId, height + 1, lastHeight).toBytes());
+    byte[] message =
+        new ExchangeMessage.Fetch(clusterId, height + 1, lastHeight, delivery).toBytes();
+    context.environment().network().send(source, Topic.EXCHANGE, message);
   }
 
-  private void finishFetch(OpenFetch finished) {
+  private long computeTimeoutNanos(PublicKey source) {
+    if (directory.isLocalPeer(source)) {
+      // The answers to a lagging replica wait for its CPU, so repeating a fetch would only add
+      // work.
+      return isCatchingUp()
+          ? timing.getPolicy().leaseNanos()
+          : RoundTripEstimator.MIN_TIMEOUT_NANOS;
+    }
+    // The request or a part of the answer may need a retransmission.
+    return 2 * roundTrips.getEstimator(source).getTimeoutNanos();
+  }
+
+  private void finishFetch(OpenFetch finished, boolean answered) {
+    long nowNanos = scheduler.getMonotonicNanos();
     fetch = null;
     verifier.verifyDeferred();
     Chain chain = chains.getChain(clusterId);
-    if (fetchAnswered && chain.getHeight() > finished.startHeight()) {
-      claims.recordSuccess(finished.source(), hasGrownByFullAnswer(chain, finished.startHeight()));
+    boolean succeeded = answered && chain.getHeight() > finished.startHeight;
+    if (!directory.isLocalPeer(finished.source)) {
+      lastFetchFailed = !succeeded;
+      fetchedHeight = succeeded ? chain.getHeight() : -1;
+      boolean quick = nowNanos - finished.startNanos < 2 * finished.timeoutNanos;
+      remoteFetchBatchCount =
+          Math.clamp(
+              succeeded && quick ? 2L * remoteFetchBatchCount : remoteFetchBatchCount / 2,
+              MAX_URGENT_BATCH_COUNT,
+              BatchPublisher.MAX_FETCH_BATCH_COUNT);
+    }
+    if (succeeded) {
+      claims.recordSuccess(finished.source, hasGrownByFullAnswer(chain, finished));
     } else {
       diagnostics.countEvent("batch_fetch_failed");
-      claims.recordFailure(finished.source(), scheduler.getMonotonicNanos());
-      if (!congestion.isCongested(finished.source())) {
-        subscriptions.onPeerFailed(finished.source());
+      claims.recordFailure(finished.source, nowNanos);
+      if (!roundTrips.isCongested(finished.source)) {
+        subscriptions.onPeerFailed(finished.source);
       }
     }
   }
 
-  private boolean hasGrownByFullAnswer(Chain chain, long startHeight) {
+  private boolean hasGrownByFullAnswer(Chain chain, OpenFetch finished) {
     long payloadBytes = 0;
     for (long height = chain.getHeight();
-        height > Math.max(startHeight, chain.getBaseHeight());
+        height > Math.max(finished.startHeight, chain.getBaseHeight());
         height--) {
       payloadBytes += chain.getLink(height).getLocation().payloadSizeBytes();
     }
-    long batchCount = chain.getHeight() - startHeight;
-    return batchCount >= getMaxFetchBatchCount()
+    long batchCount = chain.getHeight() - finished.startHeight;
+    return batchCount >= finished.maxBatchCount
         || BatchPublisher.isFullAnswer(batchCount, payloadBytes);
   }
 }

@@ -1,6 +1,6 @@
 package io.kestrel.core.exchange;
 
-import java.util.concurrent.TimeUnit;
+import io.kestrel.core.runtime.TimingPolicy;
 
 /**
  * Detects that cuts keep arriving before the batches of one chain that they cover. A cluster
@@ -8,9 +8,8 @@ import java.util.concurrent.TimeUnit;
  * no batch is late enough for a fetch.
  */
 final class LateImportDetector {
-  private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MAX_WAIT_PER_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Cuts may wait for one part in this many of the time. */
+  private static final int WINDOW_PER_MAX_WAIT = 10;
 
   /** The height that the oldest waiting cut imports; 0 if no cut waits. */
   private long awaitedHeight;
@@ -30,21 +29,22 @@ final class LateImportDetector {
   }
 
   /** Notes the chain's new height, and returns whether cuts have waited too long in total. */
-  boolean recordArrival(long height, long nowNanos, long extraToleranceNanos) {
+  boolean recordArrival(long height, long nowNanos, TimingPolicy policy) {
     if (awaitedHeight == 0 || height < awaitedHeight) {
       return false;
     }
     awaitedHeight = 0;
-    long waitNanos = nowNanos - awaitedSinceNanos - extraToleranceNanos;
-    if (waitNanos <= TOLERANCE_NANOS) {
+    long waitNanos =
+        nowNanos - awaitedSinceNanos - (policy.jitterNanos() - TimingPolicy.DEFAULT.jitterNanos());
+    if (waitNanos <= TimingPolicy.DEFAULT.jitterNanos() / 2) {
       return false;
     }
     if (nowNanos >= windowEndNanos) {
-      windowEndNanos = nowNanos + WINDOW_NANOS;
+      windowEndNanos = nowNanos + policy.leaseNanos();
       windowWaitNanos = 0;
     }
     windowWaitNanos += waitNanos;
-    return windowWaitNanos > MAX_WAIT_PER_WINDOW_NANOS;
+    return windowWaitNanos > policy.leaseNanos() / WINDOW_PER_MAX_WAIT;
   }
 
   int getCoordinatorId() {

@@ -5,15 +5,17 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Tells which local voters are cold: their process has just started, so it is catching up and its
  * code is not compiled yet. That is relative to the median uptime, so a cluster that starts as a
  * whole is warm, and liars can make no voter cold that is as old as the correct ones. A voter is
- * also cold while it lags behind.
+ * also cold while it lags behind, and before it stops.
  */
 final class WarmUpTracker {
   private static final long WARM_UP_MILLIS = 30_000;
@@ -27,6 +29,9 @@ final class WarmUpTracker {
 
   /** When each peer started, in milliseconds after this replica did. */
   private final Map<PublicKey, Long> startMillisByPeer = new HashMap<>();
+
+  /** The replicas that are about to stop, or that report being cold for another reason. */
+  private final Set<PublicKey> declaredCold = new HashSet<>();
 
   private long warmUptimeMillis;
 
@@ -53,8 +58,17 @@ final class WarmUpTracker {
     }
   }
 
+  void recordDeclaration(PublicKey localReplica, boolean cold) {
+    if (cold) {
+      declaredCold.add(localReplica);
+    } else {
+      declaredCold.remove(localReplica);
+    }
+  }
+
   boolean isCold(PublicKey localReplica) {
-    return getUptimeMillis(localReplica) < warmUptimeMillis
+    return declaredCold.contains(localReplica)
+        || getUptimeMillis(localReplica) < warmUptimeMillis
         || (localReplica.equals(directory.getIdentityKey())
             ? lag.isLagging()
             : lag.isPeerLagging(localReplica));
@@ -71,6 +85,7 @@ final class WarmUpTracker {
     startMillisByPeer
         .keySet()
         .removeIf(peer -> !directory.isLocalPeer(peer) && !peer.equals(directory.getIdentityKey()));
+    declaredCold.retainAll(startMillisByPeer.keySet());
   }
 
   private long getUptimeMillis(PublicKey localReplica) {

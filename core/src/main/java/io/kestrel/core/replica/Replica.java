@@ -184,6 +184,18 @@ public final class Replica {
     ordering.agreement.handOverLeadership();
   }
 
+  /** Starts passing on the leadership and the routes between regions, before a planned stop. */
+  public void handOverRoles() {
+    handOverLeadership();
+    exchange.handOverRoutes();
+  }
+
+  /** Returns whether stopping now would delay transfers. */
+  public boolean holdsRoles() {
+    OrderingStatus status = ordering.agreement.findStatus();
+    return (status != null && status.leading()) || exchange.carriesTransfers();
+  }
+
   /** Returns the executed state, for reading on the replica thread. */
   public Ledger getLedger() {
     return state.ledger;

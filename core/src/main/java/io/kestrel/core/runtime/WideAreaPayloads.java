@@ -11,13 +11,5 @@ public enum WideAreaPayloads {
    * region with bandwidth and cores to spare whose latency must not rise during a relay's failure;
    * see journal/wide-area-payloads.md.
    */
-  REDUNDANT_COPIES,
-
-  /**
-   * One Reed-Solomon chunk per voter. Up to f may be lost, and no replica carries a whole chain
-   * between regions. It is off because each batch costs n² local messages and a decoding. Turn it
-   * on, in all regions, if the wide-area bandwidth of a single machine is the limit; see
-   * journal/wide-area-payloads.md.
-   */
-  ERASURE_CODED
+  REDUNDANT_COPIES
 }

@@ -1,5 +1,6 @@
 package io.kestrel.server.datagram;
 
+import io.kestrel.core.runtime.Backoff;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,17 +18,22 @@ final class CongestionController {
       (double) Packet.MAX_OUTSTANDING_SYMBOL_COUNT * Packet.MAX_BYTES;
   private static final double DECREASE_FACTOR = 0.7;
   private static final double CUBIC_BYTES = 0.4 * Packet.MAX_BYTES;
-  private static final double PACING_GAIN = 4;
+  private static final double PACING_GAIN = 3;
   private static final int BASE_DRIFT_ROUND_COUNT = 32;
   private static final double BASELINE_DECAY = 0.99;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long LONG_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_PARITY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MAX_PARITY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(128);
   private static final double HEAVY_LOSS_RATE = 0.1;
   private static final int HEAVY_LOSS_BURST_COUNT = 6;
 
   /** A delay that this many decreases in a row do not shorten is a longer route, not a queue. */
   private static final int MAX_INEFFECTIVE_DECREASE_COUNT = 3;
+
+  /** A link that fits the data but not its parity is tested less and less often. */
+  private final Backoff parityBackoff = new Backoff(MIN_PARITY_PAUSE_NANOS, MAX_PARITY_PAUSE_NANOS);
 
   private double windowBytes = INITIAL_WINDOW_BYTES;
   private double plateauBytes;
@@ -108,7 +114,15 @@ final class CongestionController {
             || (hasQueue && round.lostCount > 0 && (windowLimited || exceedsRandomLoss()))
             || queueNanos > LONG_QUEUE_NANOS;
 
-    linkFull = congested || (linkFull && (hasQueue || windowLimited));
+    if (congested && !linkFull) {
+      if (parityBackoff.isRetryDue(nowNanos - MAX_PARITY_PAUSE_NANOS)) {
+        parityBackoff.reset();
+      }
+      parityBackoff.recordFailure(nowNanos);
+    }
+    linkFull =
+        congested
+            || (linkFull && (hasQueue || windowLimited || !parityBackoff.isRetryDue(nowNanos)));
     if (congested) {
       decreaseWindow(nowNanos);
       return;
@@ -128,8 +142,9 @@ final class CongestionController {
       boolean hasCapacity = !hasQueue && (seconds > 0 || !windowLimited);
       targetBytes = hasCapacity ? 1.5 * windowBytes : Math.min(cubicBytes, 1.5 * windowBytes);
     }
+    // The margin lets a stream continue while a burst drops its feedback.
     double usableBytes =
-        Math.clamp(2.0 * round.maxFlightBytes, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        Math.clamp(4.0 * round.maxFlightBytes, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
     windowBytes = Math.max(windowBytes, Math.min(targetBytes, usableBytes));
   }
 

@@ -3,6 +3,7 @@ package io.kestrel.server.transport;
 import static io.kestrel.server.Await.takeNext;
 import static io.kestrel.server.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.Network;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,46 @@ class DatagramTransportTest {
     assertDelivered(createBytes(52_000));
     relay.rule = List::of;
     waitForDatagramPath();
+  }
+
+  @Test
+  void rejectsMutatedHandshakesAndKeepsTheSession() throws Exception {
+    waitForDatagramPath();
+    SSLEngine engine =
+        new TlsContexts(SIGNING, sender.privateKey).createDatagramEngine(receiver.key, true);
+    byte[] clientHello = new DtlsSession(0, engine).continueHandshake(new byte[0]);
+
+    waitUntil(
+        () -> {
+          byte[] records = clientHello.clone();
+          records[random.nextInt(records.length)] = (byte) random.nextInt();
+          sender.send(
+              receiver,
+              Topic.TRANSPORT,
+              new HandshakeFlight(random.nextLong(), true, records).toBytes());
+          return receiver.diagnostics.hasEvent("datagram_handshake_failed");
+        });
+
+    assertDelivered(createBytes(5_000));
+  }
+
+  @Test
+  void handshakeFailsWithAnotherIdentityThanTheConnections() throws Exception {
+    TlsContexts impostor = new TlsContexts(SIGNING, PrivateKey.generate(random));
+    DtlsSession client = new DtlsSession(0, impostor.createDatagramEngine(receiver.key, true));
+    DtlsSession server =
+        new DtlsSession(
+            0,
+            new TlsContexts(SIGNING, receiver.privateKey).createDatagramEngine(sender.key, false));
+
+    assertThatThrownBy(
+            () -> {
+              byte[] flight = new byte[0];
+              for (int round = 0; round < 4; round++) {
+                flight = server.continueHandshake(client.continueHandshake(flight));
+              }
+            })
+        .hasMessageContaining("expected identityKey=" + sender.key);
   }
 
   @Test

@@ -77,8 +77,7 @@ final class ForgingNetwork extends LyingNetwork {
                   .toBytes();
           case ExchangeMessage.FetchEnd end ->
               new ExchangeMessage.FetchEnd(end.clusterId(), FAR_FUTURE).toBytes();
-          case ExchangeMessage.ChunkDelivery delivery ->
-              ChunkForger.forgeChunk(delivery, random).toBytes();
+
           case ExchangeMessage.Status status -> {
             sendUnsolicited(key, peer);
             yield new ExchangeMessage.Status(

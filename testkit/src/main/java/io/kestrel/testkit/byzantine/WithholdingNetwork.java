@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The {@code withhold} behavior. The replica keeps announcing its heights, but gives about half of
- * its peers no commit certificate, locked batch, certified batch, chunk, subscription, attestation
- * or checkpoint signature. It selects other peers every few seconds.
+ * its peers no commit certificate, locked batch, certified batch, subscription, attestation or
+ * checkpoint signature. It selects other peers every few seconds.
  */
 final class WithholdingNetwork extends LyingNetwork {
   private static final long SELECTION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -59,7 +59,6 @@ final class WithholdingNetwork extends LyingNetwork {
           topic == Topic.CHECKPOINTS
               || topic == Topic.ATTESTATIONS
               || exchange instanceof ExchangeMessage.BatchDelivery
-              || exchange instanceof ExchangeMessage.ChunkDelivery
               || exchange instanceof ExchangeMessage.Subscribe;
     };
   }

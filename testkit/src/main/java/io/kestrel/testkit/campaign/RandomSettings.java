@@ -28,14 +28,13 @@ record RandomSettings(RandomGenerator random) {
         .toList();
   }
 
-  /** Half of the seeds have the default, and some have regions with different settings. */
+  /** Most seeds have the default, and some have regions with different settings. */
   private List<WideAreaPayloads> drawPayloads(int clusterCount) {
     WideAreaPayloads[] settings = WideAreaPayloads.values();
     return switch (random.nextInt(8)) {
       case 0 ->
           random.ints(clusterCount, 0, settings.length).mapToObj(index -> settings[index]).toList();
       case 1 -> List.of(WideAreaPayloads.REDUNDANT_COPIES);
-      case 2, 3 -> List.of(WideAreaPayloads.ERASURE_CODED);
       default -> List.of(WideAreaPayloads.ONE_COPY);
     };
   }

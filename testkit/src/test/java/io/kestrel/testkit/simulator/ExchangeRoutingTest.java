@@ -2,15 +2,10 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.runtime.WideAreaPayloads;
-import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.testkit.byzantine.ChunkForger;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -30,7 +25,6 @@ class ExchangeRoutingTest {
         switch (payloads) {
           case ONE_COPY -> 1;
           case REDUNDANT_COPIES -> 3;
-          case ERASURE_CODED -> 7;
         };
     assertThat(
             scenario.transmissions.stream()
@@ -42,28 +36,12 @@ class ExchangeRoutingTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"REDUNDANT_COPIES", "ERASURE_CODED"})
+  @EnumSource(names = {"REDUNDANT_COPIES"})
   void withholdingSenderCostsNoRepair(WideAreaPayloads payloads) {
     ExchangeScenario scenario = createScenario(payloads);
 
     checkLyingSender(
         scenario, message -> ExchangeScenario.hasBatchContent(message) ? null : message);
-  }
-
-  @Test
-  void forgedChunksCostNoRepair() {
-    ExchangeScenario scenario = createScenario(WideAreaPayloads.ERASURE_CODED);
-    RandomGenerator random = scenario.simulation.splitRandom();
-
-    checkLyingSender(
-        scenario,
-        message ->
-            ByteReader.decode(message, ExchangeMessage::decode)
-                    instanceof ExchangeMessage.ChunkDelivery chunk
-                ? ChunkForger.forgeChunk(chunk, random).toBytes()
-                : message);
-
-    assertThat(scenario.simulation.getLog().getCount("invalid_peer_message")).isPositive();
   }
 
   /** One of the coordinator's senders lies to the other region, and to its own. */

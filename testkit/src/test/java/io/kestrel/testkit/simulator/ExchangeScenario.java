@@ -11,6 +11,7 @@ import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.emulation.EmulatedNetwork;
 import io.kestrel.testkit.emulation.LinkConditions;
+import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated network whose latency and wide-area traffic a test measures. */
 final class ExchangeScenario {
@@ -36,10 +38,16 @@ final class ExchangeScenario {
   /** What a replica sends instead of an exchange message; null for nothing. */
   final Map<SimulatedReplica, UnaryOperator<byte[]>> rules = new HashMap<>();
 
+  /** How late the last batch of an epoch leaves for its subscribers. */
+  Duration epochEndDelay = Duration.ZERO;
+
+  /** How many transfers each region submits at a time. The last one is measured. */
+  int transfersPerSubmission = 1;
+
   private final Map<SimulatedReplica, EmulatedNetwork> networks = new HashMap<>();
   private final Map<PublicKey, SimulatedReplica> replicasByKey = new HashMap<>();
 
-  /** One message with a batch, or with a part of one. */
+  /** One message with a batch. */
   record Transmission(SimulatedReplica sender, SimulatedReplica receiver, int sizeBytes) {
     boolean involves(SimulatedReplica replica) {
       return sender.equals(replica) || receiver.equals(replica);
@@ -48,11 +56,18 @@ final class ExchangeScenario {
 
   /** Starts the network. It takes no snapshot, so replicas depend on the exchange alone. */
   ExchangeScenario(SimulationSettings settings) {
+    this(settings, null);
+  }
+
+  ExchangeScenario(SimulationSettings settings, @Nullable PacketConditions conditions) {
     simulation =
         new Simulation(settings.withSnapshotInterval(new SnapshotInterval(1_000_000, 86_400_000)));
     simulation.getReplicas().forEach(this::observeReplica);
+    if (conditions != null) {
+      simulation.getLinks().setPacketConditions(conditions);
+    }
     simulation.start();
-    measureMaxLatencies(Duration.ofSeconds(3));
+    measureMaxLatencies(Duration.ofSeconds(conditions == null ? 3 : 8));
   }
 
   /** Caps each replica of a cluster to and from the other clusters; 0 removes the cap. */
@@ -80,6 +95,25 @@ final class ExchangeScenario {
     } else {
       scheduleTask(Duration.ofMillis(20), () -> killOnceReleased(voter));
     }
+  }
+
+  /** Stops {@code replica} as the server does on SIGTERM. */
+  void stopGracefully(SimulatedReplica replica) {
+    replica.getReplica().handOverRoles();
+    scheduleTask(Duration.ofSeconds(4), replica::kill);
+    killAfterHandover(replica);
+  }
+
+  private void killAfterHandover(SimulatedReplica replica) {
+    scheduleTask(
+        Duration.ofMillis(10),
+        () -> {
+          if (replica.isRunning() && replica.getReplica().holdsRoles()) {
+            killAfterHandover(replica);
+          } else {
+            replica.kill();
+          }
+        });
   }
 
   /** Like {@link #submitTransfers}, and then waits for every outcome. */
@@ -142,6 +176,9 @@ final class ExchangeScenario {
 
   private void submitTransfer(int clusterId, LongConsumer onSavedMillis) {
     long startNanos = simulation.getEvents().getNowNanos();
+    for (int count = 1; count < transfersPerSubmission; count++) {
+      var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(clusterId));
+    }
     var _ =
         simulation
             .getBanks()
@@ -178,7 +215,12 @@ final class ExchangeScenario {
                           topic == Topic.EXCHANGE
                               ? rules.getOrDefault(replica, bytes -> bytes).apply(message)
                               : message;
-                      if (sent != null) {
+                      if (sent != null && topic == Topic.EXCHANGE && isDelayed(sent)) {
+                        environment
+                            .scheduler()
+                            .schedule(
+                                epochEndDelay.toNanos(), () -> network.send(peer, topic, sent));
+                      } else if (sent != null) {
                         network.send(peer, topic, sent);
                       }
                     }));
@@ -186,10 +228,23 @@ final class ExchangeScenario {
         });
   }
 
+  private boolean isDelayed(byte[] exchangeMessage) {
+    return epochEndDelay.isPositive()
+        && ByteReader.decode(exchangeMessage, ExchangeMessage::decode)
+            instanceof ExchangeMessage.BatchDelivery batch
+        && batch.delivery() == ExchangeMessage.Delivery.SUBSCRIPTION
+        && batch.decodeBatch().getHeader().nextConfigurationHash() != null;
+  }
+
+  static boolean isSpread(byte[] exchangeMessage) {
+    return ByteReader.decode(exchangeMessage, ExchangeMessage::decode)
+            instanceof ExchangeMessage.BatchDelivery batch
+        && batch.delivery() == ExchangeMessage.Delivery.SPREAD;
+  }
+
   static boolean hasBatchContent(byte[] exchangeMessage) {
     ExchangeMessage message = ByteReader.decode(exchangeMessage, ExchangeMessage::decode);
-    return message instanceof ExchangeMessage.BatchDelivery
-        || message instanceof ExchangeMessage.ChunkDelivery;
+    return message instanceof ExchangeMessage.BatchDelivery;
   }
 
   private void recordMessage(SimulatedReplica sender, PublicKey peer, Topic topic, byte[] message) {

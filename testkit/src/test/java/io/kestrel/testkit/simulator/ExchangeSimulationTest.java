@@ -68,7 +68,7 @@ class ExchangeSimulationTest {
   }
 
   @Test
-  void regionThatReturnsFetchesItsBacklogOnceAndDoesNotPushIt() {
+  void regionThatReturnsReceivesItsBacklogOnceAndDoesNotPushIt() {
     ExchangeScenario scenario =
         new ExchangeScenario(SimulationSettings.create(1, 4, 4, 13, 4, 4, 4));
     Simulation simulation = scenario.simulation;
@@ -96,7 +96,7 @@ class ExchangeSimulationTest {
     returning.forEach(SimulatedReplica::start);
     simulation.getBanks().awaitReceipts(List.of(2), TIMEOUT);
 
-    assertThat(copyCounts).isEqualTo(Map.of(Delivery.FETCH, 1));
+    assertThat(copyCounts).isEqualTo(Map.of(Delivery.SUBSCRIPTION, 1));
   }
 
   @Test
@@ -168,6 +168,23 @@ class ExchangeSimulationTest {
       assertThat(simulation.getReplicas(1).get(index).isRunning()).isFalse();
       assertLatencies(actualMillis, normalMillis, MAX_JITTER_MILLIS, List.of(0, 1, 2));
     }
+  }
+
+  @Test
+  void batchesThatOvertakeAChangeOfEpochAreNotSentAgain() {
+    ExchangeScenario scenario = new ExchangeScenario(SimulationSettings.create(1, 4, 4));
+    long[] normalMillis = scenario.measureMaxLatencies(PHASE);
+    scenario.epochEndDelay = Duration.ofMillis(25);
+
+    scenario.simulation.getOperator().addMember(0);
+    long[] actualMillis = scenario.measureMaxLatencies(Duration.ofSeconds(5));
+
+    assertThat(scenario.simulation.getVoters(0)).hasSize(5);
+    assertLatencies(
+        actualMillis,
+        normalMillis,
+        scenario.epochEndDelay.toMillis() + MAX_JITTER_MILLIS,
+        List.of(0, 1));
   }
 
   @Test

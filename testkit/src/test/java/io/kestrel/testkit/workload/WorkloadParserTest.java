@@ -42,6 +42,18 @@ class WorkloadParserTest {
   }
 
   @Test
+  void parsesPacketConditionsUnlessMessagesAreDelayedInstead() {
+    String packets =
+        "topology.packets = { loss_percent = 1, burst_length = 4, mbit_s = 20, block_udp = true"
+            + " }\n";
+
+    assertThat(WorkloadParser.parseText(packets).topology().packets())
+        .isEqualTo(new PacketConditions(0.01, 4, 20, true));
+    assertThatThrownBy(() -> WorkloadParser.parseText(packets + "topology.jitter_ms = 2"))
+        .hasMessageContaining("topology.jitter_ms");
+  }
+
+  @Test
   void passesOnOnlyAValidTuningTable() {
     Workload workload = WorkloadParser.parseText("tuning = { every_voter_checks = true }");
 

@@ -1,0 +1,23 @@
+package io.kestrel.core.exchange;
+
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.protocol.crypto.PublicKey;
+import java.util.function.ToIntFunction;
+
+/**
+ * What the followers of all chains share.
+ *
+ * @param countOpenFetches how many chains have an open fetch from a peer
+ * @param onBatchMissing has the followers updated again before the next tick
+ */
+record ExchangeContext(
+    ChainStore chains,
+    PeerDirectory directory,
+    ExchangeTiming timing,
+    LagTracker lag,
+    RoundTripTable roundTrips,
+    ToIntFunction<PublicKey> countOpenFetches,
+    Runnable onBatchMissing,
+    Environment environment) {}

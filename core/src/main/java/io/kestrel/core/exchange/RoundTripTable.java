@@ -1,0 +1,97 @@
+package io.kestrel.core.exchange;
+
+import io.kestrel.core.chain.Peer;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.runtime.RoundTripEstimator;
+import io.kestrel.core.runtime.TimingPolicy;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The round trips to peers in other regions, which each renewal of a subscription measures. They
+ * give the timeouts, and tell a full link from a faulty peer: on a full link, repairs would cause
+ * further repairs without end. A peer that lies affects only its own entry, and unmeasured peers.
+ */
+final class RoundTripTable {
+  /** A lasting delay is a longer route: the base follows it by one part in this many per sample. */
+  private static final int BASE_DRIFT_SAMPLE_COUNT = 256;
+
+  private static final TimingPolicy POLICY = TimingPolicy.DEFAULT;
+
+  private final PeerDirectory directory;
+  private final Scheduler scheduler;
+  private final Map<PublicKey, Entry> entriesByPeer = new LinkedHashMap<>();
+
+  private static final class Entry {
+    final RoundTripEstimator estimator = new RoundTripEstimator();
+    int clusterId;
+    long baseNanos = Long.MAX_VALUE;
+    long expiryNanos;
+    long congestedUntilNanos = Long.MIN_VALUE;
+    boolean delayed;
+  }
+
+  RoundTripTable(PeerDirectory directory, Scheduler scheduler) {
+    this.directory = directory;
+    this.scheduler = scheduler;
+  }
+
+  void recordEcho(PublicKey peerKey, long sentNanos) {
+    Peer peer = directory.findPeer(peerKey);
+    if (peer == null || directory.isLocalPeer(peerKey)) {
+      return;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    long sampleNanos = Math.clamp(nowNanos - sentNanos, 0, RoundTripEstimator.MAX_TIMEOUT_NANOS);
+    Entry entry = entriesByPeer.computeIfAbsent(peerKey, _ -> new Entry());
+    entry.estimator.recordSample(sampleNanos);
+    entry.clusterId = peer.clusterId();
+    entry.expiryNanos = nowNanos + POLICY.getShortPenaltyNanos();
+    entry.baseNanos = Math.min(entry.baseNanos, sampleNanos);
+    entry.baseNanos += (sampleNanos - entry.baseNanos) / BASE_DRIFT_SAMPLE_COUNT;
+    boolean delayed = sampleNanos > entry.baseNanos + POLICY.getRemoteJitterNanos();
+    // One late echo may be a pause of either process.
+    if (delayed && entry.delayed) {
+      entry.congestedUntilNanos = nowNanos + POLICY.getRouteSetupNanos();
+    }
+    entry.delayed = delayed;
+  }
+
+  /** Returns whether {@code peer} has answered recently, so that a message needs no handshake. */
+  boolean isMeasured(PublicKey peer) {
+    return entriesByPeer.containsKey(peer);
+  }
+
+  RoundTripEstimator getEstimator(PublicKey peer) {
+    Entry entry = entriesByPeer.get(peer);
+    return entry == null ? new RoundTripEstimator() : entry.estimator;
+  }
+
+  /**
+   * Returns whether the path to {@code peerKey}, or else to all measured peers near it, has a
+   * queue.
+   */
+  boolean isCongested(PublicKey peerKey) {
+    Entry own = entriesByPeer.get(peerKey);
+    if (own != null) {
+      return hasQueue(own);
+    }
+    Peer peer = directory.findPeer(peerKey);
+    List<Entry> neighbors =
+        entriesByPeer.values().stream()
+            .filter(entry -> peer != null && entry.clusterId == peer.clusterId())
+            .toList();
+    return !neighbors.isEmpty() && neighbors.stream().allMatch(this::hasQueue);
+  }
+
+  void removeExpiredEntries() {
+    entriesByPeer.values().removeIf(entry -> entry.expiryNanos < scheduler.getMonotonicNanos());
+  }
+
+  private boolean hasQueue(Entry entry) {
+    return scheduler.getMonotonicNanos() < entry.congestedUntilNanos;
+  }
+}

@@ -1,0 +1,96 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.testkit.workload.PacketConditions;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every region pair has a link of 1.5 times the rate of a chain, with 0.1% loss. */
+class ThinLinkTest {
+  private static final int SEED_COUNT = Integer.getInteger("wideArea.seeds", 1);
+  private static final int TRANSFERS_PER_REQUEST = 48;
+  private static final Duration PHASE = Duration.ofSeconds(2);
+  private static final Duration OUTAGE = Duration.ofSeconds(3);
+  private static final int MAX_RECOVERY_PHASE_COUNT = 20;
+
+  static Stream<Arguments> listSeedsAndTransports() {
+    return LongStream.rangeClosed(1, SEED_COUNT)
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeedsAndTransports")
+  void regionRecoversFromAnOutage(long seed, boolean udpBlocked) {
+    PacketConditions conditions = PacketConditions.REFERENCE.withUdpBlocked(udpBlocked);
+    ExchangeScenario scenario =
+        new ExchangeScenario(
+            SimulationSettings.create(seed, 4, 4, 4).withBatchInterval(Duration.ofMillis(20)),
+            conditions);
+    LinkModel links = scenario.simulation.getLinks();
+    scenario.transfersPerSubmission = TRANSFERS_PER_REQUEST;
+    scenario.submitTransfers(Duration.ofSeconds(1));
+    double mbit = measureChainMegabitsPerSecond(scenario);
+    links.setPacketConditions(conditions.withCapacity(1.5 * mbit));
+    long[] normalMillis = scenario.submitTransfers(PHASE);
+    String region = scenario.simulation.getRegions().getLast();
+
+    var outage =
+        links.cutLinks((from, to) -> from.region().equals(region) != to.region().equals(region));
+    scenario.submitTransfers(OUTAGE);
+    outage.cancel();
+
+    // On TCP, each lost packet still costs a round trip.
+    long maxMillis = udpBlocked ? 1_000 : 400;
+    int phaseCount = 0;
+    long[] previousMillis;
+    long[] currentMillis = scenario.submitTransfers(PHASE);
+    do {
+      previousMillis = currentMillis;
+      currentMillis = scenario.submitTransfers(PHASE);
+    } while (Arrays.stream(previousMillis).max().orElseThrow() > maxMillis
+        && ++phaseCount < MAX_RECOVERY_PHASE_COUNT);
+    System.out.println(
+        "## thin "
+            + seed
+            + " "
+            + udpBlocked
+            + " mbit="
+            + mbit
+            + " phases="
+            + phaseCount
+            + Arrays.toString(normalMillis)
+            + Arrays.toString(previousMillis)
+            + Stream.of(
+                    "batch_fetch_started",
+                    "batch_fetch_failed",
+                    "backup_subscription_started",
+                    "batch_sender_replaced",
+                    "term_changed")
+                .map(scenario.simulation.getLog()::getCount)
+                .toList());
+    assertThat(Arrays.stream(previousMillis)).allMatch(millis -> millis <= maxMillis);
+  }
+
+  /** Returns the rate of the coordinator's chain, which is the largest. */
+  private static double measureChainMegabitsPerSecond(ExchangeScenario scenario) {
+    AtomicLong sizeBytes = new AtomicLong();
+    scenario
+        .simulation
+        .getReplicas(0)
+        .getFirst()
+        .getReplica()
+        .addChainListener(
+            (chain, batch, _) ->
+                sizeBytes.addAndGet(chain.getClusterId() == 0 ? batch.toBytes().length : 0));
+    scenario.submitTransfers(PHASE);
+    return 8e-6 * sizeBytes.get() / PHASE.toSeconds();
+  }
+}
