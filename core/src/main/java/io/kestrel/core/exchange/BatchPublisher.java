@@ -32,6 +32,7 @@ final class BatchPublisher implements ChainListener {
   static final int MAX_FETCH_BATCH_COUNT = 256;
 
   private static final int MAX_FETCH_BYTES = 4 << 20;
+  private static final int MAX_BACKLOG_BYTES = 8 << 20;
   static final int MAX_FETCHES_PER_PEER = 8;
   private static final long LOCAL_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -52,18 +53,6 @@ final class BatchPublisher implements ChainListener {
   private long tickCount;
   private @Nullable PublicKey ownLeader;
   private long standbyStatusNanos = Long.MIN_VALUE;
-
-  private static final class Lease {
-    Content content = Content.NOTHING;
-    long endNanos;
-
-    /** Until when a standby gets batches, even if it moves to another sender meanwhile. */
-    long pushEndNanos = Long.MIN_VALUE;
-
-    boolean includesBatches(long nowNanos) {
-      return content == Content.BATCHES || (content != Content.HEIGHTS && nowNanos < pushEndNanos);
-    }
-  }
 
   BatchPublisher(
       ChainStore chains,
@@ -110,14 +99,14 @@ final class BatchPublisher implements ChainListener {
     }
     if (chains.findChain(subscribe.clusterId()) != null) {
       Lease lease = getLeases(subscribe.clusterId()).computeIfAbsent(peer, _ -> new Lease());
-      lease.content = subscribe.content();
-      lease.endNanos = scheduler.getMonotonicNanos() + timing.getPolicy().leaseNanos();
+      lease.renew(subscribe, chains.getChain(subscribe.clusterId()), scheduler.getMonotonicNanos());
+      sendBacklog(peer, subscribe.clusterId(), lease);
     }
   }
 
   boolean hasSubscribers(int clusterId) {
     for (Lease lease : getLeases(clusterId).values()) {
-      if (lease.content == Content.BATCHES) {
+      if (lease.getContent() == Content.BATCHES) {
         return true;
       }
     }
@@ -142,13 +131,11 @@ final class BatchPublisher implements ChainListener {
     fetchCountByPeer.merge(peer, 1, Integer::sum);
     workers.submit(
         Workers.Pool.READS,
-        () -> readMessages(batches, fetch.delivery()),
+        () -> readMessages(batches, ExchangeMessage.Delivery.FETCH),
         messages -> {
           fetchCountByPeer.computeIfPresent(peer, (_, count) -> count == 1 ? null : count - 1);
           messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message));
-          if (fetch.delivery() == ExchangeMessage.Delivery.FETCH || messages.isEmpty()) {
-            network.send(peer, Topic.EXCHANGE, end);
-          }
+          network.send(peer, Topic.EXCHANGE, end);
         });
   }
 
@@ -168,9 +155,10 @@ final class BatchPublisher implements ChainListener {
     byte[] message = null;
     for (Map.Entry<PublicKey, Lease> lease : leases.entrySet()) {
       PublicKey peer = lease.getKey();
-      if (!lease.getValue().includesBatches(nowNanos)) {
+      if (!lease.getValue().includesNewBatch(chain.getHeight(), nowNanos)) {
         continue;
       }
+      lease.getValue().recordSent(chain.getHeight());
       if (message == null) {
         message =
             ExchangeMessage.BatchDelivery.encodeMessage(
@@ -180,6 +168,40 @@ final class BatchPublisher implements ChainListener {
     }
   }
 
+  /** Sends the batches that a stream has yet to include, as far as its window allows. */
+  private void sendBacklog(PublicKey peer, int clusterId, Lease lease) {
+    long lastHeight = Math.min(chains.getHeight(clusterId), lease.getWindowEndHeight());
+    if (lease.reading || lease.getSentHeight() >= lastHeight) {
+      return;
+    }
+    List<LoggedBatch> batches = new ArrayList<>();
+    long outstandingBytes = 0;
+    for (long height = lease.getHeldHeight() + 1;
+        height <= lastHeight && outstandingBytes < MAX_BACKLOG_BYTES;
+        height++) {
+      LoggedBatch batch = chains.findLoggedBatch(clusterId, height);
+      if (batch == null) {
+        break;
+      }
+      outstandingBytes += batch.location().payloadSizeBytes();
+      if (height > lease.getSentHeight()) {
+        batches.add(batch);
+      }
+    }
+    if (batches.isEmpty()) {
+      return;
+    }
+    lease.reading = true;
+    lease.recordSent(lease.getSentHeight() + batches.size());
+    workers.submit(
+        Workers.Pool.READS,
+        () -> readMessages(batches, ExchangeMessage.Delivery.SUBSCRIPTION),
+        messages -> {
+          lease.reading = false;
+          messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message));
+        });
+  }
+
   /** The previous leader may have stopped, and the other regions need time to reach the next. */
   private void notifyStandbys(Chain ownChain, long nowNanos) {
     PublicKey leader = ownChain.getTip().getExpectedLeader();
@@ -187,10 +209,10 @@ final class BatchPublisher implements ChainListener {
     getLeases(ownChain.getClusterId())
         .forEach(
             (peer, lease) -> {
-              if (lease.content == Content.STANDBY) {
+              if (lease.getContent() == Content.STANDBY) {
                 standbys.add(peer);
                 if (ownLeader != null && !leader.equals(ownLeader)) {
-                  lease.pushEndNanos = nowNanos + timing.getPolicy().getRouteSetupNanos();
+                  lease.pushUntil(nowNanos + timing.getPolicy().getRouteSetupNanos());
                 }
               }
             });
@@ -218,12 +240,7 @@ final class BatchPublisher implements ChainListener {
     long nowNanos = scheduler.getMonotonicNanos();
 
     for (Map<PublicKey, Lease> leases : leasesByClusterId.values()) {
-      leases
-          .values()
-          .removeIf(
-              lease ->
-                  nowNanos >= lease.pushEndNanos
-                      && (lease.endNanos < nowNanos || lease.content == Content.NOTHING));
+      leases.values().removeIf(lease -> lease.hasEnded(nowNanos));
     }
     tickCount++;
     if (isStatusDue(LOCAL_STATUS_INTERVAL_NANOS)) {
@@ -250,6 +267,9 @@ final class BatchPublisher implements ChainListener {
     for (long height = fetch.firstHeight();
         height <= fetch.lastHeight() && !isFullAnswer(batches.size(), sizeBytes);
         height++) {
+      if (fetch.heldOffsets().get((int) (height - fetch.firstHeight()))) {
+        continue;
+      }
       LoggedBatch batch = chains.findLoggedBatch(fetch.clusterId(), height);
       if (batch == null) {
         break;

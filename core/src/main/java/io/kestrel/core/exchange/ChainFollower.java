@@ -69,7 +69,9 @@ final class ChainFollower {
   void recordImport(BatchHeader importer, long height) {
     if (height > verifier.getReceivedHeight()) {
       long nowNanos = scheduler.getMonotonicNanos();
-      if (importer.isCut() && importer.clusterId() != chains.getOwnClusterId()) {
+      if (importer.isCut()
+          && timing.isRecent(importer)
+          && importer.clusterId() != chains.getOwnClusterId()) {
         lateImports.recordWaitingCut(importer.clusterId(), height, nowNanos);
       }
       // The holder changes every second, in case the chosen one withholds.
@@ -124,7 +126,7 @@ final class ChainFollower {
       subscriptions.recordTimelyCopy(sender, delivery.delivery(), height);
     }
     // Local peers fetch a backlog at their own pace, since pushing it would fill their queues.
-    if (verifier.holdsHeight(height) && !local && !roles.isOwnChain() && !(catchingUp && fetched)) {
+    if (verifier.holdsHeight(height) && !local && !roles.isOwnChain() && !catchingUp) {
       spreadLocally(delivery, held, timely);
     }
   }
@@ -150,11 +152,8 @@ final class ChainFollower {
     earlyBatches.takeVerifiable(chain).forEach(this::retryBatch);
     int rank = roles.computeRank(directory.getIdentityKey());
     Content content = roles.selectContent(rank);
-    // Batches that would be dropped must not take the link from the fetch that closes the gap.
-    if (verifier.isBufferFull() && content == Content.BATCHES) {
-      content = Content.HEIGHTS;
-    }
-    if (verifier.isBufferFull() || repairer.isCatchingUp()) {
+
+    if (repairer.isCatchingUp()) {
       subscriptions.endBackup();
     }
     subscriptions.updateRoutes(chain, rank, content, timing.isIdle());

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChainSubscriptions {
   private static final int MIN_SCORED_BATCH_COUNT = 4;
+  private static final int REPORT_BATCH_COUNT = Lease.MIN_WINDOW_BATCH_COUNT / 2;
   private static final long MAX_LEADER_PENALTY_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final TimingPolicy POLICY = TimingPolicy.DEFAULT;
 
@@ -45,6 +46,10 @@ final class ChainSubscriptions {
   private final Backoff leaderBackoff =
       new Backoff(POLICY.penaltyNanos(), MAX_LEADER_PENALTY_NANOS);
 
+  /** Runs after a backup has filled its link. */
+  private final Backoff congestionBackoff =
+      new Backoff(POLICY.getShortPenaltyNanos(), 4 * POLICY.penaltyNanos());
+
   private Map<PublicKey, Content> requested = Map.of();
   private Content content = Content.NOTHING;
   private @Nullable PublicKey sender;
@@ -56,13 +61,16 @@ final class ChainSubscriptions {
   private int senderAttempt;
   private int coordinatorAttempt;
   private long senderStartNanos;
+  private long senderDeliveryNanos = Long.MIN_VALUE;
   private long backupStartNanos;
+  private long recoveryEndNanos = Long.MIN_VALUE;
   private long backupMinEndNanos = Long.MIN_VALUE;
-  private long congestionEndNanos = Long.MIN_VALUE;
+
   private long lastRepairNanos = Long.MIN_VALUE;
   private long renewalNanos = Long.MIN_VALUE;
   private long scoringEndNanos = Long.MIN_VALUE;
   private long scoringStartHeight;
+  private long reportedHeight;
 
   ChainSubscriptions(
       int clusterId,
@@ -79,6 +87,10 @@ final class ChainSubscriptions {
     this.diagnostics = environment.diagnostics();
   }
 
+  @Nullable PublicKey findSender() {
+    return sender;
+  }
+
   boolean receivesBatches() {
     return requested.containsValue(Content.BATCHES);
   }
@@ -90,7 +102,14 @@ final class ChainSubscriptions {
   /** Returns whether the link from {@code source} may carry a second copy of this chain. */
   boolean hasSpareCapacity(PublicKey source) {
     return directory.isLocalPeer(source)
-        || (!roundTrips.isCongested(source) && scheduler.getMonotonicNanos() >= congestionEndNanos);
+        || (!roundTrips.isCongested(source)
+            && congestionBackoff.isRetryDue(scheduler.getMonotonicNanos()));
+  }
+
+  /** Returns whether late batches are expected: the sender's link is full, or carries a backlog. */
+  boolean isRouteOverloaded() {
+    return scheduler.getMonotonicNanos() < recoveryEndNanos
+        || (sender != null && roundTrips.isCongested(sender));
   }
 
   /** Scores a copy of a batch that arrived no later, or barely later, than the first copy. */
@@ -102,6 +121,7 @@ final class ChainSubscriptions {
     } else if (delivery == ExchangeMessage.Delivery.SUBSCRIPTION) {
       if (peer.equals(sender) && content == Content.BATCHES) {
         senderScore.recordTimely(height);
+        senderDeliveryNanos = scheduler.getMonotonicNanos();
         regularScore.recordTimely(height);
       } else if (peer.equals(backup)) {
         backupScore.recordTimely(height);
@@ -109,20 +129,30 @@ final class ChainSubscriptions {
     }
   }
 
-  /** Subscribes to {@code source}, which has a late batch. A local peer replaces no backup. */
-  void addBackup(PublicKey source, long height) {
+  /**
+   * Subscribes to {@code source}, which has a late batch, and returns whether it did. A local peer
+   * replaces no backup.
+   */
+  boolean addBackup(PublicKey source, long height) {
     boolean mayReplace =
         backup == null || !(directory.isLocalPeer(source) || backupFromCoordinator);
     if (mayReplace && requested.get(source) != Content.BATCHES && startBackup(source, height)) {
       diagnostics.countEvent("backup_subscription_started");
-      sendSubscriptions(POLICY.getRenewalNanos());
+      sendSubscriptions(height, POLICY.getRenewalNanos());
+      return true;
     }
+    return false;
   }
 
-  /** Notes that a fetch was faster than every route. If that recurs, the backup stays. */
-  void recordRepair() {
+  /**
+   * Notes that a fetch was faster than every route. The backup then stays; a local one, if that
+   * recurs.
+   */
+  void recordRepair(PublicKey source) {
     long nowNanos = scheduler.getMonotonicNanos();
-    if (nowNanos < lastRepairNanos + POLICY.getShortPenaltyNanos()) {
+    if (!directory.isLocalPeer(source)) {
+      extendBackup(POLICY.penaltyNanos());
+    } else if (nowNanos < lastRepairNanos + POLICY.getShortPenaltyNanos()) {
       extendBackup(POLICY.getShortPenaltyNanos());
     }
     lastRepairNanos = nowNanos;
@@ -133,7 +163,8 @@ final class ChainSubscriptions {
    * it, so no cut waits for this chain. If cuts still wait, another voter follows.
    */
   void addCoordinatorBackup(int coordinatorId, long height) {
-    if (backup != null && backupFromCoordinator && !isSetUp(backupStartNanos)) {
+    if (scheduler.getMonotonicNanos() < recoveryEndNanos
+        || (backup != null && backupFromCoordinator && !isSetUp(backupStartNanos))) {
       return;
     }
     PublicKey source = roles.selectSender(coordinatorId, coordinatorAttempt++);
@@ -173,7 +204,7 @@ final class ChainSubscriptions {
     content = newContent;
     if (backup != null && roundTrips.isCongested(backup)) {
       backup = null;
-      congestionEndNanos = scheduler.getMonotonicNanos() + POLICY.getShortPenaltyNanos();
+      congestionBackoff.recordFailure(scheduler.getMonotonicNanos());
     }
     long batchCount = height - scoringStartHeight;
     if (scheduler.getMonotonicNanos() >= scoringEndNanos && batchCount >= MIN_SCORED_BATCH_COUNT) {
@@ -187,7 +218,7 @@ final class ChainSubscriptions {
       detectStall(chain);
       selectSender(chain, rank);
     }
-    sendSubscriptions(POLICY.getRenewalNanos() * (idle ? 2 : 1));
+    sendSubscriptions(height, POLICY.getRenewalNanos() * (idle ? 2 : 1));
   }
 
   /** Ends the backup. A replica that is far behind could not use its batches. */
@@ -200,16 +231,22 @@ final class ChainSubscriptions {
    */
   private void detectStall(Chain chain) {
     long nowNanos = scheduler.getMonotonicNanos();
-    long arrivalNanos = chain.getLastLink().getArrivalNanos();
+    long arrivalNanos = Math.max(senderDeliveryNanos, chain.getLastLink().getArrivalNanos());
     if (nowNanos - arrivalNanos <= POLICY.leaseNanos()) {
-      chainStalled = false;
+      // A return to the leader would send the backlog twice.
+      chainStalled &= nowNanos < recoveryEndNanos;
       stallBackoff.reset();
-    } else if (sender != null
+      return;
+    }
+    recoveryEndNanos = nowNanos + POLICY.getShortPenaltyNanos();
+    if (sender != null
+        && !roundTrips.isCongested(sender)
         && nowNanos - senderStartNanos > POLICY.leaseNanos()
         && stallBackoff.isRetryDue(nowNanos)) {
       stallBackoff.recordFailure(nowNanos);
-      // A stall may not be the leader's fault, so it is skipped only until the chain grows.
+      // A stall may not be the leader's fault, so it is skipped only until the chain has recovered.
       chainStalled = true;
+
       senderLeads = false;
       replaceSender();
     }
@@ -226,7 +263,9 @@ final class ChainSubscriptions {
             && !roles.isOwnChain()
             && relays.contains(leader)
             && (!leader.equals(failedLeader) || leaderBackoff.isRetryDue(nowNanos));
-    if (sender == null || !relays.contains(sender) || sender.equals(leader) != senderLeads) {
+    if (sender == null
+        || !relays.contains(sender)
+        || (sender.equals(leader) != senderLeads && !roundTrips.isCongested(sender))) {
       keepSenderAsBackup(chain.getHeight());
       List<PublicKey> followers = relays.stream().filter(relay -> !relay.equals(leader)).toList();
       sender = senderLeads ? leader : roles.selectSender(followers, senderAttempt);
@@ -322,8 +361,13 @@ final class ChainSubscriptions {
     regularScore.startWindow(height);
   }
 
+  /** A new sender's backlog would duplicate what the backup sends. A local one is fetched. */
+  private boolean needsBacklog(PublicKey peer) {
+    return !directory.isLocalPeer(peer) && (backup == null || peer.equals(backup));
+  }
+
   /** Sends a change at once, and again a tick later, since a subscription is one datagram. */
-  private void sendSubscriptions(long intervalNanos) {
+  private void sendSubscriptions(long height, long intervalNanos) {
     Map<PublicKey, Content> contents = new LinkedHashMap<>();
     if (sender != null) {
       boolean mayPush = content != Content.STANDBY || hasSpareCapacity(sender);
@@ -334,7 +378,9 @@ final class ChainSubscriptions {
     }
     long nowNanos = scheduler.getMonotonicNanos();
     boolean changed = !contents.equals(requested);
-    if (changed || nowNanos >= renewalNanos) {
+    boolean windowAdvanced = receivesBatches() && height >= reportedHeight + REPORT_BATCH_COUNT;
+    if (changed || windowAdvanced || nowNanos >= renewalNanos) {
+      reportedHeight = height;
       Map<PublicKey, Content> messages = new LinkedHashMap<>(contents);
       requested.keySet().forEach(peer -> messages.putIfAbsent(peer, Content.NOTHING));
       requested = contents;
@@ -344,7 +390,9 @@ final class ChainSubscriptions {
               network.send(
                   peer,
                   Topic.EXCHANGE,
-                  new ExchangeMessage.Subscribe(clusterId, peerContent, nowNanos).toBytes()));
+                  new ExchangeMessage.Subscribe(
+                          clusterId, peerContent, height, needsBacklog(peer), nowNanos)
+                      .toBytes()));
     }
   }
 }

@@ -15,6 +15,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ final class ChainVerifier {
   }
 
   /** Returns whether batches above the gap are dropped. */
-  boolean isBufferFull() {
+  private boolean isBufferFull() {
     return buffered.size() >= MAX_BUFFERED_COUNT || bufferedBytes >= MAX_BUFFERED_BYTES;
   }
 
@@ -99,14 +100,15 @@ final class ChainVerifier {
         entries.isEmpty() ? 0 : entries.getLast().getHeader().height());
   }
 
-  /**
-   * Returns the last height of the gap above the tip, or {@link Long#MAX_VALUE} unless there is
-   * exactly one gap. A relay can leave gaps faster than one fetch for each would close them.
-   */
-  long getGapEndHeight() {
-    boolean singleGap =
-        !buffered.isEmpty() && buffered.lastKey() - buffered.firstKey() < buffered.size();
-    return singleGap ? buffered.firstKey() - 1 : Long.MAX_VALUE;
+  /** Returns which of the {@code count} heights above the tip are buffered; bit 0 is the first. */
+  BitSet findBufferedOffsets(int count) {
+    long firstHeight = chains.getHeight(clusterId) + 1;
+    BitSet offsets = new BitSet();
+    buffered
+        .subMap(firstHeight, firstHeight + count)
+        .keySet()
+        .forEach(height -> offsets.set((int) (height - firstHeight)));
+    return offsets;
   }
 
   /** Appends or buffers a batch that is not held, or throws {@link VerificationException}. */

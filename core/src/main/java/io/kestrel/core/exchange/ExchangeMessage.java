@@ -8,6 +8,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
+import java.util.BitSet;
 
 /** A message of {@link Topic#EXCHANGE}. */
 public sealed interface ExchangeMessage extends Encodable {
@@ -60,8 +61,14 @@ public sealed interface ExchangeMessage extends Encodable {
     }
   }
 
-  /** Asks for {@code content} of a chain for one lease. It replaces the previous subscription. */
-  record Subscribe(int clusterId, Content content, long timestamp) implements ExchangeMessage {
+  /**
+   * Asks for {@code content} of a chain for one lease. It replaces the previous subscription.
+   *
+   * @param resumes whether a new stream starts above {@code heldHeight}, or else with the next new
+   *     batch
+   */
+  record Subscribe(int clusterId, Content content, long heldHeight, boolean resumes, long timestamp)
+      implements ExchangeMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer
@@ -69,6 +76,8 @@ public sealed interface ExchangeMessage extends Encodable {
           .writeEnum(Type.SUBSCRIBE)
           .writeShort(clusterId)
           .writeEnum(content)
+          .writeLong(heldHeight)
+          .writeBoolean(resumes)
           .writeLong(timestamp);
     }
   }
@@ -82,15 +91,15 @@ public sealed interface ExchangeMessage extends Encodable {
   }
 
   /**
-   * Asks for consecutive batches as {@code delivery}. Those of {@link Delivery#FETCH} arrive in
+   * Asks for a range of batches, except those at {@code heldOffsets} from the first. They arrive in
    * order, followed by a {@link FetchEnd}.
    */
-  record Fetch(int clusterId, long firstHeight, long lastHeight, Delivery delivery)
+  record Fetch(int clusterId, long firstHeight, long lastHeight, BitSet heldOffsets)
       implements ExchangeMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(VERSION).writeEnum(Type.FETCH).writeShort(clusterId);
-      writer.writeLong(firstHeight).writeLong(lastHeight).writeBoolean(delivery == Delivery.FETCH);
+      writer.writeLong(firstHeight).writeLong(lastHeight).writeBytes(heldOffsets.toByteArray());
     }
   }
 
@@ -185,14 +194,19 @@ public sealed interface ExchangeMessage extends Encodable {
               reader.readNonNegativeLong("uptimeMillis"),
               reader.readBoolean());
       case SUBSCRIBE ->
-          new Subscribe(reader.readShort(), reader.readEnum(Content.values()), reader.readLong());
+          new Subscribe(
+              reader.readShort(),
+              reader.readEnum(Content.values()),
+              reader.readNonNegativeLong("heldHeight"),
+              reader.readBoolean(),
+              reader.readLong());
       case ECHO -> new Echo(reader.readLong());
       case FETCH ->
           new Fetch(
               reader.readShort(),
               reader.readNonNegativeLong("firstHeight"),
               reader.readNonNegativeLong("lastHeight"),
-              reader.readBoolean() ? Delivery.FETCH : Delivery.SUBSCRIPTION);
+              BitSet.valueOf(reader.readBytes(BatchPublisher.MAX_FETCH_BATCH_COUNT / Byte.SIZE)));
       case FETCH_END -> new FetchEnd(reader.readShort(), reader.readNonNegativeLong("baseHeight"));
 
       case BATCH -> {

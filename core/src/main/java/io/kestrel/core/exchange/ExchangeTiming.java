@@ -2,6 +2,7 @@ package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.TimingPolicy;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 
@@ -41,6 +42,14 @@ final class ExchangeTiming {
   /** Lengthens the period of a task whose cost grows with the network. */
   long scalePeriod(long basePeriodNanos) {
     return Math.min(directory.scaleInterval(basePeriodNanos), MAX_PERIOD_FACTOR * basePeriodNanos);
+  }
+
+  /**
+   * Returns whether {@code header} is less than half a lease old. A wrong clock costs only speed.
+   */
+  boolean isRecent(BatchHeader header) {
+    return TimeUnit.MILLISECONDS.toNanos(scheduler.getWallClockMillis() - header.timestampMillis())
+        < policy.leaseNanos() / 2 + policy.jitterNanos();
   }
 
   /** Notes a batch with ledger records, of any chain. */

@@ -3,7 +3,6 @@ package io.kestrel.core.exchange;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.exchange.ExchangeMessage.Delivery;
 import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
@@ -16,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Fetches the batches of one chain that peers claim to hold and that have not arrived in time. It
  * has one open fetch at most. docs/protocol.md lists the rules under "Repair".
  *
- * <p>A small gap on a link with spare capacity is <em>urgent</em>: several ranks may fetch it, over
- * datagrams, and start backups. Any other gap is fetched by one rank at a time, over TCP, and only
- * while the chain does not grow, so that no batch crosses a full link twice.
+ * <p>A small gap on a link with spare capacity is <em>urgent</em>: several ranks may start a backup
+ * for it. Any other gap is fetched by one rank at a time, and only while the chain does not grow,
+ * so that no batch crosses a full link twice.
  */
 final class GapRepairer {
   private static final int MAX_URGENT_BATCH_COUNT = 64;
@@ -42,12 +41,6 @@ final class GapRepairer {
 
   private @Nullable OpenFetch fetch;
   private boolean lastFetchFailed;
-
-  /** The chain's height after the last fetch from another region that succeeded. */
-  private long fetchedHeight = -1;
-
-  /** Doubles after a quick answer and halves after a slow one, so that answers fit a thin link. */
-  private int remoteFetchBatchCount = MAX_URGENT_BATCH_COUNT;
 
   private long catchUpHeight;
   private long catchUpProgressNanos;
@@ -112,9 +105,9 @@ final class GapRepairer {
 
   /** Notes a batch from {@code sender}, before it is verified. */
   void recordDelivery(PublicKey sender, long height) {
-    if (fetch != null && fetch.source.equals(sender) && height == fetch.deliveredHeight + 1) {
+    if (fetch != null && fetch.source.equals(sender) && height > fetch.deliveredHeight) {
       if (height == fetch.startHeight + 1 && height > verifier.getReceivedHeight()) {
-        subscriptions.recordRepair();
+        subscriptions.recordRepair(sender);
       }
       fetch.deliveredHeight = height;
       if (!directory.isLocalPeer(sender)) {
@@ -175,7 +168,7 @@ final class GapRepairer {
               peer -> isCatchingUp() ? estimateLoad(peer) : 0);
       if (source != null) {
         verifier.verifyDeferred();
-        startFetch(source, chain.getHeight());
+        startFetch(source, chain.getHeight(), rank);
       }
     }
     if (fetch != null || claims.hasClaimAbove(verifier.getReceivedHeight())) {
@@ -194,9 +187,17 @@ final class GapRepairer {
     claims.retainPeers(peer -> directory.findPeer(peer) != null);
   }
 
-  /** Returns whether this replica is seconds behind its cluster, or behind a verified batch. */
+  /** Returns whether this replica is seconds behind its cluster, its sender or a verified batch. */
   boolean isCatchingUp() {
-    return lag.isLagging() || verifier.countMissingBatches() > lag.getMaxLagBatchCount();
+    PublicKey sender = subscriptions.findSender();
+    // The sender may lie, so its claim counts only while the chain's own timestamp agrees.
+    boolean recent = timing.isRecent(chains.getChain(clusterId).getTip().header());
+    long claimedCount =
+        sender == null || recent
+            ? 0
+            : claims.getClaimedHeight(sender) - chains.getHeight(clusterId);
+    return lag.isLagging()
+        || Math.max(claimedCount, verifier.countMissingBatches()) > lag.getMaxLagBatchCount();
   }
 
   private int getMaxFetchBatchCount() {
@@ -205,8 +206,10 @@ final class GapRepairer {
 
   private boolean isUrgent(PublicKey source) {
     return !isCatchingUp()
+        && verifier.countMissingBatches() <= MAX_URGENT_BATCH_COUNT
         && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT
-        && subscriptions.hasSpareCapacity(source);
+        && subscriptions.hasSpareCapacity(source)
+        && (directory.isLocalPeer(source) || !subscriptions.isRouteOverloaded());
   }
 
   /** Returns how long a claim of {@code source} must be unmet before it is fetched. */
@@ -219,23 +222,22 @@ final class GapRepairer {
       return policy.jitterNanos();
     }
     RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
-    long graceNanos = (1 + 2L * rank) * (roundTrip.getTimeoutNanos() + policy.jitterNanos());
+    long graceNanos = 2L * (1 + rank) * (roundTrip.getTimeoutNanos() + policy.jitterNanos());
     boolean requiresStall = true;
     if (lag.isLagging()) {
       // Its own cluster has the batches, and gets two attempts.
       graceNanos = 2 * policy.leaseNanos();
-    } else if (isUrgent(source)) {
+    } else if (rank <= roles.getWatcherCount() && isUrgent(source)) {
       // Rank 1 is the first to see that rank 0, or its sender, is silent. Later ranks, and a source
       // without a connection, wait for the earlier answers. The first f + 1 include a correct one.
       int earlierCount = Math.max(0, rank - 1) + (roundTrips.isMeasured(source) ? 0 : 1);
       graceNanos =
           policy.getRemoteJitterNanos()
               + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos());
-      requiresStall = rank > roles.getWatcherCount();
-    } else if (rank == 0) {
-      boolean continues = chains.getHeight(clusterId) == fetchedHeight;
-      return continues || idleNanos >= graceNanos ? policy.getRemoteJitterNanos() : Long.MAX_VALUE;
-    } else if (subscriptions.hasSpareCapacity(source)) {
+      // If later batches arrive, the route works, and the transport is repeating a lost packet.
+      graceNanos += verifier.countMissingBatches() > 0 ? roundTrip.getTimeoutNanos() : 0;
+      requiresStall = false;
+    } else if (rank > 0 && rank <= roles.getWatcherCount() && !subscriptions.isRouteOverloaded()) {
       // A liar may close the gap more slowly than the chain grows.
       requiresStall = scheduler.getMonotonicNanos() - catchUpProgressNanos < graceNanos;
     }
@@ -248,7 +250,7 @@ final class GapRepairer {
         + (directory.isCold(source) ? BatchPublisher.MAX_FETCHES_PER_PEER : 0);
   }
 
-  private void startFetch(PublicKey source, long height) {
+  private void startFetch(PublicKey source, long height, int rank) {
     diagnostics.countEvent("batch_fetch_started");
     boolean local = directory.isLocalPeer(source);
     OpenFetch started = new OpenFetch(source);
@@ -259,19 +261,35 @@ final class GapRepairer {
     started.timeoutNanos = computeTimeoutNanos(source) + 2 * timing.getPolicy().jitterNanos();
     fetch = started;
     started.maxBatchCount =
-        Math.min(getMaxFetchBatchCount(), local ? Integer.MAX_VALUE : remoteFetchBatchCount);
-    long lastHeight = Math.min(verifier.getGapEndHeight(), height + started.maxBatchCount);
-    Delivery delivery = Delivery.FETCH;
-    if (isUrgent(source)) {
-      subscriptions.addBackup(source, height);
-      // Only an ordered answer can prove a batch whose certificate a lying relay has damaged.
-      if (!local && !lastFetchFailed) {
-        delivery = Delivery.SUBSCRIPTION;
-        started.endHeight = Math.min(lastHeight, claims.getClaimedHeight(source));
-      }
+        Math.min(
+            getMaxFetchBatchCount(),
+            local || !subscriptions.isRouteOverloaded()
+                ? Integer.MAX_VALUE
+                : MAX_URGENT_BATCH_COUNT);
+    // The batches above a buffered one are on their way.
+    long missingCount = verifier.countMissingBatches();
+    long lastHeight =
+        height
+            + (missingCount > 0
+                ? Math.min(missingCount, started.maxBatchCount)
+                : started.maxBatchCount);
+    // A remote backup's stream begins with the gap. Only the ordered answer to a fetch can prove a
+    // batch whose certificate a lying relay has damaged.
+    if ((local || rank <= roles.getWatcherCount())
+        && isUrgent(source)
+        && subscriptions.addBackup(source, height)
+        && !local
+        && !lastFetchFailed) {
+      started.endHeight = Math.min(lastHeight, claims.getClaimedHeight(source));
+      return;
     }
     byte[] message =
-        new ExchangeMessage.Fetch(clusterId, height + 1, lastHeight, delivery).toBytes();
+        new ExchangeMessage.Fetch(
+                clusterId,
+                height + 1,
+                lastHeight,
+                verifier.findBufferedOffsets(started.maxBatchCount))
+            .toBytes();
     context.environment().network().send(source, Topic.EXCHANGE, message);
   }
 
@@ -295,13 +313,6 @@ final class GapRepairer {
     boolean succeeded = answered && chain.getHeight() > finished.startHeight;
     if (!directory.isLocalPeer(finished.source)) {
       lastFetchFailed = !succeeded;
-      fetchedHeight = succeeded ? chain.getHeight() : -1;
-      boolean quick = nowNanos - finished.startNanos < 2 * finished.timeoutNanos;
-      remoteFetchBatchCount =
-          Math.clamp(
-              succeeded && quick ? 2L * remoteFetchBatchCount : remoteFetchBatchCount / 2,
-              MAX_URGENT_BATCH_COUNT,
-              BatchPublisher.MAX_FETCH_BATCH_COUNT);
     }
     if (succeeded) {
       claims.recordSuccess(finished.source, hasGrownByFullAnswer(chain, finished));

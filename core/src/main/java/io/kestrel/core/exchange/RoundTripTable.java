@@ -30,8 +30,12 @@ final class RoundTripTable {
     int clusterId;
     long baseNanos = Long.MAX_VALUE;
     long expiryNanos;
+
+    /** Until then its base may include a queue. */
+    long settledNanos;
+
     long congestedUntilNanos = Long.MIN_VALUE;
-    boolean delayed;
+    long delayedSinceNanos = Long.MAX_VALUE;
   }
 
   RoundTripTable(PeerDirectory directory, Scheduler scheduler) {
@@ -47,17 +51,23 @@ final class RoundTripTable {
     long nowNanos = scheduler.getMonotonicNanos();
     long sampleNanos = Math.clamp(nowNanos - sentNanos, 0, RoundTripEstimator.MAX_TIMEOUT_NANOS);
     Entry entry = entriesByPeer.computeIfAbsent(peerKey, _ -> new Entry());
+    if (entry.baseNanos == Long.MAX_VALUE) {
+      entry.settledNanos = nowNanos + POLICY.getRouteSetupNanos();
+    }
     entry.estimator.recordSample(sampleNanos);
     entry.clusterId = peer.clusterId();
     entry.expiryNanos = nowNanos + POLICY.getShortPenaltyNanos();
     entry.baseNanos = Math.min(entry.baseNanos, sampleNanos);
     entry.baseNanos += (sampleNanos - entry.baseNanos) / BASE_DRIFT_SAMPLE_COUNT;
-    boolean delayed = sampleNanos > entry.baseNanos + POLICY.getRemoteJitterNanos();
-    // One late echo may be a pause of either process.
-    if (delayed && entry.delayed) {
-      entry.congestedUntilNanos = nowNanos + POLICY.getRouteSetupNanos();
+    if (sampleNanos <= entry.baseNanos + POLICY.getRemoteJitterNanos()) {
+      entry.delayedSinceNanos = Long.MAX_VALUE;
+      return;
     }
-    entry.delayed = delayed;
+    // A short delay may be a pause of either process.
+    entry.delayedSinceNanos = Math.min(entry.delayedSinceNanos, nowNanos);
+    if (nowNanos - entry.delayedSinceNanos >= POLICY.getRenewalNanos() / 2) {
+      entry.congestedUntilNanos = nowNanos + POLICY.getShortPenaltyNanos();
+    }
   }
 
   /** Returns whether {@code peer} has answered recently, so that a message needs no handshake. */
@@ -76,13 +86,14 @@ final class RoundTripTable {
    */
   boolean isCongested(PublicKey peerKey) {
     Entry own = entriesByPeer.get(peerKey);
-    if (own != null) {
+    if (own != null && (hasQueue(own) || scheduler.getMonotonicNanos() >= own.settledNanos)) {
       return hasQueue(own);
     }
     Peer peer = directory.findPeer(peerKey);
     List<Entry> neighbors =
         entriesByPeer.values().stream()
-            .filter(entry -> peer != null && entry.clusterId == peer.clusterId())
+            .filter(
+                entry -> !entry.equals(own) && peer != null && entry.clusterId == peer.clusterId())
             .toList();
     return !neighbors.isEmpty() && neighbors.stream().allMatch(this::hasQueue);
   }

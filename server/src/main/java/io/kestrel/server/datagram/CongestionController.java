@@ -16,9 +16,12 @@ final class CongestionController {
   private static final double MIN_WINDOW_BYTES = 4.0 * Packet.MAX_BYTES;
   private static final double MAX_WINDOW_BYTES =
       (double) Packet.MAX_OUTSTANDING_SYMBOL_COUNT * Packet.MAX_BYTES;
-  private static final double DECREASE_FACTOR = 0.7;
+  private static final double MIN_DECREASE_FACTOR = 0.7;
+  private static final double MAX_DECREASE_FACTOR = 0.9;
   private static final double CUBIC_BYTES = 0.4 * Packet.MAX_BYTES;
+  private static final double IDLE_LINK_GROWTH = 1.1;
   private static final double PACING_GAIN = 3;
+  private static final double FULL_LINK_PACING_GAIN = 1.25;
   private static final int BASE_DRIFT_ROUND_COUNT = 32;
   private static final double BASELINE_DECAY = 0.99;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -80,7 +83,11 @@ final class CongestionController {
 
   /** Returns the time that {@code sizeBytes} take at the pacing rate. */
   long computePacingNanos(int sizeBytes, long roundTripNanos) {
-    return (long) (roundTripNanos / PACING_GAIN * sizeBytes / windowBytes);
+    return (long)
+        (roundTripNanos
+            / (linkFull ? FULL_LINK_PACING_GAIN : PACING_GAIN)
+            * sizeBytes
+            / windowBytes);
   }
 
   void recordFeedback(
@@ -139,8 +146,9 @@ final class CongestionController {
     if (plateauNanos != Long.MIN_VALUE) {
       double seconds = (nowNanos - plateauNanos) / 1e9;
       double cubicBytes = plateauBytes + CUBIC_BYTES * Math.pow(seconds, 3);
-      boolean hasCapacity = !hasQueue && (seconds > 0 || !windowLimited);
-      targetBytes = hasCapacity ? 1.5 * windowBytes : Math.min(cubicBytes, 1.5 * windowBytes);
+
+      double idleLinkBytes = (seconds > 0 || !windowLimited ? 1.5 : IDLE_LINK_GROWTH) * windowBytes;
+      targetBytes = hasQueue ? Math.min(cubicBytes, 1.5 * windowBytes) : idleLinkBytes;
     }
     // The margin lets a stream continue while a burst drops its feedback.
     double usableBytes =
@@ -161,9 +169,15 @@ final class CongestionController {
     recovering = true;
 
     boolean windowLimited = round.maxFlightBytes >= windowBytes;
-    boolean beforePlateau = windowBytes < (1 + DECREASE_FACTOR) / 2 * plateauBytes;
-    plateauBytes = Math.min(windowBytes, 2.0 * round.maxFlightBytes);
-    windowBytes = Math.max(MIN_WINDOW_BYTES, DECREASE_FACTOR * plateauBytes);
+    boolean beforePlateau = windowBytes < (1 + MAX_DECREASE_FACTOR) / 2 * plateauBytes;
+    double deliveredShare = Math.clamp(1 - (double) round.lostCount / round.packetCount, 0, 1);
+    plateauBytes = deliveredShare * Math.min(windowBytes, 2.0 * round.maxFlightBytes);
+    // This factor empties the queue, and keeps the link busy.
+    double factor = (baseRoundTripNanos + 1.0) / (round.minRoundTripNanos + 1.0);
+    windowBytes =
+        Math.max(
+            MIN_WINDOW_BYTES,
+            Math.clamp(factor, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR) * plateauBytes);
     plateauNanos = nowNanos + (long) (1e9 * Math.cbrt((plateauBytes - windowBytes) / CUBIC_BYTES));
     // The round trip at a full queue is also constant, but the window regrows between such losses.
     boolean unchanged =

@@ -73,14 +73,13 @@ public final class DatagramSender {
   }
 
   public void send(Topic topic, byte[] message, DeliveryMode mode) {
-    long nowNanos = scheduler.getMonotonicNanos();
     int fragmentCount = Fragment.countFragments(message);
     if (!pathConfirmed || fragmentCount > Fragment.MAX_COUNT_PER_MESSAGE) {
       fallback.accept(topic, message);
       probePath();
     } else if (mode == DeliveryMode.BEST_EFFORT && fragmentCount == 1) {
       sendPacket(new Packet.BestEffort(topic, message));
-    } else if (queue.offer(topic, message, nowNanos)) {
+    } else if (queue.offer(topic, message)) {
       flushQueue();
     } else {
       diagnostics.countEvent("peer_send_queue_full");

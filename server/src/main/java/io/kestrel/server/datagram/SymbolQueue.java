@@ -1,6 +1,5 @@
 package io.kestrel.server.datagram;
 
-import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.Topic;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -18,7 +17,7 @@ import java.util.function.BiConsumer;
 final class SymbolQueue {
   private static final int MAX_UNSENT_FRAGMENT_COUNT = Packet.MAX_OUTSTANDING_SYMBOL_COUNT;
 
-  private record Message(long id, Topic topic, byte[] bytes, long submittedNanos) {}
+  private record Message(long id, Topic topic, byte[] bytes) {}
 
   private record SentSymbol(Message message, int fragmentIndex, long sentNanos) {}
 
@@ -32,17 +31,14 @@ final class SymbolQueue {
   private int unsentFragmentCount;
 
   /** Appends a message, or returns false if the queue is full. */
-  boolean offer(Topic topic, byte[] bytes, long nowNanos) {
+  boolean offer(Topic topic, byte[] bytes) {
     int fragmentCount = Fragment.countFragments(bytes);
     ArrayDeque<Message> messages = fragmentCount == 1 ? smallMessages : largeMessages;
-    if (unsentFragmentCount + fragmentCount > MAX_UNSENT_FRAGMENT_COUNT
-        || (!messages.isEmpty()
-            && nowNanos - messages.getFirst().submittedNanos()
-                > RoundTripEstimator.MAX_TIMEOUT_NANOS)) {
+    if (unsentFragmentCount + fragmentCount > MAX_UNSENT_FRAGMENT_COUNT) {
       return false;
     }
     unsentFragmentCount += fragmentCount;
-    return messages.add(new Message(nextMessageId++, topic, bytes, nowNanos));
+    return messages.add(new Message(nextMessageId++, topic, bytes));
   }
 
   long getNextIndex() {

@@ -85,7 +85,7 @@ final class SimulatedStream {
     flightBytes -= segment.sizeBytes;
     if (queueNanos < 0) {
       unsent.addFirst(segment);
-    } else {
+    } else if (2.0 * flightBytes >= (windowSegmentCount - 2) * SEGMENT_BYTES) {
       double slowStartCount = windowSegmentCount + (double) segment.sizeBytes / SEGMENT_BYTES;
       windowSegmentCount =
           decreaseNanos == Long.MIN_VALUE

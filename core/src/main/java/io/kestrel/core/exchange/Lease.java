@@ -1,0 +1,112 @@
+package io.kestrel.core.exchange;
+
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.exchange.ExchangeMessage.Content;
+import io.kestrel.core.runtime.TimingPolicy;
+
+/**
+ * One peer's subscription to one chain, at the sender. The batches form one stream in height order,
+ * which stays within a window above the height that the subscriber last reported. A thin link
+ * therefore delays the stream, and leaves no gap in it.
+ *
+ * <p>The window is what the chain grew by, or twice what the subscriber received, in half a lease.
+ * That bounds what still crosses the link after a subscription has ended.
+ */
+final class Lease {
+  static final int MIN_WINDOW_BATCH_COUNT = 16;
+
+  private static final int MAX_WINDOW_BATCH_COUNT = 512;
+  private static final long WINDOW_NANOS = TimingPolicy.DEFAULT.leaseNanos() / 2;
+
+  private Content content = Content.NOTHING;
+  private long endNanos;
+  private long heldHeight;
+  private long sentHeight;
+  private long windowBatchCount;
+  private long periodEndNanos = Long.MIN_VALUE;
+  private long periodStartHeight;
+  private boolean current;
+  private long previousPeriodBatchCount;
+  private long pushEndNanos = Long.MIN_VALUE;
+
+  /** Whether a worker reads the next batches of the stream from the log. */
+  boolean reading;
+
+  void renew(ExchangeMessage.Subscribe subscribe, Chain chain, long nowNanos) {
+    heldHeight = Math.min(subscribe.heldHeight(), chain.getHeight());
+    if (content != Content.BATCHES) {
+      sentHeight = subscribe.resumes() && nowNanos >= pushEndNanos ? 0 : chain.getHeight();
+      periodStartHeight = heldHeight;
+      previousPeriodBatchCount = 0;
+    }
+    if (nowNanos >= periodEndNanos) {
+      periodEndNanos = nowNanos + WINDOW_NANOS;
+      previousPeriodBatchCount = heldHeight - periodStartHeight;
+      periodStartHeight = heldHeight;
+    }
+    long receivedCount = Math.max(previousPeriodBatchCount, heldHeight - periodStartHeight);
+    windowBatchCount =
+        Math.clamp(
+            Math.max(2 * receivedCount, countRecentBatches(chain, nowNanos)),
+            MIN_WINDOW_BATCH_COUNT,
+            MAX_WINDOW_BATCH_COUNT);
+    // A chain can speed up fiftyfold between two renewals, so a current stream has no limit.
+    current = heldHeight + windowBatchCount >= chain.getHeight();
+    content = subscribe.content();
+    endNanos = nowNanos + TimingPolicy.DEFAULT.leaseNanos();
+    recordSent(heldHeight);
+  }
+
+  Content getContent() {
+    return content;
+  }
+
+  long getHeldHeight() {
+    return heldHeight;
+  }
+
+  long getSentHeight() {
+    return sentHeight;
+  }
+
+  /** Returns the last height that may be sent. */
+  long getWindowEndHeight() {
+    return content == Content.BATCHES ? heldHeight + windowBatchCount : 0;
+  }
+
+  void recordSent(long height) {
+    sentHeight = Math.max(sentHeight, height);
+  }
+
+  /** Gives a standby the new batches, even if it moves to another sender meanwhile. */
+  void pushUntil(long nanos) {
+    pushEndNanos = nanos;
+  }
+
+  /**
+   * Returns whether the subscriber gets the batch that has just been appended at {@code height}.
+   */
+  boolean includesNewBatch(long height, long nowNanos) {
+    return switch (content) {
+      case BATCHES -> height == sentHeight + 1 && current;
+      case STANDBY, NOTHING -> nowNanos < pushEndNanos;
+      case HEIGHTS -> false;
+    };
+  }
+
+  boolean hasEnded(long nowNanos) {
+    return !reading
+        && nowNanos >= pushEndNanos
+        && (nowNanos > endNanos || content == Content.NOTHING);
+  }
+
+  private static int countRecentBatches(Chain chain, long nowNanos) {
+    int count = 0;
+    while (count < MAX_WINDOW_BATCH_COUNT
+        && chain.holdsHeight(chain.getHeight() - count)
+        && chain.getLink(chain.getHeight() - count).getArrivalNanos() > nowNanos - WINDOW_NANOS) {
+      count++;
+    }
+    return count;
+  }
+}
