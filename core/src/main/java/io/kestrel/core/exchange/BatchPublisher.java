@@ -98,7 +98,9 @@ final class BatchPublisher implements ChainListener {
       network.send(peer, Topic.EXCHANGE, new ExchangeMessage.Echo(subscribe.timestamp()).toBytes());
     }
     if (chains.findChain(subscribe.clusterId()) != null) {
-      Lease lease = getLeases(subscribe.clusterId()).computeIfAbsent(peer, _ -> new Lease());
+      Lease lease =
+          getLeases(subscribe.clusterId())
+              .computeIfAbsent(peer, _ -> new Lease(directory.isLocalPeer(peer)));
       lease.renew(subscribe, chains.getChain(subscribe.clusterId()), scheduler.getMonotonicNanos());
       sendBacklog(peer, subscribe.clusterId(), lease);
     }

@@ -18,6 +18,9 @@ final class Lease {
   private static final int MAX_WINDOW_BATCH_COUNT = 512;
   private static final long WINDOW_NANOS = TimingPolicy.DEFAULT.leaseNanos() / 2;
 
+  /** A local subscriber gets every new batch, and fetches what it lacks. */
+  private final boolean local;
+
   private Content content = Content.NOTHING;
   private long endNanos;
   private long heldHeight;
@@ -31,6 +34,10 @@ final class Lease {
 
   /** Whether a worker reads the next batches of the stream from the log. */
   boolean reading;
+
+  Lease(boolean local) {
+    this.local = local;
+  }
 
   void renew(ExchangeMessage.Subscribe subscribe, Chain chain, long nowNanos) {
     heldHeight = Math.min(subscribe.heldHeight(), chain.getHeight());
@@ -51,7 +58,7 @@ final class Lease {
             MIN_WINDOW_BATCH_COUNT,
             MAX_WINDOW_BATCH_COUNT);
     // A chain can speed up fiftyfold between two renewals, so a current stream has no limit.
-    current = heldHeight + windowBatchCount >= chain.getHeight();
+    current = local || heldHeight + windowBatchCount >= chain.getHeight();
     content = subscribe.content();
     endNanos = nowNanos + TimingPolicy.DEFAULT.leaseNanos();
     recordSent(heldHeight);

@@ -66,7 +66,12 @@ final class RoundTripTable {
     // A short delay may be a pause of either process.
     entry.delayedSinceNanos = Math.min(entry.delayedSinceNanos, nowNanos);
     if (nowNanos - entry.delayedSinceNanos >= POLICY.getRenewalNanos() / 2) {
-      entry.congestedUntilNanos = nowNanos + POLICY.getShortPenaltyNanos();
+      // The slow start of a new connection delays echoes too, and ends soon.
+      entry.congestedUntilNanos =
+          nowNanos
+              + (nowNanos < entry.settledNanos
+                  ? POLICY.getRenewalNanos()
+                  : POLICY.getShortPenaltyNanos());
     }
   }
 

@@ -101,6 +101,11 @@ final class Link implements Connection.Owner {
     }
   }
 
+  /** Keeps the connection open for the fallback, fetches and the next handshake. */
+  void recordDatagramTraffic() {
+    idleTicks = 0;
+  }
+
   /** Adopts {@code connection}. It replaces one of the same direction, which the peer has lost. */
   void attach(Connection connection) {
     boolean wasConnected = isConnected();

@@ -94,6 +94,13 @@ final class LinkTable {
     getOrCreateLink(peer, address).send(topic, message);
   }
 
+  void recordDatagramTraffic(PublicKey peer) {
+    Link link = links.get(peer);
+    if (link != null) {
+      link.recordDatagramTraffic();
+    }
+  }
+
   /** Adopts an accepted connection, whose peer has {@code address} if it is a known replica. */
   void accept(Connection connection, @Nullable String address) {
     registerConnection(

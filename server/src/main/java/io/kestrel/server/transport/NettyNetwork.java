@@ -117,6 +117,7 @@ public final class NettyNetwork implements Network {
     String address = getListener().findAddress(peer);
     DeliveryMode mode = getListener().selectDeliveryMode(peer, topic, message);
     if (mode != DeliveryMode.ORDERED && address != null) {
+      orderingLinks.recordDatagramTraffic(peer);
       datagrams.send(peer, address, topic, message, mode);
     } else if (topic.isBulk()) {
       // Only its ordering link knows the address of a seed.
@@ -192,6 +193,7 @@ public final class NettyNetwork implements Network {
         () -> {
           undeliveredBytesByPeer.computeIfPresent(
               peer, (_, total) -> total == sizeBytes ? null : total - sizeBytes);
+          orderingLinks.recordDatagramTraffic(peer);
           deliverMessage(peer, topic, message);
         });
   }

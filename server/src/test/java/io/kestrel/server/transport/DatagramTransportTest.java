@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLEngine;
@@ -29,8 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two transports on loopback sockets. The sender's datagrams pass through a relay. */
 class DatagramTransportTest {
   private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
+  private static final int IDLE_TIMEOUT_TICKS = 300;
   private static final TransportLimits LIMITS =
-      new TransportLimits(10, 2, Integer.MAX_VALUE, Integer.MAX_VALUE, 8 << 20, 2, 1024);
+      new TransportLimits(10, 2, Integer.MAX_VALUE, IDLE_TIMEOUT_TICKS, 8 << 20, 2, 1024);
 
   private final Random random = new Random(1);
   private TestPeer sender;
@@ -180,6 +182,23 @@ class DatagramTransportTest {
               }
             })
         .hasMessageContaining("expected identityKey=" + sender.key);
+  }
+
+  @Test
+  void datagramsKeepTheConnectionFromItsIdleTimeout() {
+    waitForDatagramPath();
+    long endNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(IDLE_TIMEOUT_TICKS * LIMITS.tickMillis() * 4 / 3);
+
+    waitUntil(
+        () -> {
+          sender.send(receiver, Topic.EXCHANGE);
+          return System.nanoTime() > endNanos;
+        });
+
+    assertThat(sender.disconnected).isEmpty();
+    assertThat(receiver.disconnected).isEmpty();
   }
 
   @Test
