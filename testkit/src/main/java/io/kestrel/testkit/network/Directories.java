@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Operations on whole directory trees. */
-final class Directories {
+public final class Directories {
   private Directories() {}
 
-  static void deleteTree(Path root) throws IOException {
+  public static void deleteTree(Path root) throws IOException {
     if (Files.exists(root)) {
       for (Path path : listTree(root).reversed()) {
         Files.delete(path);

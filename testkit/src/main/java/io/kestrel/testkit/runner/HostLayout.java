@@ -34,6 +34,10 @@ public final class HostLayout {
     root.requireKeysAmong(List.of("base_port", "emulate_delay", "regions"));
     basePort = root.getChild("base_port").getInt(1024, MAX_BASE_PORT, 20_000);
     emulatesDelay = root.getChild("emulate_delay").readOrDefault(true, TomlValue::getBoolean);
+    root.getChild("emulate_delay")
+        .require(
+            !emulatesDelay || workload.topology().packets() == null,
+            "false: only the links between the machines can apply topology.packets");
     TomlValue regions = root.getChild("regions");
     regions.requireKeysAmong(workload.getAllRegions());
     for (String region : workload.getAllRegions()) {

@@ -2,6 +2,7 @@ package io.kestrel.testkit.workload;
 
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clusters of the genesis and the links between them.
@@ -10,13 +11,15 @@ import java.util.SequencedMap;
  * @param siteCounts the voters of a network's only cluster by location; empty if each cluster is in
  *     its own region
  * @param jitterMillis upper bound of the uniform extra delay of a round trip
+ * @param packets null if each replica delays its own messages instead
  */
 public record Topology(
     SequencedMap<String, Integer> replicaCounts,
     SequencedMap<String, Integer> siteCounts,
     double delayScale,
     double jitterMillis,
-    long preloadedEntryCount) {
+    long preloadedEntryCount,
+    @Nullable PacketConditions packets) {
 
   public List<String> getRegions() {
     return List.copyOf(replicaCounts.keySet());

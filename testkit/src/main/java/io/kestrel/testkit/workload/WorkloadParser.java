@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads workload files. An unknown key or a value out of range is an {@link InputException}. */
 public final class WorkloadParser {
@@ -81,14 +82,32 @@ public final class WorkloadParser {
 
   private static Topology parseTopology(TomlValue table) {
     table.requireKeysAmong(
-        List.of("replicas", "sites", "delay_scale", "jitter_ms", "preloaded_entries"));
+        List.of("replicas", "sites", "delay_scale", "jitter_ms", "preloaded_entries", "packets"));
     SequencedMap<String, Integer> replicaCounts = parseReplicaCounts(table.getChild("replicas"));
     return new Topology(
         replicaCounts,
         parseSiteCounts(table.getChild("sites"), replicaCounts),
         table.getChild("delay_scale").getNumber(0, 100, 1),
         table.getChild("jitter_ms").getNumber(0, 10_000, 0),
-        table.getChild("preloaded_entries").getInt(0, MAX_PRELOADED_ENTRIES, 0));
+        table.getChild("preloaded_entries").getInt(0, MAX_PRELOADED_ENTRIES, 0),
+        parsePacketConditions(table));
+  }
+
+  private static @Nullable PacketConditions parsePacketConditions(TomlValue topology) {
+    TomlValue table = topology.getChild("packets");
+    if (table.isMissing()) {
+      return null;
+    }
+    table.requireKeysAmong(List.of("loss_percent", "burst_length", "mbit_s", "block_udp"));
+    for (String key : List.of("sites", "jitter_ms")) {
+      TomlValue value = topology.getChild(key);
+      value.require(value.isMissing(), "no value together with topology.packets");
+    }
+    return new PacketConditions(
+        table.getChild("loss_percent").getNumber(0, 50, 0) / 100,
+        table.getChild("burst_length").getNumber(1, 1_000, 1),
+        table.getChild("mbit_s").getNumber(0, 100_000, 0),
+        table.getChild("block_udp").readOrDefault(false, TomlValue::getBoolean));
   }
 
   private static SequencedMap<String, Integer> parseSiteCounts(

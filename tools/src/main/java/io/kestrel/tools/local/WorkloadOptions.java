@@ -10,6 +10,8 @@ import io.kestrel.testkit.runner.RunOptions;
 import io.kestrel.testkit.workload.Workload;
 import io.kestrel.testkit.workload.WorkloadParser;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -73,6 +75,20 @@ class WorkloadOptions {
     }
     return new RunOptions(
         outputDirectory, dataDirectory, engineName, mergeName, reportOnly, output::printProgress);
+  }
+
+  /** Returns the arguments with which another process runs the same workload. */
+  List<String> listWorkloadArguments() {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                file.toAbsolutePath().toString(),
+                "--engine=" + engineName,
+                "--merge=" + mergeName));
+    if (peakRate != null) {
+      arguments.add("--rate=" + peakRate);
+    }
+    return arguments;
   }
 
   /** Prints the summary and returns the exit code. */
