@@ -156,7 +156,7 @@ final class ChainFollower {
     if (repairer.isCatchingUp()) {
       subscriptions.endBackup();
     }
-    subscriptions.updateRoutes(chain, rank, content, timing.isIdle());
+    subscriptions.updateRoutes(chain, rank, content, timing);
     repairer.updateFetch(chain, rank);
   }
 

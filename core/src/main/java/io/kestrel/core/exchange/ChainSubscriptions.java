@@ -71,6 +71,7 @@ final class ChainSubscriptions {
   private long scoringEndNanos = Long.MIN_VALUE;
   private long scoringStartHeight;
   private long reportedHeight;
+  private long streamId;
 
   ChainSubscriptions(
       int clusterId,
@@ -193,7 +194,11 @@ final class ChainSubscriptions {
   }
 
   /** Selects the routes that give {@code newContent}, and renews their leases. */
-  void updateRoutes(Chain chain, int rank, Content newContent, boolean idle) {
+  void updateRoutes(Chain chain, int rank, Content newContent, ExchangeTiming timing) {
+    if (timing.isRecent(chain.getTip().header())) {
+      recoveryEndNanos =
+          Math.min(recoveryEndNanos, scheduler.getMonotonicNanos() + POLICY.leaseNanos());
+    }
     long height = chain.getHeight();
     if ((newContent == Content.BATCHES) != (content == Content.BATCHES)) {
       keepSenderAsBackup(height);
@@ -218,7 +223,13 @@ final class ChainSubscriptions {
       detectStall(chain);
       selectSender(chain, rank);
     }
-    sendSubscriptions(height, POLICY.getRenewalNanos() * (idle ? 2 : 1));
+    sendSubscriptions(height, POLICY.getRenewalNanos() * (timing.isIdle() ? 2 : 1));
+  }
+
+  /** Has the sender repeat everything above the tip, because its stream has large gaps. */
+  void restartStream() {
+    streamId++;
+    renewalNanos = Long.MIN_VALUE;
   }
 
   /** Ends the backup. A replica that is far behind could not use its batches. */
@@ -391,7 +402,7 @@ final class ChainSubscriptions {
                   peer,
                   Topic.EXCHANGE,
                   new ExchangeMessage.Subscribe(
-                          clusterId, peerContent, height, needsBacklog(peer), nowNanos)
+                          clusterId, peerContent, height, needsBacklog(peer), streamId, nowNanos)
                       .toBytes()));
     }
   }

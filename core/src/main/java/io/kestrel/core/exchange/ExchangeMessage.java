@@ -66,8 +66,15 @@ public sealed interface ExchangeMessage extends Encodable {
    *
    * @param resumes whether a new stream starts above {@code heldHeight}, or else with the next new
    *     batch
+   * @param streamId a higher value than before starts a new stream
    */
-  record Subscribe(int clusterId, Content content, long heldHeight, boolean resumes, long timestamp)
+  record Subscribe(
+      int clusterId,
+      Content content,
+      long heldHeight,
+      boolean resumes,
+      long streamId,
+      long timestamp)
       implements ExchangeMessage {
     @Override
     public void encode(ByteWriter writer) {
@@ -78,6 +85,7 @@ public sealed interface ExchangeMessage extends Encodable {
           .writeEnum(content)
           .writeLong(heldHeight)
           .writeBoolean(resumes)
+          .writeLong(streamId)
           .writeLong(timestamp);
     }
   }
@@ -199,6 +207,7 @@ public sealed interface ExchangeMessage extends Encodable {
               reader.readEnum(Content.values()),
               reader.readNonNegativeLong("heldHeight"),
               reader.readBoolean(),
+              reader.readLong(),
               reader.readLong());
       case ECHO -> new Echo(reader.readLong());
       case FETCH ->

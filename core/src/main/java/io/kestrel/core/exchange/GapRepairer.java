@@ -105,14 +105,14 @@ final class GapRepairer {
 
   /** Notes a batch from {@code sender}, before it is verified. */
   void recordDelivery(PublicKey sender, long height) {
-    if (fetch != null && fetch.source.equals(sender) && height > fetch.deliveredHeight) {
+    if (fetch != null && fetch.source.equals(sender)) {
       if (height == fetch.startHeight + 1 && height > verifier.getReceivedHeight()) {
         subscriptions.recordRepair(sender);
       }
-      fetch.deliveredHeight = height;
-      if (!directory.isLocalPeer(sender)) {
+      if (height > fetch.deliveredHeight && !directory.isLocalPeer(sender)) {
         fetch.deliveredNanos = scheduler.getMonotonicNanos();
       }
+      fetch.deliveredHeight = Math.max(fetch.deliveredHeight, height);
     }
   }
 
@@ -234,8 +234,10 @@ final class GapRepairer {
       graceNanos =
           policy.getRemoteJitterNanos()
               + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos());
-      // If later batches arrive, the route works, and the transport is repeating a lost packet.
-      graceNanos += verifier.countMissingBatches() > 0 ? roundTrip.getTimeoutNanos() : 0;
+      if (verifier.countMissingBatches() > 0 && roundTrips.wasRecentlyCongested()) {
+        // Such a link has no parity, so the transport is probably repeating a lost packet.
+        graceNanos += roundTrip.getTimeoutNanos();
+      }
       requiresStall = false;
     } else if (rank > 0 && rank <= roles.getWatcherCount() && !subscriptions.isRouteOverloaded()) {
       // A liar may close the gap more slowly than the chain grows.
@@ -313,6 +315,11 @@ final class GapRepairer {
     boolean succeeded = answered && chain.getHeight() > finished.startHeight;
     if (!directory.isLocalPeer(finished.source)) {
       lastFetchFailed = !succeeded;
+      if (succeeded
+          && claims.getClaimedHeight(finished.source)
+              > chain.getHeight() + MAX_URGENT_BATCH_COUNT) {
+        subscriptions.restartStream();
+      }
     }
     if (succeeded) {
       claims.recordSuccess(finished.source, hasGrownByFullAnswer(chain, finished));

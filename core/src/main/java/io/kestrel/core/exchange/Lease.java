@@ -9,8 +9,8 @@ import io.kestrel.core.runtime.TimingPolicy;
  * which stays within a window above the height that the subscriber last reported. A thin link
  * therefore delays the stream, and leaves no gap in it.
  *
- * <p>The window is what the chain grew by, or twice what the subscriber received, in half a lease.
- * That bounds what still crosses the link after a subscription has ended.
+ * <p>The window is what the chain grew by, or 1.5 times what the subscriber received, in half a
+ * lease. That bounds what still crosses the link after a subscription has ended.
  */
 final class Lease {
   static final int MIN_WINDOW_BATCH_COUNT = 16;
@@ -25,6 +25,7 @@ final class Lease {
   private long endNanos;
   private long heldHeight;
   private long sentHeight;
+  private long streamId;
   private long windowBatchCount;
   private long periodEndNanos = Long.MIN_VALUE;
   private long periodStartHeight;
@@ -41,11 +42,14 @@ final class Lease {
 
   void renew(ExchangeMessage.Subscribe subscribe, Chain chain, long nowNanos) {
     heldHeight = Math.min(subscribe.heldHeight(), chain.getHeight());
-    if (content != Content.BATCHES) {
-      sentHeight = subscribe.resumes() && nowNanos >= pushEndNanos ? 0 : chain.getHeight();
+    if (content != Content.BATCHES || subscribe.streamId() > streamId) {
+      // A standby that gets batches has missed none.
+      sentHeight = subscribe.resumes() && nowNanos >= pushEndNanos ? heldHeight : chain.getHeight();
+      streamId = subscribe.streamId();
       periodStartHeight = heldHeight;
       previousPeriodBatchCount = 0;
     }
+
     if (nowNanos >= periodEndNanos) {
       periodEndNanos = nowNanos + WINDOW_NANOS;
       previousPeriodBatchCount = heldHeight - periodStartHeight;
@@ -54,7 +58,7 @@ final class Lease {
     long receivedCount = Math.max(previousPeriodBatchCount, heldHeight - periodStartHeight);
     windowBatchCount =
         Math.clamp(
-            Math.max(2 * receivedCount, countRecentBatches(chain, nowNanos)),
+            Math.max(3 * receivedCount / 2, countRecentBatches(chain, nowNanos)),
             MIN_WINDOW_BATCH_COUNT,
             MAX_WINDOW_BATCH_COUNT);
     // A chain can speed up fiftyfold between two renewals, so a current stream has no limit.

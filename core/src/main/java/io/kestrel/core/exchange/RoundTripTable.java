@@ -103,6 +103,17 @@ final class RoundTripTable {
     return !neighbors.isEmpty() && neighbors.stream().allMatch(this::hasQueue);
   }
 
+  /** Returns whether any path had a queue in the last minutes. */
+  boolean wasRecentlyCongested() {
+    return entriesByPeer.values().stream()
+        .anyMatch(
+            entry ->
+                entry.congestedUntilNanos
+                    > Math.max(
+                        entry.settledNanos + POLICY.getRenewalNanos(),
+                        scheduler.getMonotonicNanos() - 4 * POLICY.penaltyNanos()));
+  }
+
   void removeExpiredEntries() {
     entriesByPeer.values().removeIf(entry -> entry.expiryNanos < scheduler.getMonotonicNanos());
   }

@@ -27,16 +27,16 @@ final class CongestionController {
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long LONG_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MIN_PARITY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
-  private static final long MAX_PARITY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(128);
+  private static final long MIN_PARITY_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long MAX_PARITY_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(960);
   private static final double HEAVY_LOSS_RATE = 0.1;
   private static final int HEAVY_LOSS_BURST_COUNT = 6;
 
   /** A delay that this many decreases in a row do not shorten is a longer route, not a queue. */
   private static final int MAX_INEFFECTIVE_DECREASE_COUNT = 3;
 
-  /** A link that fits the data but not its parity is tested less and less often. */
-  private final Backoff parityBackoff = new Backoff(MIN_PARITY_PAUSE_NANOS, MAX_PARITY_PAUSE_NANOS);
+  /** A link that fits the data but not all its parity is tested less and less often. */
+  private final Backoff parityBackoff = new Backoff(MIN_PARITY_LIMIT_NANOS, MAX_PARITY_LIMIT_NANOS);
 
   private double windowBytes = INITIAL_WINDOW_BYTES;
   private double plateauBytes;
@@ -81,6 +81,11 @@ final class CongestionController {
     return linkFull;
   }
 
+  /** Returns whether the link was recently full, so that parity must stay a small share. */
+  boolean limitsParity(long nowNanos) {
+    return !parityBackoff.isRetryDue(nowNanos);
+  }
+
   /** Returns the time that {@code sizeBytes} take at the pacing rate. */
   long computePacingNanos(int sizeBytes, long roundTripNanos) {
     return (long)
@@ -121,15 +126,13 @@ final class CongestionController {
             || (hasQueue && round.lostCount > 0 && (windowLimited || exceedsRandomLoss()))
             || queueNanos > LONG_QUEUE_NANOS;
 
-    if (congested && !linkFull) {
-      if (parityBackoff.isRetryDue(nowNanos - MAX_PARITY_PAUSE_NANOS)) {
+    if (congested && parityBackoff.isRetryDue(nowNanos)) {
+      if (parityBackoff.isRetryDue(nowNanos - MAX_PARITY_LIMIT_NANOS)) {
         parityBackoff.reset();
       }
       parityBackoff.recordFailure(nowNanos);
     }
-    linkFull =
-        congested
-            || (linkFull && (hasQueue || windowLimited || !parityBackoff.isRetryDue(nowNanos)));
+    linkFull = congested || (linkFull && (hasQueue || windowLimited));
     if (congested) {
       decreaseWindow(nowNanos);
       return;

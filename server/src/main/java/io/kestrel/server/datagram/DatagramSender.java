@@ -126,7 +126,7 @@ public final class DatagramSender {
   }
 
   private void flushQueue() {
-    while ((dueParityCount > 0 || queue.hasLostSymbol() || queue.hasNewSymbol())
+    while ((isParityDue() || queue.hasLostSymbol() || queue.hasNewSymbol())
         && path.admitsPacket()) {
       long nowNanos = scheduler.getMonotonicNanos();
       long delayNanos = path.getPacingDelayNanos(nowNanos);
@@ -143,6 +143,11 @@ public final class DatagramSender {
         sendParity(nowNanos);
       }
     }
+  }
+
+  /** Each message gets a whole parity symbol, unless the link is short of capacity. */
+  private boolean isParityDue() {
+    return dueParityCount >= 1 || (dueParityCount > 0 && !path.limitsParity(lastSendNanos));
   }
 
   private void sendSource(Packet.Source source) {
@@ -177,7 +182,8 @@ public final class DatagramSender {
     long nowNanos = scheduler.getMonotonicNanos();
     if (nowNanos < trailingParityNanos) {
       scheduleTrailingParity(nowNanos);
-    } else if (encoder.needsParity(path.getParityPolicy().getDepth())) {
+    } else if (!path.limitsParity(nowNanos)
+        && encoder.needsParity(path.getParityPolicy().getDepth())) {
       dueParityCount = 1;
       flushQueue();
     }

@@ -15,7 +15,7 @@ final class PathState {
 
   private final ArrayDeque<SentPacket> flight = new ArrayDeque<>();
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
-  private final ParityPolicy parityPolicy = new ParityPolicy();
+  private ParityPolicy parityPolicy = new ParityPolicy();
   private final CongestionController congestion;
   private Packet.@Nullable Feedback previousFeedback;
   private long nextNumber;
@@ -37,6 +37,10 @@ final class PathState {
 
   boolean isLinkFull() {
     return congestion.isLinkFull();
+  }
+
+  boolean limitsParity(long nowNanos) {
+    return congestion.limitsParity(nowNanos);
   }
 
   boolean hasPacketsInFlight() {
@@ -90,7 +94,10 @@ final class PathState {
       long burstCount =
           Math.clamp(feedback.gapCount() - previousFeedback.gapCount(), -packetCount, packetCount);
       congestion.recordFeedback(nowNanos, sampleNanos, packetCount, lostCount, burstCount);
-      if (!congestion.isLinkFull()) {
+      if (congestion.isLinkFull()) {
+        // More parity would answer the losses of a full queue with more losses.
+        parityPolicy = new ParityPolicy();
+      } else {
         parityPolicy.recordPackets(packetCount, lostCount, burstCount);
       }
     }

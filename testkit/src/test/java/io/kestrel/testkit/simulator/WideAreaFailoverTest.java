@@ -20,8 +20,11 @@ class WideAreaFailoverTest {
   private static final int SEED_COUNT = Integer.getInteger("wideArea.seeds", 1);
   private static final Duration PHASE = Duration.ofSeconds(2);
 
-  /** The change of leader itself, and the repair of a lost packet; far below any round trip. */
-  private static final long MAX_PLANNED_COST_MILLIS = 50;
+  /** The change of leader itself, and the repair of a lost packet. */
+  private static final long MAX_REPLACEMENT_COST_MILLIS = 25;
+
+  /** The clients of a stopped replica also move to another one. */
+  private static final long MAX_STOP_COST_MILLIS = 100;
 
   static Stream<Arguments> listSeedsAndClusters() {
     return LongStream.rangeClosed(1, SEED_COUNT)
@@ -35,7 +38,7 @@ class WideAreaFailoverTest {
     assertCost(
         "replace",
         seed,
-        MAX_PLANNED_COST_MILLIS,
+        MAX_REPLACEMENT_COST_MILLIS,
         scenario -> {
           SimulatedReplica leader = scenario.simulation.findLeader(clusterId);
           scenario.simulation.getOperator().replaceMember(leader);
@@ -49,7 +52,7 @@ class WideAreaFailoverTest {
     assertCost(
         "stop",
         seed,
-        MAX_PLANNED_COST_MILLIS,
+        MAX_STOP_COST_MILLIS,
         scenario -> scenario.stopGracefully(scenario.simulation.findLeader(clusterId)));
   }
 
