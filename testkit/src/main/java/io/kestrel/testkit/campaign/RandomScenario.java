@@ -2,6 +2,7 @@ package io.kestrel.testkit.campaign;
 
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.testkit.simulator.Simulation;
+import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.SplittableRandom;
@@ -29,6 +30,16 @@ public final class RandomScenario implements Scenario {
                 .drawSettings(seed, REGION_COUNTS, VOTER_COUNTS)
                 .withSnapshotInterval(
                     new SnapshotInterval(20L << random.nextInt(5), 1_000L << random.nextInt(4))));
+    // A third of the seeds have ideal links, a third lose packets, and a third also block UDP.
+    int variant = Math.floorMod(seed, 3);
+    if (variant > 0) {
+      RandomGenerator linkRandom = new SplittableRandom(seed);
+      simulation
+          .getLinks()
+          .setPacketConditions(
+              new PacketConditions(
+                  linkRandom.nextDouble(0.02), linkRandom.nextInt(1, 5), 0, variant == 2));
+    }
   }
 
   @Override
