@@ -47,6 +47,9 @@ final class BatchPublisher implements ChainListener {
   private final Scheduler scheduler;
   private final Workers workers;
 
+  /** The end of each remote subscriber's lease, also for a chain that has been retired. */
+  private final Map<PublicKey, Long> statusLeases = new LinkedHashMap<>();
+
   private final Map<Integer, Map<PublicKey, Lease>> leasesByClusterId = new TreeMap<>();
   private final Map<PublicKey, Integer> fetchCountByPeer = new HashMap<>();
 
@@ -95,6 +98,7 @@ final class BatchPublisher implements ChainListener {
 
   void onSubscribe(PublicKey peer, ExchangeMessage.Subscribe subscribe) {
     if (!directory.isLocalPeer(peer)) {
+      statusLeases.put(peer, scheduler.getMonotonicNanos() + timing.getPolicy().leaseNanos());
       network.send(peer, Topic.EXCHANGE, new ExchangeMessage.Echo(subscribe.timestamp()).toBytes());
     }
     if (chains.findChain(subscribe.clusterId()) != null) {
@@ -118,7 +122,7 @@ final class BatchPublisher implements ChainListener {
   /** Sends the status to the local peers and to the subscribers. */
   void broadcastStatus() {
     sendStatus(directory.getLocalPeers());
-    sendStatus(listRemoteSubscribers());
+    sendStatus(statusLeases.keySet());
   }
 
   void onFetch(PublicKey peer, ExchangeMessage.Fetch fetch) {
@@ -229,14 +233,6 @@ final class BatchPublisher implements ChainListener {
     return leasesByClusterId.computeIfAbsent(clusterId, _ -> new LinkedHashMap<>());
   }
 
-  private List<PublicKey> listRemoteSubscribers() {
-    return leasesByClusterId.values().stream()
-        .flatMap(leases -> leases.keySet().stream())
-        .filter(peer -> !directory.isLocalPeer(peer))
-        .distinct()
-        .toList();
-  }
-
   /** Ends the expired leases, and sends the statuses that are due. */
   void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
@@ -244,12 +240,13 @@ final class BatchPublisher implements ChainListener {
     for (Map<PublicKey, Lease> leases : leasesByClusterId.values()) {
       leases.values().removeIf(lease -> lease.hasEnded(nowNanos));
     }
+    statusLeases.values().removeIf(endNanos -> endNanos < nowNanos);
     tickCount++;
     if (isStatusDue(LOCAL_STATUS_INTERVAL_NANOS)) {
       sendStatus(directory.getLocalPeers());
     }
     if (isStatusDue(timing.scalePeriod(Scheduler.TICK_NANOS))) {
-      sendStatus(listRemoteSubscribers());
+      sendStatus(statusLeases.keySet());
     }
   }
 

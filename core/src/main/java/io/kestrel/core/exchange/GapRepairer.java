@@ -234,8 +234,8 @@ final class GapRepairer {
       graceNanos =
           policy.getRemoteJitterNanos()
               + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos());
-      if (verifier.countMissingBatches() > 0 && roundTrips.wasRecentlyCongested()) {
-        // Such a link has no parity, so the transport is probably repeating a lost packet.
+      if (roundTrips.wasRecentlyCongested(clusterId)) {
+        // Such a link has little parity, so the transport is probably repeating a lost packet.
         graceNanos += roundTrip.getTimeoutNanos();
       }
       requiresStall = false;

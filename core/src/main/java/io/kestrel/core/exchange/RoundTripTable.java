@@ -6,6 +6,7 @@ import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class RoundTripTable {
   private final PeerDirectory directory;
   private final Scheduler scheduler;
   private final Map<PublicKey, Entry> entriesByPeer = new LinkedHashMap<>();
+  private final Map<Integer, Long> congestionNanosByClusterId = new HashMap<>();
 
   private static final class Entry {
     final RoundTripEstimator estimator = new RoundTripEstimator();
@@ -66,6 +68,9 @@ final class RoundTripTable {
     // A short delay may be a pause of either process.
     entry.delayedSinceNanos = Math.min(entry.delayedSinceNanos, nowNanos);
     if (nowNanos - entry.delayedSinceNanos >= POLICY.getRenewalNanos() / 2) {
+      if (nowNanos >= entry.settledNanos) {
+        congestionNanosByClusterId.put(peer.clusterId(), nowNanos);
+      }
       // The slow start of a new connection delays echoes too, and ends soon.
       entry.congestedUntilNanos =
           nowNanos
@@ -103,15 +108,10 @@ final class RoundTripTable {
     return !neighbors.isEmpty() && neighbors.stream().allMatch(this::hasQueue);
   }
 
-  /** Returns whether any path had a queue in the last minutes. */
-  boolean wasRecentlyCongested() {
-    return entriesByPeer.values().stream()
-        .anyMatch(
-            entry ->
-                entry.congestedUntilNanos
-                    > Math.max(
-                        entry.settledNanos + POLICY.getRenewalNanos(),
-                        scheduler.getMonotonicNanos() - 4 * POLICY.penaltyNanos()));
+  /** Returns whether a path from {@code clusterId} had a queue in the last minutes. */
+  boolean wasRecentlyCongested(int clusterId) {
+    return congestionNanosByClusterId.getOrDefault(clusterId, Long.MIN_VALUE)
+        > scheduler.getMonotonicNanos() - 4 * POLICY.penaltyNanos();
   }
 
   void removeExpiredEntries() {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connections between simulated replicas. Like the real transport, it dials lazily by address,
- * keeps each connection's order, sends live messages between regions as datagrams, and reports a
- * peer whose process has ended.
+ * keeps each connection's order, sends live messages as datagrams on links with packet conditions,
+ * and reports a peer whose process has ended.
  */
 final class SimulatedNetwork {
   /** TCP and TLS 1.3. */
@@ -103,7 +103,9 @@ final class SimulatedNetwork {
           continue;
         }
         Channel channel = channels.get(receiver);
-        if (mode == DeliveryMode.ORDERED || channel == null) {
+        if (mode == DeliveryMode.ORDERED
+            || channel == null
+            || !links.hasPacketConditions(host, receiver.host)) {
           sendOnConnection(receiver, topic, message);
         } else {
           getDatagramSession(receiver, channel).send(topic, message, mode);
