@@ -10,8 +10,11 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RecordingDiagnostics implements Diagnostics {
   private final Map<String, String> details = new ConcurrentHashMap<>();
 
+  private final Map<String, Integer> counts = new ConcurrentHashMap<>();
+
   @Override
   public void countEvent(String name) {
+    counts.merge(name, 1, Integer::sum);
     details.putIfAbsent(name, "");
   }
 
@@ -23,6 +26,10 @@ public final class RecordingDiagnostics implements Diagnostics {
   @Override
   public void recordRejection(String name, String detailFormat, Object... arguments) {
     recordEvent(name, detailFormat, arguments);
+  }
+
+  public int getCount(String name) {
+    return counts.getOrDefault(name, 0);
   }
 
   public boolean hasEvent(String name) {

@@ -53,6 +53,10 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
     @Nullable DtlsSession outbound;
     @Nullable DtlsSession inbound;
     int idleTicks;
+
+    /** Until when a handshake that has been answered, or the first probe after it, may complete. */
+    long handshakeDeadlineNanos = Long.MIN_VALUE;
+
     long lastSendTick = Long.MIN_VALUE;
   }
 
@@ -133,7 +137,12 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
   void onFlight(PublicKey peer, String address, HandshakeFlight flight) {
     thread.execute(
         () -> {
-          if (bound && getPeerState(peer, address).flightBudget.tryAcquire()) {
+          PeerState state = getPeerState(peer, address);
+          if (bound && state.flightBudget.tryAcquire()) {
+            if (!flight.fromClient()) {
+              state.handshakeDeadlineNanos =
+                  thread.getMonotonicNanos() + MIN_HANDSHAKE_INTERVAL_NANOS;
+            }
             handshaker.onFlight(peer, flight);
           }
         });
@@ -174,9 +183,11 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
     if (state.sender != null
         && state.sender.isPathConfirmed()
         && state.outbound != null
-        && !state.outbound.needsNewKey()) {
+        && state.outbound.getRecordCount() < limits.maxRecordsPerKey()) {
       state.handshakeBackoff.reset();
-    } else if (bound && state.handshakeBackoff.isRetryDue(nowNanos)) {
+    } else if (bound
+        && nowNanos >= state.handshakeDeadlineNanos
+        && state.handshakeBackoff.isRetryDue(nowNanos)) {
       state.handshakeBackoff.recordFailure(nowNanos);
       handshaker.startHandshake(peer);
     }
@@ -195,6 +206,7 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
       if (state.sender != null) {
         state.sender.abandonPath();
       }
+      diagnostics.countEvent("datagram_session_started");
       state.outbound = session;
       state.sender =
           new DatagramSender(

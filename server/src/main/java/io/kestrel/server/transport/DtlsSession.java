@@ -25,9 +25,6 @@ final class DtlsSession {
   /** Application data, DTLS 1.2, epoch 1. The engine would buffer other records unauthenticated. */
   private static final byte[] RECORD_PREFIX = {23, (byte) 0xfe, (byte) 0xfd, 0, 1};
 
-  /** Half of what one AES-GCM key may encrypt in records of this size (RFC 8446, 5.5). */
-  private static final long MAX_RECORD_COUNT = 1L << 27;
-
   /** The engine demands room for a record of 16 KiB, whatever it writes. */
   private static final int BUFFER_BYTES = 18 << 10;
 
@@ -51,8 +48,8 @@ final class DtlsSession {
     return engine.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
   }
 
-  boolean needsNewKey() {
-    return recordCount >= MAX_RECORD_COUNT;
+  long getRecordCount() {
+    return recordCount;
   }
 
   /** Consumes the peer's {@code flight} of handshake records, and returns the records to answer. */

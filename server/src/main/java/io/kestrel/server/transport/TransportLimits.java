@@ -12,6 +12,7 @@ import io.kestrel.core.runtime.Network;
  * @param maxQueuedBytes the size of one peer's send queue; further messages are dropped
  * @param maxUnknownPeerCount how many peers without a known address may be connected
  * @param maxUnknownPeerMessageBytes the largest message that such a peer may send
+ * @param maxRecordsPerKey after how many datagrams a session is replaced
  */
 record TransportLimits(
     long tickMillis,
@@ -20,7 +21,11 @@ record TransportLimits(
     int idleTimeoutTicks,
     int maxQueuedBytes,
     int maxUnknownPeerCount,
-    int maxUnknownPeerMessageBytes) {
+    int maxUnknownPeerMessageBytes,
+    long maxRecordsPerKey) {
+  /** Half of what one AES-GCM key may encrypt in records of a datagram's size (RFC 8446, 5.5). */
+  private static final long MAX_RECORDS_PER_KEY = 1L << 27;
+
   static final TransportLimits DEFAULT =
       new TransportLimits(
           500,
@@ -30,4 +35,23 @@ record TransportLimits(
           4 * Network.MAX_MESSAGE_BYTES,
           16,
           Network.MAX_UNKNOWN_PEER_MESSAGE_BYTES);
+
+  TransportLimits(
+      long tickMillis,
+      int keepaliveTicks,
+      int readTimeoutTicks,
+      int idleTimeoutTicks,
+      int maxQueuedBytes,
+      int maxUnknownPeerCount,
+      int maxUnknownPeerMessageBytes) {
+    this(
+        tickMillis,
+        keepaliveTicks,
+        readTimeoutTicks,
+        idleTimeoutTicks,
+        maxQueuedBytes,
+        maxUnknownPeerCount,
+        maxUnknownPeerMessageBytes,
+        MAX_RECORDS_PER_KEY);
+  }
 }

@@ -13,12 +13,16 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
@@ -30,9 +34,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two transports on loopback sockets. The sender's datagrams pass through a relay. */
 class DatagramTransportTest {
   private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
+  private static final int MAX_RECORDS_PER_KEY = 1_000;
   private static final int IDLE_TIMEOUT_TICKS = 300;
   private static final TransportLimits LIMITS =
-      new TransportLimits(10, 2, Integer.MAX_VALUE, IDLE_TIMEOUT_TICKS, 8 << 20, 2, 1024);
+      new TransportLimits(
+          10, 2, Integer.MAX_VALUE, IDLE_TIMEOUT_TICKS, 8 << 20, 2, 1024, MAX_RECORDS_PER_KEY);
 
   private final Random random = new Random(1);
   private TestPeer sender;
@@ -199,6 +205,26 @@ class DatagramTransportTest {
 
     assertThat(sender.disconnected).isEmpty();
     assertThat(receiver.disconnected).isEmpty();
+  }
+
+  @Test
+  void replacesASessionOnceWhenItsKeyIsUsedUp() {
+    waitUntil(
+        () -> {
+          sender.send(receiver, Topic.EXCHANGE);
+          return sender.diagnostics.getCount("datagram_session_started") >= 3;
+        });
+
+    Map<Long, Long> countsBySessionId =
+        relay.observed.stream()
+            .collect(
+                Collectors.groupingBy(
+                    datagram -> ByteBuffer.wrap(datagram).getLong(),
+                    LinkedHashMap::new,
+                    Collectors.counting()));
+    assertThat(countsBySessionId.values().stream().limit(2))
+        .hasSize(2)
+        .allMatch(count -> count > MAX_RECORDS_PER_KEY / 2);
   }
 
   @Test
