@@ -1,8 +1,8 @@
 package io.kestrel.testkit.runner;
 
+import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.emulation.PacketRouter;
 import io.kestrel.testkit.network.Directories;
-import io.kestrel.testkit.network.RunFailure;
 import io.kestrel.testkit.report.Report;
 import io.kestrel.testkit.workload.PacketConditions;
 import io.kestrel.testkit.workload.RoundTrips;

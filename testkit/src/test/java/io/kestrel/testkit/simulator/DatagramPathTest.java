@@ -64,19 +64,6 @@ class DatagramPathTest {
     runFor(1_000);
 
     double copyCount = (double) getOfferedBytes() / receivedSizes.size() / MESSAGE_BYTES;
-    System.out.println(
-        "## "
-            + lossRate
-            + " "
-            + burstLength
-            + " p99="
-            + getPercentileMillis(0.99)
-            + " p999="
-            + getPercentileMillis(0.999)
-            + " max="
-            + getPercentileMillis(1)
-            + " copies="
-            + copyCount);
     assertThat(sentNanosByMessage).isEmpty();
     assertThat(fallbackCount).isZero();
     assertThat(getPercentileMillis(0.99)).isLessThanOrEqualTo(maxP99Millis);
@@ -139,11 +126,6 @@ class DatagramPathTest {
     sendStream(20, MESSAGE_BYTES);
 
     double capacityBytes = 20 * 6e6 / 8;
-    System.out.println(
-        "## full offered="
-            + (getOfferedBytes() - startBytes) / capacityBytes
-            + " goodput="
-            + addedMillis.size() * MESSAGE_BYTES / capacityBytes);
     assertThat((getOfferedBytes() - startBytes) / capacityBytes).isLessThan(1.03);
     assertThat(addedMillis.size() / capacityBytes * MESSAGE_BYTES).isGreaterThan(0.85);
     links.setPacketConditions(PacketConditions.REFERENCE);
@@ -162,7 +144,6 @@ class DatagramPathTest {
     sendStream(60, MESSAGE_BYTES);
 
     double tcpShare = tcpMessageCount.doubleValue() / (tcpMessageCount.get() + addedMillis.size());
-    System.out.println("## tcpShare=" + tcpShare);
     assertThat(tcpShare).isBetween(0.25, 0.75);
   }
 
@@ -185,13 +166,6 @@ class DatagramPathTest {
 
   private void assertDelayIsNormalAfter(int seconds, int messageBytes) {
     sendStream(seconds, messageBytes);
-    System.out.println(
-        "## transient max="
-            + getPercentileMillis(1)
-            + " after "
-            + seconds
-            + " drops "
-            + log.getCount("peer_send_queue_full"));
     addedMillis.clear();
     sendStream(2, messageBytes);
     assertThat(addedMillis).hasSizeGreaterThan(120);

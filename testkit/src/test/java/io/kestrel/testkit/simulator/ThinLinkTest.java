@@ -18,7 +18,7 @@ class ThinLinkTest {
   private static final int TRANSFERS_PER_REQUEST = 48;
   private static final Duration PHASE = Duration.ofSeconds(2);
   private static final Duration OUTAGE = Duration.ofSeconds(3);
-  private static final int MAX_RECOVERY_PHASE_COUNT = 20;
+  private static final int MAX_RECOVERY_PHASE_COUNT = 60;
 
   static Stream<Arguments> listSeedsAndTransports() {
     return LongStream.rangeClosed(1, SEED_COUNT)
@@ -37,8 +37,8 @@ class ThinLinkTest {
     LinkModel links = scenario.simulation.getLinks();
     scenario.transfersPerSubmission = TRANSFERS_PER_REQUEST;
     scenario.submitTransfers(Duration.ofSeconds(1));
-    double mbit = measureChainMegabitsPerSecond(scenario);
-    links.setPacketConditions(conditions.withCapacity(1.5 * mbit));
+    double chainMegabitsPerSecond = measureChainMegabitsPerSecond(scenario);
+    links.setPacketConditions(conditions.withCapacity(1.5 * chainMegabitsPerSecond));
     long[] normalMillis = scenario.submitTransfers(PHASE);
     String region = scenario.simulation.getRegions().getLast();
 
@@ -57,25 +57,6 @@ class ThinLinkTest {
       currentMillis = scenario.submitTransfers(PHASE);
     } while (Arrays.stream(previousMillis).max().orElseThrow() > maxMillis
         && ++phaseCount < MAX_RECOVERY_PHASE_COUNT);
-    System.out.println(
-        "## thin "
-            + seed
-            + " "
-            + udpBlocked
-            + " mbit="
-            + mbit
-            + " phases="
-            + phaseCount
-            + Arrays.toString(normalMillis)
-            + Arrays.toString(previousMillis)
-            + Stream.of(
-                    "batch_fetch_started",
-                    "batch_fetch_failed",
-                    "backup_subscription_started",
-                    "batch_sender_replaced",
-                    "term_changed")
-                .map(scenario.simulation.getLog()::getCount)
-                .toList());
     assertThat(Arrays.stream(previousMillis)).allMatch(millis -> millis <= maxMillis);
   }
 

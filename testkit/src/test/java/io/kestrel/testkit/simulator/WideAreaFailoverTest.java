@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,7 +35,6 @@ class WideAreaFailoverTest {
   @MethodSource("listSeedsAndClusters")
   void replacingALeaderCostsNoRoundTrip(long seed, int clusterId) {
     assertCost(
-        "replace",
         seed,
         MAX_REPLACEMENT_COST_MILLIS,
         scenario -> {
@@ -50,7 +48,6 @@ class WideAreaFailoverTest {
   @MethodSource("listSeedsAndClusters")
   void stoppingALeaderCostsNoRoundTrip(long seed, int clusterId) {
     assertCost(
-        "stop",
         seed,
         MAX_STOP_COST_MILLIS,
         scenario -> scenario.stopGracefully(scenario.simulation.findLeader(clusterId)));
@@ -61,7 +58,6 @@ class WideAreaFailoverTest {
   @MethodSource("listSeedsAndClusters")
   void silentRelayOrSenderCostsOneRoundTrip(long seed, int clusterId) {
     assertCost(
-        "silent",
         seed,
         160 + 70,
         scenario -> {
@@ -81,8 +77,7 @@ class WideAreaFailoverTest {
         });
   }
 
-  private static void assertCost(
-      String name, long seed, long maxCostMillis, Consumer<ExchangeScenario> event) {
+  private static void assertCost(long seed, long maxCostMillis, Consumer<ExchangeScenario> event) {
     ExchangeScenario scenario =
         new ExchangeScenario(SimulationSettings.create(seed, 4, 4, 4), PacketConditions.REFERENCE);
     long[] normalMillis = scenario.measureMaxLatencies(PHASE);
@@ -92,15 +87,6 @@ class WideAreaFailoverTest {
         .getEvents()
         .schedule(Duration.ofMillis(700 + 37 * seed % 500).toNanos(), () -> event.accept(scenario));
     long[] actualMillis = scenario.measureMaxLatencies(Duration.ofSeconds(8));
-    System.out.println(
-        "## "
-            + name
-            + Arrays.toString(normalMillis)
-            + Arrays.toString(actualMillis)
-            + " running "
-            + scenario.simulation.getReplicas().stream()
-                .filter(SimulatedReplica::isRunning)
-                .count());
 
     for (int clusterId = 0; clusterId < actualMillis.length; clusterId++) {
       assertThat(actualMillis[clusterId])
