@@ -39,7 +39,7 @@ class ThinLinkTest {
     scenario.submitTransfers(Duration.ofSeconds(1));
     double chainMegabitsPerSecond = measureChainMegabitsPerSecond(scenario);
     links.setPacketConditions(conditions.withCapacity(1.5 * chainMegabitsPerSecond));
-    long[] normalMillis = scenario.submitTransfers(PHASE);
+    scenario.submitTransfers(PHASE);
     String region = scenario.simulation.getRegions().getLast();
 
     var outage =

@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -51,6 +52,34 @@ class WideAreaFailoverTest {
         seed,
         MAX_STOP_COST_MILLIS,
         scenario -> scenario.stopGracefully(scenario.simulation.findLeader(clusterId)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeedsAndClusters")
+  void standbyBridgesAChangeOfLeaderWhoseRoutesEndAtOnce(long seed, int clusterId) {
+    assertCost(
+        seed,
+        MAX_REPLACEMENT_COST_MILLIS,
+        scenario -> {
+          SimulatedReplica leader = scenario.simulation.findLeader(clusterId);
+          PublicKey leaderKey = leader.getMember().identityKey();
+          leader
+              .getReplica()
+              .addChainListener(
+                  (chain, _, _) -> {
+                    if (chain.getClusterId() == clusterId
+                        && !chain.getTip().getExpectedLeader().equals(leaderKey)) {
+                      scenario.rules.put(
+                          leader,
+                          message ->
+                              ExchangeScenario.hasBatchContent(message)
+                                      && !ExchangeScenario.isSpread(message)
+                                  ? null
+                                  : message);
+                    }
+                  });
+          leader.getReplica().handOverLeadership();
+        });
   }
 
   /** The chain of Singapore, whose round trip to the coordinator is 160 ms. */
