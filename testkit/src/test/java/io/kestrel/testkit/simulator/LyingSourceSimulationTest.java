@@ -114,7 +114,9 @@ class LyingSourceSimulationTest extends MembershipScenario {
     // The backfill outlasts a timeout, so a source that is silent at first is asked again.
     interceptor.setRule(SyncInterceptor.createCappedLink(CAPPED_BYTES_PER_SECOND));
 
-    assertThat(waitUntilVoting(addMember(FRANKFURT))).isLessThan(TIME_TO_VOTE);
+    SimulatedReplica joiner = addMember(FRANKFURT);
+    assertThat(waitUntilVoting(joiner)).isLessThan(TIME_TO_VOTE);
+    waitUntilComplete(joiner);
 
     simulation.finish(TIMEOUT);
     assertThat(lieCount.get()).isPositive();
