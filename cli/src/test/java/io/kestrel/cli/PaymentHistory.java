@@ -23,7 +23,8 @@ import java.util.stream.LongStream;
 /**
  * Transfers of 0.01 EUR for a {@link BankNetwork} of four banks, dated evenly over the two days
  * that end with {@code lastDate}. One account of bank 1 pays them all: one in 100,000 to bank 4,
- * one in 100 to bank 3, and the others to the 50 accounts of bank 2 in turn.
+ * one in 100 to bank 3, and the others to bank 2, whose account 200 gets half and account 207 one
+ * in 50.
  */
 public record PaymentHistory(long transferCount, LocalDate lastDate) {
   public static final long PAYER_ACCOUNT = 101;
@@ -71,7 +72,10 @@ public record PaymentHistory(long transferCount, LocalDate lastDate) {
   }
 
   private static Transfer createTransfer(long index) {
-    long payee = index % 100_000 == 1 ? 400 : index % 100 == 0 ? 300 : 200 + index % 50;
+    long payee =
+        index % 100_000 == 1
+            ? 400
+            : index % 100 == 0 ? 300 : 200 + (index % 2 == 0 ? 0 : index % 50);
     return new Transfer(new UUID(0, index), PAYER_ACCOUNT, payee, 1, "EUR", new byte[0]);
   }
 }

@@ -6,6 +6,8 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.entry.TransferEntry;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A list of ledger entries in which each names the previous one, so a gap is detectable. */
 sealed interface EntryList {
@@ -26,6 +28,15 @@ sealed interface EntryList {
 
   /** The entries of an account. */
   record Account(long accountId) implements EntryList {
+    /** Drops the entries of other accounts, with which a replica joins two ranges. */
+    Stream<EntryReceipt> selectMembers(List<EntryReceipt> receipts) {
+      return receipts.stream()
+          .filter(
+              receipt ->
+                  receipt.getEntry() instanceof TransferEntry entry
+                      && entry.isInStatement(accountId));
+    }
+
     @Override
     public GetLinkedEntries.Builder createCall() {
       return GetLinkedEntries.newBuilder().setAccountId(accountId);

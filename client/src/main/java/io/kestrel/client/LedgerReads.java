@@ -193,7 +193,11 @@ final class LedgerReads {
 
   /** Does the same from {@code newestPosition}, which is below the size of {@code head}. */
   CompletableFuture<Verified<LinkedPage>> readLinkedPage(
-      CallContext callContext, Checkpoint head, EntryList list, long newestPosition, int maxCount) {
+      CallContext callContext,
+      Checkpoint head,
+      EntryList.Account list,
+      long newestPosition,
+      int maxCount) {
     GetLinkedEntries.Builder call =
         list.createCall()
             .setNewestPosition(newestPosition)
@@ -204,8 +208,10 @@ final class LedgerReads {
         head,
         ClientFrame.newBuilder().setGetLinkedEntries(call),
         entries -> {
-          List<EntryReceipt> newestFirst = new ArrayList<>(entries);
-          newestFirst.sort(Comparator.comparingLong(EntryReceipt::getPosition).reversed());
+          List<EntryReceipt> newestFirst =
+              list.selectMembers(entries)
+                  .sorted(Comparator.comparingLong(EntryReceipt::getPosition).reversed())
+                  .toList();
           return LinkedPage.verify(list, newestPosition, newestFirst);
         });
   }

@@ -56,9 +56,10 @@ final class StatementScan {
                 .setMaxCount(maxCount - entries.size()));
   }
 
-  private List<EntryReceipt> verifyPage(List<EntryReceipt> page) {
-    long previousPosition =
-        LinkedPage.verifyOldestFirst(new EntryList.Account(closing.accountId()), page);
+  private List<EntryReceipt> verifyPage(List<EntryReceipt> answer) {
+    EntryList.Account list = new EntryList.Account(closing.accountId());
+    List<EntryReceipt> page = list.selectMembers(answer).toList();
+    long previousPosition = LinkedPage.verifyOldestFirst(list, page);
     if (page.isEmpty()
         || page.size() > maxCount - entries.size()
         || previousPosition >= nextPosition

@@ -69,7 +69,7 @@ final class StatementWalk {
   }
 
   private CompletableFuture<Optional<Verified<AccountStatement>>> readPage(Checkpoint checkpoint) {
-    EntryList list = new EntryList.Account(accountId);
+    EntryList.Account list = new EntryList.Account(accountId);
     int pageSize = position >= endPosition ? 0 : maxCount - entries.size();
     return reads
         .readLinkedPage(callContext, checkpoint, list, position, pageSize)

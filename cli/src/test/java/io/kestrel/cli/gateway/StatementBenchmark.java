@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Times past balances, statements and feeds through the SDK, the gateway and the CLI, on four
  * replica processes with a {@link PaymentHistory}. Arguments: an empty directory, the number of
- * transfers, and the path of {@code bin/kestrel}.
+ * transfers, the path of {@code bin/kestrel}, and the accounts to read.
  */
 final class StatementBenchmark {
   private static final LocalDate DATE = LocalDate.of(2024, 2, 29);
@@ -53,7 +53,7 @@ final class StatementBenchmark {
     try (BankNetwork network =
         new BankNetwork(
             Path.of(arguments[0]), Collections.nCopies(4, BankNetwork.FIRST_REGION), history)) {
-      for (long accountId : new long[] {PaymentHistory.PAYER_ACCOUNT, 207, 300, 400}) {
+      for (long accountId : Stream.of(arguments).skip(3).map(Long::valueOf).toList()) {
         Path profileFile = network.getProfileFile((int) (accountId / 100));
         ClientProfile profile = ClientProfile.read(profileFile);
         try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
@@ -97,21 +97,22 @@ final class StatementBenchmark {
           "gateway day statement",
           () -> readPages("/v1/accounts/%d/statement?date=%s&".formatted(accountId, DATE), day));
       printRate("gateway feed", () -> readPages("/v1/feed?", day));
-      printLatency(
-          "CLI whole day statement",
-          () -> runCommand("account", "statement", accountId, "--date", DATE));
-      // The feed of bank 2 is as long as that of bank 1.
-      if (bank.getBankId() != 2) {
-        printLatency("CLI whole day feed", () -> runCommand("feed", "--from", day.firstPosition()));
-      }
+      printRate(
+          "CLI day statement", () -> runCommand("account", "statement", accountId, "--date", DATE));
+      printRate("CLI feed", () -> runCommand("feed", "--from", day.firstPosition()));
     }
   }
 
   private int readDay() {
-    DayStatement page = bank.getDayStatement(accountId, DATE, 0, 10_000).join().value();
+    DayStatement page =
+        bank.getDayStatement(accountId, DATE, 0, AccountStatement.MAX_ENTRY_COUNT).join().value();
     int entryCount = page.entries().size();
     while (page.hasLaterEntries() && entryCount < MAX_READ_ENTRY_COUNT) {
-      page = bank.getDayStatement(accountId, DATE, page.nextPosition(), 10_000).join().value();
+      page =
+          bank.getDayStatement(
+                  accountId, DATE, page.nextPosition(), AccountStatement.MAX_ENTRY_COUNT)
+              .join()
+              .value();
       entryCount += page.entries().size();
     }
     return entryCount;
@@ -148,18 +149,23 @@ final class StatementBenchmark {
     return reply.getJson();
   }
 
+  /** Returns the number of printed entries. */
   private int runCommand(Object... arguments) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(launcher));
     Stream.of(arguments).map(Object::toString).forEach(command::add);
     command.addAll(List.of("--json", "--profile", profileFile.toString()));
-    int exitCode =
-        new ProcessBuilder(command)
-            .inheritIO()
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start()
-            .waitFor();
-    assertThat(exitCode).isZero();
-    return exitCode;
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    int entryCount = 0;
+    String line;
+    while (entryCount < MAX_READ_ENTRY_COUNT && (line = process.inputReader().readLine()) != null) {
+      entryCount += line.split("transfer_id", -1).length - 1;
+    }
+    if (entryCount < MAX_READ_ENTRY_COUNT) {
+      assertThat(process.waitFor()).isZero();
+    }
+    process.destroyForcibly();
+    return entryCount;
   }
 
   private void printLatency(String name, Callable<?> read) throws Exception {

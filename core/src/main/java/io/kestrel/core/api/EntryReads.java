@@ -86,7 +86,8 @@ final class EntryReads {
     steps.replyWithPage(
         call,
         page -> {
-          EntryRuns runs = new EntryRuns(read.getMaxCount(), read.getMergeRanges());
+          EntryRuns runs =
+              new EntryRuns(store, permissions, read.getMaxCount(), read.getMergeRanges());
           long position = newestPosition;
           while (position >= minPosition && !runs.isFull()) {
             byte[] entry = ProofPage.readEntry(store, position);

@@ -27,7 +27,8 @@ record StatementScans(Ledger ledger, EntryStore store, BalanceIndex index, ReadS
     steps.replyWithPage(
         call,
         page -> {
-          EntryRuns runs = new EntryRuns(read.getMaxCount(), /* mergesRanges= */ true);
+          EntryRuns runs =
+              new EntryRuns(store, permissions, read.getMaxCount(), /* mergesRanges= */ true);
           collectEntries(account, start, Math.min(end, page.getLedgerSize()), runs);
           runs.addToPage(page, call.getFrame().getCallId());
         });

@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.GetTopologyProof;
 import io.kestrel.protocol.api.ProvenEntries;
+import io.kestrel.protocol.api.ScanStatement;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
@@ -27,9 +28,11 @@ import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FeedScan;
 import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -111,6 +114,32 @@ final class ApiReadTest extends ApiScenario {
     assertThat(payee.verifyEntries(empty)).isEmpty();
     assertThat(payee.getErrorCode(Calls.scanFeed(REMOTE_BANK, 0, FeedScan.MAX_POSITION_COUNT + 1)))
         .isEqualTo(ErrorCode.MALFORMED);
+  }
+
+  @Test
+  void statementRangesSpanTheBanksOwnEntriesButNoForeignOne() {
+    long first = settleTransfer(createTransfer(1, 1));
+    FrameClient payee = connect(HOME, 2).authenticateBank(1);
+    long size = simulation.getNewestLedger().getSize();
+    var _ = payee.submit(1, List.of(new Transfer(new UUID(1, 1), 999, 0, 1, "EUR", new byte[0])));
+    simulation.runUntil(
+        "the failed transfer",
+        () -> simulation.getNewestLedger().getSize() > size,
+        Duration.ofSeconds(5));
+    long second = settleTransfer(createTransfer(1, 2));
+    settleTransfer(createTransfer(REMOTE_BANK, 3));
+    long third = settleTransfer(createTransfer(1, 4));
+
+    for (ClientFrame.Builder call :
+        List.of(
+            Calls.getLinkedEntries(read -> read.setAccountId(1).setMergeRanges(true)),
+            ClientFrame.newBuilder()
+                .setScanStatement(
+                    ScanStatement.newBuilder().setAccountId(1).setEndPosition(third + 1)))) {
+      ProvenEntries answer = payee.makeCall(call.setMinSize(third + 1)).getEntries();
+      assertThat(payee.verifyEntries(answer)).containsOnlyKeys(first, size, second, third);
+      assertThat(answer.getRangesCount()).isEqualTo(2);
+    }
   }
 
   @Test
