@@ -1,5 +1,6 @@
 package io.kestrel.core.merge;
 
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
@@ -223,6 +224,7 @@ public final class CutExecutor implements ChainListener {
       recordTermEnd();
     }
     long firstPosition = ledger.getSize();
+    long startNanos = scheduler.getMonotonicNanos();
     long executedBytes = 0;
     for (Map.Entry<Integer, Long> executed : executedHeights.entrySet()) {
       Chain chain = chains.getChain(executed.getKey());
@@ -244,6 +246,7 @@ public final class CutExecutor implements ChainListener {
     for (ExecutionListener listener : listeners) {
       listener.onCutExecuted(cut.header(), endsNetworkEpoch);
     }
+    Stage.EXECUTION.recordDuration(diagnostics, scheduler.getMonotonicNanos() - startNanos);
     return executedBytes;
   }
 
@@ -268,6 +271,10 @@ public final class CutExecutor implements ChainListener {
     chains.releasePayload(link);
     if (payload.startsTermHistory() && termHistory.isEmpty()) {
       termHistory = TermHistory.startAt(executedCut);
+    }
+    if (header.clusterId() == chains.getOwnClusterId() && !payload.requests().isEmpty()) {
+      Stage.GLOBAL_ORDER.recordDuration(
+          diagnostics, scheduler.getMonotonicNanos() - link.getArrivalNanos());
     }
     long firstPosition = ledger.executeBatch(header, payload);
     Certificate certificate = link.getTip().certificate();

@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
@@ -217,8 +218,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
    */
   public List<MarkedRequest> selectRequests(
       long timestampMillis, int maxBytes, boolean relayedOnly) {
-    long lastArrivalNanos =
-        relayedOnly ? scheduler.getMonotonicNanos() - router.getCheckDelayNanos() : Long.MAX_VALUE;
+    long nowNanos = scheduler.getMonotonicNanos();
+    long lastArrivalNanos = relayedOnly ? nowNanos - router.getCheckDelayNanos() : Long.MAX_VALUE;
     List<MarkedRequest> selected = new ArrayList<>();
     Set<TransferKey> batchKeys = new HashSet<>();
     int sizeBytes = 0;
@@ -236,6 +237,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             new MarkedRequest(pending.request, markDuplicates(pending, batchKeys));
         if (marked.getEntryCount() > 0) {
           selected.add(marked);
+          Stage.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
           sizeBytes += pending.request.getSizeBytes();
         }
       }
@@ -285,6 +287,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       recentIds.addCertified(chain.getHeight(), payload);
       for (MarkedRequest marked : payload.requests()) {
         PendingRequest certified = table.remove(marked.request());
+        if (certified != null && certified.submittedHere) {
+          Stage.CERTIFICATION.recordDuration(
+              diagnostics, chain.getLastLink().getArrivalNanos() - certified.arrivalNanos);
+        }
         // The client needs the positions of the duplicates.
         if (certified != null && !marked.duplicates().isEmpty()) {
           deferredChecks.startCheck(certified, /* forLeader= */ false);

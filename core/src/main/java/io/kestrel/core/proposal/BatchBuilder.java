@@ -1,5 +1,8 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
@@ -51,6 +54,7 @@ public final class BatchBuilder {
   private final ClusterClock clock;
   private final ReplicaSettings settings;
   private final Scheduler scheduler;
+  private final Diagnostics diagnostics;
   private final ImportRules importRules;
   private final MergeProtocol protocol;
   private final BatchPacer pacer;
@@ -69,7 +73,7 @@ public final class BatchBuilder {
       EpochChangeRules epochChanges,
       ClusterClock clock,
       ReplicaSettings settings,
-      Scheduler scheduler) {
+      Environment environment) {
     this.chains = chains;
     this.executor = executor;
     this.ledger = ledger;
@@ -78,7 +82,8 @@ public final class BatchBuilder {
     this.epochChanges = epochChanges;
     this.clock = clock;
     this.settings = settings;
-    this.scheduler = scheduler;
+    this.scheduler = environment.scheduler();
+    this.diagnostics = environment.diagnostics();
     this.importRules = new ImportRules(chains);
     this.protocol = executor.getProtocol();
     this.pacer = pacer;
@@ -94,8 +99,9 @@ public final class BatchBuilder {
     }
     if (chain.getTip().headerHash().equals(proposedHash)) {
       ChainLink link = chain.getLastLink();
-      pacer.recordAgreement(
-          link.getArrivalNanos() - lastBuildNanos, link.getLocation().payloadSizeBytes());
+      long agreementNanos = link.getArrivalNanos() - lastBuildNanos;
+      Stage.AGREEMENT.recordDuration(diagnostics, agreementNanos);
+      pacer.recordAgreement(agreementNanos, link.getLocation().payloadSizeBytes());
       proposedHash = null;
     }
     long intervalNanos = pacer.getIntervalNanos();
@@ -148,6 +154,9 @@ public final class BatchBuilder {
     lastFullImportNanos = plan.full() ? nowNanos : lastFullImportNanos;
     followingCuts = plan.urgent() && isAcceptingCuts(chain, plan);
 
+    if (plan.urgent()) {
+      recordImportWaits(parent, plan, nowNanos);
+    }
     long timestampMillis = clock.selectTimestamp(chain);
     EpochChangeRules.EpochEnd epochEnd =
         epochChanges.selectEpochEnd(chain, timestampMillis, control.commands());
@@ -184,6 +193,21 @@ public final class BatchBuilder {
                     plan.merge()));
     proposedHash = batch.getHeaderHash();
     return batch;
+  }
+
+  /** Times the imports that a transfer waits for: all of a cut's, and otherwise the cuts. */
+  private void recordImportWaits(BatchHeader parent, MergePlan plan, long nowNanos) {
+    int coordinatorId = plan.merge().acceptedCut().clusterId();
+    for (Chain chain : chains.getChains()) {
+      int clusterId = chain.getClusterId();
+      long height = parent.imports().getHeight(clusterId) + 1;
+      if ((coordinatorId == parent.clusterId() || coordinatorId == clusterId)
+          && height <= plan.imports().getHeight(clusterId)
+          && chain.holdsHeight(height)) {
+        Stage.IMPORT_WAIT.recordDuration(
+            diagnostics, nowNanos - chain.getLink(height).getArrivalNanos());
+      }
+    }
   }
 
   /**

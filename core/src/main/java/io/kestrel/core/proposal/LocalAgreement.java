@@ -1,5 +1,7 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementHost;
 import io.kestrel.consensus.AgreementStatus;
@@ -55,6 +57,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private final VerificationBudgets budgets;
   private final Network network;
   private final Scheduler scheduler;
+  private final Diagnostics diagnostics;
   private final Function<AgreementHost, AgreementEngine> engineFactory;
   private final PendingCheck validation = new PendingCheck();
   private final PendingCheck storage = new PendingCheck();
@@ -96,6 +99,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     this.engineFactory = engineFactory;
     this.network = environment.network();
     this.scheduler = environment.scheduler();
+    this.diagnostics = environment.diagnostics();
     this.evidence = evidence;
     this.budgets = budgets;
   }
@@ -223,7 +227,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   public void validateBatch(Batch batch, Runnable onValid, Consumer<String> onInvalid) {
     PublicKey leader = Objects.requireNonNull(findLeader());
     recordImportClaims(batch.getHeader(), leader);
-    validation.start(validator.createCheck(getOwnChain(), batch, leader), onValid, onInvalid);
+    validation.start(validator.createCheck(getOwnChain(), batch, leader), startStageTimer(Stage.VALIDATION, onValid), onInvalid);
   }
 
   @Override
@@ -244,7 +248,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
 
   @Override
   public void writeVoteState(byte[] voteState, Runnable onDurable) {
-    log.writeVoteState(voteState, onDurable);
+    log.writeVoteState(voteState, startStageTimer(Stage.LOG_SYNC, onDurable));
   }
 
   @Override
@@ -276,6 +280,15 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     if (configuration != null) {
       evidence.recordEquivocation(equivocation, configuration);
     }
+  }
+
+  /** Returns {@code continuation}, extended to record the time from now as {@code stage}. */
+  private Runnable startStageTimer(Stage stage, Runnable continuation) {
+    long startNanos = scheduler.getMonotonicNanos();
+    return () -> {
+      stage.recordDuration(diagnostics, scheduler.getMonotonicNanos() - startNanos);
+      continuation.run();
+    };
   }
 
   private Chain getOwnChain() {

@@ -171,7 +171,7 @@ final class Ordering {
             epochChanges,
             state.clock,
             settings,
-            environment.scheduler());
+            environment);
     ProposalValidator validator =
         new ProposalValidator(
             signing,

@@ -9,6 +9,9 @@ public interface Diagnostics {
   /** Counts a frequent event without logging it. */
   void countEvent(String name);
 
+  /** Adds a sample to the distribution of a duration. */
+  default void recordDuration(String name, long durationNanos) {}
+
   /** Counts and logs an event that an operator may want to see, such as a leader change. */
   void recordEvent(String name, String detailFormat, Object... arguments);
 
