@@ -24,6 +24,9 @@ public interface AgreementHost {
 
   void send(PublicKey peer, byte[] message);
 
+  /** Returns whether this replica can afford more messages in exchange for fewer delays. */
+  boolean hasIdleCores();
+
   /** Returns a fresh batch that extends the tip, or null if none is due yet. */
   @Nullable Batch buildBatch();
 

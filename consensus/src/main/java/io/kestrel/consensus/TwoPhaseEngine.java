@@ -395,7 +395,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
         votingRound.onProposal(proposal);
       }
       case VoteMessage vote -> votingRound.onVote(senderIndex, vote);
-      case CertificateMessage certificate -> votingRound.onCertificate(certificate);
+      case CertificateMessage certificate -> votingRound.onCertificate(senderIndex, certificate);
       case ViewStatus status -> {
         if (status.leaderVote() != null) {
           votingRound.onRelayedLeaderVote(status.leaderVote());

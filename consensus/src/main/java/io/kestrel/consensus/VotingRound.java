@@ -1,5 +1,7 @@
 package io.kestrel.consensus;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.kestrel.consensus.message.CertificateMessage;
 import io.kestrel.consensus.message.LockedBatch;
 import io.kestrel.consensus.message.Proposal;
@@ -37,6 +39,9 @@ final class VotingRound {
     void onProposalRejected(String reason);
   }
 
+  /** In a larger cluster, sending each vote to every voter takes longer than the delay it saves. */
+  private static final int MAX_BROADCAST_VOTER_COUNT = 16;
+
   private final Round round;
   private final VoterSet voters;
   private final int leaderIndex;
@@ -46,6 +51,9 @@ final class VotingRound {
   private final Listener listener;
   private final VoteTally prepareTally;
   private final VoteTally commitTally;
+
+  /** The phases whose certificate the leader has broadcast, so that nobody waits for a vote. */
+  private final Set<Phase> announcedPhases = EnumSet.noneOf(Phase.class);
 
   private @Nullable Proposal proposal;
   private boolean validationStarted;
@@ -145,15 +153,16 @@ final class VotingRound {
   }
 
   void onVote(int senderIndex, VoteMessage message) {
-    if (routing.isCollector(voters.getOwnIndex(), leaderIndex)) {
-      getTally(message.phase())
-          .addVote(message.headerHash(), new VoterSignature(senderIndex, message.signature()));
-      advance();
-    }
+    getTally(message.phase())
+        .addVote(message.headerHash(), new VoterSignature(senderIndex, message.signature()));
+    advance();
   }
 
-  void onCertificate(CertificateMessage message) {
+  void onCertificate(int senderIndex, CertificateMessage message) {
     getTally(message.phase()).addCertificate(message);
+    if (senderIndex == leaderIndex && routing.requiresCertificateBroadcast()) {
+      announcedPhases.add(message.phase());
+    }
     advance();
   }
 
@@ -174,20 +183,21 @@ final class VotingRound {
   }
 
   /**
-   * Passes on the certificate of this height if this replica's commit vote was never sent. Where
-   * every voter collects, one that liars have left short of a quorum waits for that vote.
+   * Passes on the certificate of this height if this replica's commit vote was never sent. A
+   * collector that liars have left short of a quorum waits for that vote.
    */
   void onHeightCertified(ChainTip tip) {
     Certificate certificate = tip.certificate();
-    if (!routing.requiresCertificateBroadcast()
+    if (!announcedPhases.contains(Phase.COMMIT)
         && certificate != null
         && tip.header().height() == round.height()
         && mayVote()
         && commitTally.findVote(voters.getOwnIndex()) == null) {
       Round certified = new Round(round.epoch(), round.height(), certificate.view());
-      voters.broadcast(
+      voters.multicast(
           new CertificateMessage(
-              Phase.COMMIT, certified, tip.headerHash(), certificate.signatures()));
+              Phase.COMMIT, certified, tip.headerHash(), certificate.signatures()),
+          index -> routing.isCollector(index, leaderIndex));
     }
   }
 
@@ -270,7 +280,7 @@ final class VotingRound {
     lockStarted = true;
     // The certificate is of the highest view so far, so it satisfies any lock. Collectors that
     // liars have left short of a quorum still need this vote.
-    if (!routing.requiresCertificateBroadcast()) {
+    if (!announcedPhases.contains(Phase.PREPARE)) {
       prepare(batch);
     }
     Lock lock = Lock.create(batch, new Certificate(round.view(), prepared.signatures()));
@@ -294,9 +304,11 @@ final class VotingRound {
   private void sendOwnVote(Phase phase) {
     SignedVote vote = getTally(phase).findVote(voters.getOwnIndex());
     if (vote != null) {
+      boolean broadcast =
+          voters.getVoterCount() <= MAX_BROADCAST_VOTER_COUNT && host.hasIdleCores();
       voters.multicast(
           new VoteMessage(phase, round, vote.vote().headerHash(), vote.signature().signature()),
-          index -> routing.isCollector(index, leaderIndex));
+          index -> broadcast || routing.isCollector(index, leaderIndex));
     }
   }
 

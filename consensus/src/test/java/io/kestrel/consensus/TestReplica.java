@@ -81,6 +81,11 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
             state == null ? null : state.toBytes());
   }
 
+  @Override
+  public boolean hasIdleCores() {
+    return cluster.hasIdleCores(replicaId);
+  }
+
   int getReplicaId() {
     return replicaId;
   }

@@ -1,5 +1,7 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.protocol.batch.MarkedRequest;
+import java.util.List;
 import io.kestrel.protocol.transfer.Request;
 
 /** Estimates the CPU time of checking a request: its signature, and a hash and look-up per ID. */
@@ -8,6 +10,10 @@ public final class CheckCost {
   private static final int TRANSFER_MICROS = 1;
 
   private CheckCost() {}
+
+  public static long estimateMicros(List<MarkedRequest> requests) {
+    return requests.stream().mapToLong(marked -> estimateMicros(marked.request())).sum();
+  }
 
   public static int estimateMicros(Request request) {
     return SIGNATURE_MICROS + TRANSFER_MICROS * request.getTransferCount();

@@ -1,5 +1,10 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.core.chain.ChainListener;
+import io.kestrel.core.chain.Chain;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.ReplicaSettings;
@@ -17,16 +22,23 @@ import org.jspecify.annotations.Nullable;
  * The next one is a spare, which checks only if they are late. The choice affects speed alone, and
  * replicas may disagree on it. See journal/bank-signature-checks.md.
  */
-public final class CheckerSelection {
+public final class CheckerSelection implements ChainListener {
   /** A large cluster has more than f checkers, because the slowest of many is often late. */
   private static final int FAULTS_PER_EXTRA_CHECKER = 5;
 
   /** Bridges the pauses between the attestations of a spare that is needed again and again. */
   private static final long SPARE_RELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** About one core at the default batch interval. */
+  private static final long MAX_REDUNDANT_CHECK_MICROS = 10_000;
+
+  private static final int SMOOTHING_BATCH_COUNT = 16;
+
   private final ChainStore chains;
   private final PeerDirectory directory;
+  private final Workers workers;
   private final boolean everyVoterChecks;
+  private long meanCheckMicros;
   private @Nullable PublicKey lastAttester;
   private long spareRelayEndNanos;
 
@@ -37,7 +49,8 @@ public final class CheckerSelection {
    */
   public record Checkers(List<PublicKey> active, @Nullable PublicKey spare) {}
 
-  public CheckerSelection(ChainStore chains, PeerDirectory directory, ReplicaSettings settings) {
+  public CheckerSelection(ChainStore chains, PeerDirectory directory, ReplicaSettings settings, Workers workers) {
+    this.workers = workers;
     this.chains = chains;
     this.directory = directory;
     this.everyVoterChecks = settings.everyVoterChecks();
@@ -67,8 +80,24 @@ public final class CheckerSelection {
     return new Checkers(checkers, spare);
   }
 
+  /** Returns whether this replica checks requests although attestations would follow. */
+  public boolean isCheckingRedundantly() {
+    return meanCheckMicros <= MAX_REDUNDANT_CHECK_MICROS && workers.hasIdleCores();
+  }
+
+  @Override
+  public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
+    if (chain.getClusterId() == chains.getOwnClusterId()) {
+      meanCheckMicros +=
+        (CheckCost.estimateMicros(payload.requests()) - meanCheckMicros) / SMOOTHING_BATCH_COUNT;
+    }
+  }
+
   /** Returns whom this replica, as the leader, sends requests ahead of their proposal. */
   List<PublicKey> selectRelayReceivers(long nowNanos) {
+    if (isCheckingRedundantly()) {
+      return directory.getVoters(chains.getOwnClusterId());
+    }
     Checkers checkers = selectCheckers(directory.getIdentityKey());
     List<PublicKey> receivers = new ArrayList<>(checkers.active());
     if (checkers.spare() != null

@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.ReplicaSettings;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The least time between a leader's batches. Each batch costs every replica of the network a fixed
  * amount of work. Agreements that take longer than the fastest recent one are a sign that replicas
- * wait for a core, so the interval grows with the difference, which frees the cores. With cores to
- * spare it stays near its base value, however slow the cluster's links and disks are.
+ * wait for a core, so the interval grows with the difference, which frees the cores. With idle cores
+ * it stays at its base value, since the difference is then the jitter of links and disks.
  */
 public final class BatchPacer {
   /** Many small clusters get the higher value; see journal/many-processes.md. */
@@ -36,10 +37,12 @@ public final class BatchPacer {
   private final long configuredIntervalNanos;
   private final long heartbeatIntervalNanos;
   private final PeerDirectory directory;
+  private final Workers workers;
   private long meanAgreementNanos;
   private long fastestAgreementNanos;
 
-  public BatchPacer(ReplicaSettings settings, PeerDirectory directory) {
+  public BatchPacer(ReplicaSettings settings, PeerDirectory directory, Workers workers) {
+    this.workers = workers;
     this.configuredIntervalNanos = settings.batchIntervalNanos();
     this.heartbeatIntervalNanos = settings.heartbeatIntervalNanos();
     this.directory = directory;
@@ -90,7 +93,7 @@ public final class BatchPacer {
 
   public long getIntervalNanos() {
     long baseNanos = getBaseIntervalNanos();
-    long excessNanos = meanAgreementNanos - fastestAgreementNanos;
+    long excessNanos = workers.hasIdleCores() ? 0 : meanAgreementNanos - fastestAgreementNanos;
     // A large quorum's agreements vary even with free cores, so it keeps the lowest factor.
     double stretchPerExcess =
         Math.min(

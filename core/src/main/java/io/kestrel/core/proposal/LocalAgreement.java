@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.core.runtime.Stage;
 import io.kestrel.consensus.AgreementEngine;
@@ -57,6 +58,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private final VerificationBudgets budgets;
   private final Network network;
   private final Scheduler scheduler;
+  private final Workers workers;
   private final Diagnostics diagnostics;
   private final Function<AgreementHost, AgreementEngine> engineFactory;
   private final PendingCheck validation = new PendingCheck();
@@ -100,6 +102,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
+    this.workers = environment.workers();
     this.evidence = evidence;
     this.budgets = budgets;
   }
@@ -211,6 +214,11 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   @Override
   public void send(PublicKey peer, byte[] message) {
     network.send(peer, Topic.AGREEMENT, message);
+  }
+
+  @Override
+  public boolean hasIdleCores() {
+    return workers.hasIdleCores();
   }
 
   @Override

@@ -88,7 +88,7 @@ public final class RequestAttestations {
   /**
    * Returns a resumable check of the requests of a fresh proposal, which replaces the last one.
    *
-   * @param ownCheck makes this replica's own check; it is not called while attestations may come
+   * @param ownCheck makes this replica's own check; while attestations may come, it runs only on idle cores
    */
   BooleanSupplier createCheck(
       Hash headerHash,
@@ -97,7 +97,7 @@ public final class RequestAttestations {
       PublicKey leader,
       RequestValidation ownCheck) {
     long checkMicros =
-        requests.stream().mapToLong(marked -> CheckCost.estimateMicros(marked.request())).sum();
+        CheckCost.estimateMicros(requests);
     if (checkMicros < computeMinAttestedMicros(configuration)) {
       return ownCheck::resume;
     }
@@ -116,10 +116,19 @@ public final class RequestAttestations {
       return attestingCheck;
     }
     boolean isSpare = directory.getIdentityKey().equals(checkers.spare());
+    boolean redundant = selection.isCheckingRedundantly();
+    if (redundant && isSpare) {
+      return attestingCheck;
+    }
     startWait(checkers.active().size() >= configuration.getFaultTolerance(), checkMicros, isSpare);
     return () -> {
       if (!isAttested(headerHash, configuration, leader)) {
-        return !waiting && (isSpare ? attestingCheck.getAsBoolean() : ownCheck.resume());
+        if (!waiting) {
+          return isSpare ? attestingCheck.getAsBoolean() : ownCheck.resume();
+        }
+        if (!redundant || !ownCheck.resume()) {
+          return false;
+        }
       }
       timeoutCount = waiting ? 0 : timeoutCount;
       cancelWait();

@@ -53,6 +53,7 @@ final class Ordering {
   private final Environment environment;
   private final ReplicatedState state;
   private final BatchPacer pacer;
+  private final CheckerSelection checkers;
   private final CoordinatorMonitor coordinatorMonitor;
 
   Ordering(
@@ -79,10 +80,10 @@ final class Ordering {
             ledger, chains, state.executor, directory, coverage, settings, environment.scheduler());
     evidence =
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
-    pacer = new BatchPacer(settings, directory);
-    CheckerSelection checkers = new CheckerSelection(chains, directory, settings);
+    pacer = new BatchPacer(settings, directory, environment.workers());
+    checkers = new CheckerSelection(chains, directory, settings, environment.workers());
     attestations = new RequestAttestations(checkers, directory, environment);
-    requests = createRequestPool(storage.idIndex(), coverage, checkers);
+    requests = createRequestPool(storage.idIndex(), coverage);
     controlRecords =
         new ControlRecordPool(
             signing,
@@ -121,6 +122,7 @@ final class Ordering {
 
   void addListeners() {
     state.chains.addListener(requests);
+    state.chains.addListener(checkers);
     state.chains.addListener(controlRecords);
     state.chains.addListener(epochChanges);
     state.chains.addListener(agreement);
@@ -136,7 +138,7 @@ final class Ordering {
   }
 
   private RequestPool createRequestPool(
-      TransferIdIndex idIndex, IndexCoverage coverage, CheckerSelection checkers) {
+      TransferIdIndex idIndex, IndexCoverage coverage) {
     RequestRouter router =
         new RequestRouter(
             state.directory,

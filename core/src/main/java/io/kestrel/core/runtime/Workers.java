@@ -28,6 +28,14 @@ public interface Workers {
   <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult);
 
   /**
+   * Returns whether the machine has idle cores. The replica then does redundant work that saves
+   * message delays; see journal/idle-cores.md. Called on the replica thread.
+   */
+  default boolean hasIdleCores() {
+    return false;
+  }
+
+  /**
    * Returns the results of independent {@code subtasks} in their order, or throws the exception of
    * one. Only a task calls it, since it blocks. An implementation with threads runs them in
    * parallel.

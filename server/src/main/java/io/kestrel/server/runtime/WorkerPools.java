@@ -23,6 +23,8 @@ public final class WorkerPools implements Workers, AutoCloseable {
 
   private final ReplicaThread replicaThread;
   private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
+  private final CoreContention contention =
+      new CoreContention(CoreContention.THREAD_STATISTICS_FILE, System.nanoTime());
   private volatile long lastWakeupNanos = System.nanoTime();
 
   public WorkerPools(ReplicaThread replicaThread, int verificationThreadCount) {
@@ -96,6 +98,11 @@ public final class WorkerPools implements Workers, AutoCloseable {
   @Override
   public <T> List<T> runSubtasks(List<Supplier<T>> subtasks) {
     return subtasks.parallelStream().map(Supplier::get).toList();
+  }
+
+  @Override
+  public boolean hasIdleCores() {
+    return !contention.isContended(System.nanoTime());
   }
 
   public int getQueueLength(Pool pool) {

@@ -40,6 +40,8 @@ public final class RandomScenario implements Scenario {
               new PacketConditions(
                   linkRandom.nextDouble(0.02), linkRandom.nextInt(1, 5), 0, variant == 2));
     }
+    long idleCoreMask = random.nextBoolean() ? random.nextLong() : -random.nextInt(2);
+    simulation.setIdleCores(replica -> (idleCoreMask >> replica.getName().hashCode() & 1) != 0);
   }
 
   @Override

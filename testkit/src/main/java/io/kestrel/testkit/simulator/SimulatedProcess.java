@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.function.BooleanSupplier;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -27,6 +28,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private long clockOffsetMillis;
   private boolean alive = true;
   private boolean paused;
+  private BooleanSupplier idleCores = () -> false;
 
   /** Creates a process; {@code onFailure} receives an exception that escapes one of its tasks. */
   public SimulatedProcess(
@@ -52,6 +54,15 @@ public final class SimulatedProcess implements Scheduler, Workers {
       deferred.clear();
       tasks.forEach(this::runTask);
     }
+  }
+
+  void setIdleCores(BooleanSupplier condition) {
+    idleCores = condition;
+  }
+
+  @Override
+  public boolean hasIdleCores() {
+    return idleCores.getAsBoolean();
   }
 
   public void setClockOffsetMillis(long offsetMillis) {

@@ -227,6 +227,7 @@ public final class SimulatedReplica {
     SimulatedProcess process =
         new SimulatedProcess(simulation.getEvents(), simulation.splitRandom(), this::onFailure);
     process.setClockOffsetMillis(clockOffsetMillis);
+    process.setIdleCores(() -> simulation.hasIdleCores(this));
     process.runTask(() -> startReplica(process));
     if (running == null) {
       process.kill();

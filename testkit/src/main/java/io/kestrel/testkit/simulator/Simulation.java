@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.function.Predicate;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
@@ -54,6 +55,7 @@ public final class Simulation {
   private final SimulatedBanks banks;
   private double[][] roundTripsMillis = {};
   private @Nullable Duration failoverTimeout;
+  private Predicate<SimulatedReplica> idleCores = _ -> false;
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
   public Simulation(SimulationSettings settings) {
@@ -89,6 +91,16 @@ public final class Simulation {
   public Simulation setFailoverTimeout(Duration timeout) {
     failoverTimeout = timeout;
     return this;
+  }
+
+  /** Selects the replicas whose machines have idle cores. The answer may change at any time. */
+  public Simulation setIdleCores(Predicate<SimulatedReplica> condition) {
+    idleCores = condition;
+    return this;
+  }
+
+  boolean hasIdleCores(SimulatedReplica replica) {
+    return idleCores.test(replica);
   }
 
   /** Starts every replica, and runs until every replica knows the banks. */

@@ -425,7 +425,7 @@ class RequestPoolTest {
             new RequestRouter(
                 directory,
                 () -> leader,
-                new CheckerSelection(harness.chains, directory, settings),
+                new CheckerSelection(harness.chains, directory, settings, workers),
                 settings::batchIntervalNanos,
                 settings,
                 new RecordingNetwork(),
