@@ -31,7 +31,7 @@ public record ClientSettings(
   public static final ClientSettings DEFAULT =
       new ClientSettings(
           RequestHeader.MAX_TRANSFER_COUNT,
-          Duration.ofMillis(10),
+          Duration.ofMillis(4),
           Duration.ofSeconds(30),
           Duration.ofSeconds(10),
           1 << 18);

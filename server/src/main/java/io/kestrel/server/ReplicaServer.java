@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.replica.Replica;
@@ -222,7 +223,7 @@ public final class ReplicaServer implements AutoCloseable {
       AddressProber prober,
       ServerHooks hooks,
       @Nullable Repair repair) {
-    Environment decorated = hooks.decorateEnvironment(environment, storage);
+    Environment decorated = hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage);
     Replica created =
         new Replica(
             genesis, identityKey, settings, decorated, storage, prober, hooks.getMergeProtocol());

@@ -34,6 +34,7 @@ class ArchitectureTest {
           "chain",
           "merge",
           "pool",
+          "compact",
           "proposal",
           "exchange",
           "membership",

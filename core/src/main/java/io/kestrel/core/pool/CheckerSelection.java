@@ -41,6 +41,7 @@ public final class CheckerSelection implements ChainListener {
   private long meanCheckMicros;
   private @Nullable PublicKey lastAttester;
   private long spareRelayEndNanos;
+  private long dutyEndNanos = Long.MIN_VALUE;
 
   /**
    * The checkers of one leader.
@@ -78,6 +79,16 @@ public final class CheckerSelection implements ChainListener {
     boolean hasSpare = checkers.size() == checkerCount;
     PublicKey spare = hasSpare ? checkers.removeLast() : null;
     return new Checkers(checkers, spare);
+  }
+
+  /** Records that this replica has to check a proposal's requests for the other voters. */
+  public void recordCheckDuty(long nowNanos) {
+    dutyEndNanos = nowNanos + SPARE_RELAY_NANOS;
+  }
+
+  /** Returns whether this replica is likely to check the requests of the next proposal. */
+  boolean isCheckingAhead(long nowNanos) {
+    return nowNanos < dutyEndNanos || isCheckingRedundantly();
   }
 
   /** Returns whether this replica checks requests although attestations would follow. */

@@ -56,7 +56,9 @@ final class DeferredChecks {
   void startCheck(PendingRequest pending, boolean forLeader) {
     if (pending.deferred) {
       pending.deferred = false;
-      checker.check(pending, forLeader);
+      if (!pending.checkedAhead || pending.omittedUnchecked) {
+        checker.check(pending, forLeader);
+      }
     }
   }
 

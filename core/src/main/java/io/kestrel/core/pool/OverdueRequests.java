@@ -41,6 +41,9 @@ final class OverdueRequests {
       if (nowNanos - pending.arrivalNanos < overdueAgeNanos) {
         break;
       }
+      if (pending.prefetched) {
+        continue;
+      }
       overdueOwners.add(pending.owner);
       if (overdue.size() < MAX_ESCALATION_COUNT && isAwaitingBatch.test(pending)) {
         overdue.add(pending);

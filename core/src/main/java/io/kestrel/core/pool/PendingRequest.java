@@ -43,6 +43,9 @@ public final class PendingRequest {
   /** Whether the check has not been queued; see {@link DeferredChecks}. */
   boolean deferred;
 
+  /** Whether a deferred request is checked nevertheless, because a vote will need the result. */
+  boolean checkedAhead;
+
   /** Whether the check was deferred, and started because no leader proposed the request. */
   boolean omittedUnchecked;
 
@@ -54,6 +57,15 @@ public final class PendingRequest {
 
   /** When it arrived, or was last sent to the leader again for being overdue. */
   long forwardNanos;
+
+  /**
+   * Whether it was spread to this voter only to be checked ahead of its proposal. The leader may
+   * never have admitted it, so its omission counts against nobody.
+   */
+  boolean prefetched;
+
+  /** Whether this replica has sent it to a leader before. */
+  boolean forwarded;
 
   boolean broadcast;
   boolean pooled;

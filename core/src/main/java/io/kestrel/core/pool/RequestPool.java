@@ -107,11 +107,17 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       pending = Objects.requireNonNull(addRequest(request, identityKey));
       if (router.isFollowing() && deferredChecks.tryDefer(pending)) {
         router.forwardUnchecked(pending);
+        if (router.isCheckingAhead()) {
+          // It stays deferred, so that the leader's omission of it is still noticed.
+          pending.checkedAhead = true;
+          checker.check(pending, /* fromLeader= */ false);
+        }
       } else {
         checker.check(pending, /* fromLeader= */ false);
       }
     }
     pending.relay = null;
+    pending.prefetched = false;
     pending.submittedHere = true;
     pending.listeners.add(listener);
     if (pending.state != PendingRequest.State.CHECKING) {
@@ -122,6 +128,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   /** Takes requests from a replica of this cluster. */
   public void onMessage(PublicKey sender, byte[] message) {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
+    boolean prefetching = bundle.spread() && router.isFollowing();
+    if (prefetching && !router.isCheckingAhead()) {
+      return;
+    }
     RelayBudgets.Relay relay = new RelayBudgets.Relay(sender, bundle.checked());
     if (relayBudgets.isExhausted(relay)) {
       diagnostics.countEvent("peer_bundle_over_budget");
@@ -134,9 +144,13 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         diagnostics.countEvent("peer_request_dropped");
         continue;
       }
+      boolean isNew = table.find(request) == null;
       PendingRequest pending = findOrCheck(request, sender, fromLeader, relay);
-      if (pending != null && fromLeader) {
-        pending.informedLeader = sender;
+      if (pending != null) {
+        pending.prefetched = prefetching && (isNew || pending.prefetched);
+        if (fromLeader || (bundle.spread() && !prefetching)) {
+          pending.informedLeader = router.findLeader();
+        }
       }
     }
   }
@@ -149,6 +163,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     PendingRequest pending = findOrCheck(request, leader, /* fromLeader= */ true, null);
     if (pending != null) {
       pending.relay = null;
+      pending.prefetched = false;
     }
     return pending;
   }
@@ -251,7 +266,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
    */
   public long getOldestArrivalNanos() {
     for (PendingRequest pending : table.getAll()) {
-      if (isAwaitingBatch(pending) && !isExpired(pending)) {
+      if (!pending.prefetched && isAwaitingBatch(pending) && !isExpired(pending)) {
         return pending.arrivalNanos;
       }
     }
@@ -407,7 +422,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean isObsolete(PendingRequest pending, long nowNanos) {
-    long maxAgeNanos = isProposable(pending) ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
+    long maxAgeNanos = isProposable(pending) && !pending.prefetched ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
     return pending.state != PendingRequest.State.CHECKING
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)

@@ -15,12 +15,15 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves requests around the cluster. The replica that receives one forwards it to the leader, which
- * relays it to its checkers in bundles so that they have checked it before it is proposed. A
+ * Moves requests around the cluster. The replica that receives them spreads a large bundle to every voter, so that the leader sends no payload. It forwards a small one to the leader, which
+ * relays it to its checkers. Either way they have checked a request before it is proposed. A
  * request that the leader leaves out is broadcast, and then every voter can see the omission.
  */
 public final class RequestRouter {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
+
+  /** Below this, a message to each voter costs more than the bytes that it saves the leader. */
+  private static final int MIN_SPREAD_BYTES = 1 << 10;
 
   /** A request's wait for a batch in a small network whose replicas are short of cores. */
   private static final long BASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -55,7 +58,7 @@ public final class RequestRouter {
     relayQueue = new BundleQueue(scheduler, relayIntervalNanos, this::sendRelay);
     uncheckedQueue =
         new BundleQueue(
-            scheduler, () -> directory.scaleInterval(intervalNanos) / 8, this::sendUnchecked);
+            scheduler, () -> directory.scaleInterval(intervalNanos) / 8, requests -> sendFirstTime(requests, /* checked= */ false));
   }
 
   @Nullable PublicKey findLeader() {
@@ -69,16 +72,21 @@ public final class RequestRouter {
       return;
     }
     List<Request> forwarded = new ArrayList<>();
+    boolean repeated = false;
     for (PendingRequest pending : requests) {
       if (!leader.equals(pending.informedLeader)) {
+        repeated |= pending.forwarded;
+        pending.forwarded = true;
         pending.informedLeader = leader;
         forwarded.add(pending.request);
       }
     }
     if (leader.equals(directory.getIdentityKey())) {
       forwarded.forEach(relayQueue::addRequest);
+    } else if (repeated) {
+      sendBundles(new RequestBundle(forwarded, /* checked= */ true), List.of(leader));
     } else {
-      sendBundles(forwarded, List.of(leader), /* checked= */ true);
+      sendFirstTime(forwarded, /* checked= */ true);
     }
   }
 
@@ -98,8 +106,14 @@ public final class RequestRouter {
     return leader != null && !leader.equals(directory.getIdentityKey());
   }
 
+  /** Returns whether this follower checks requests before they are proposed. */
+  boolean isCheckingAhead() {
+    return checkers.isCheckingAhead(scheduler.getMonotonicNanos());
+  }
+
   void forwardUnchecked(PendingRequest pending) {
     pending.informedLeader = leaderLocator.findLeader();
+    pending.forwarded = true;
     uncheckedQueue.addRequest(pending.request);
   }
 
@@ -113,7 +127,7 @@ public final class RequestRouter {
         requests.add(pending.request);
       }
     }
-    sendBundles(requests, directory.getVoters(clusterId), /* checked= */ true);
+    sendBundles(new RequestBundle(requests, /* checked= */ true), directory.getVoters(clusterId));
   }
 
   /** Drops the queued relay: a proposal is about to carry those requests. */
@@ -123,19 +137,28 @@ public final class RequestRouter {
 
   private void sendRelay(List<Request> requests) {
     sendBundles(
-        requests,
-        checkers.selectRelayReceivers(scheduler.getMonotonicNanos()),
-        /* checked= */ true);
+        new RequestBundle(requests, /* checked= */ true),
+        checkers.selectRelayReceivers(scheduler.getMonotonicNanos()));
   }
 
-  private void sendUnchecked(List<Request> requests) {
+  private void sendFirstTime(List<Request> requests, boolean checked) {
     PublicKey leader = leaderLocator.findLeader();
-    if (leader != null) {
-      sendBundles(requests, List.of(leader), /* checked= */ false);
+    if (leader == null) {
+      return;
     }
+    boolean spread = requests.stream().mapToInt(Request::getSizeBytes).sum() >= MIN_SPREAD_BYTES;
+    List<PublicKey> receivers = new ArrayList<>();
+    if (spread) {
+      receivers.addAll(directory.getVoters(clusterId));
+      receivers.removeIf(voter -> voter.equals(leader) || !directory.isResponsive(voter));
+    }
+    // The leader comes last, so that its proposal does not overtake the bundle.
+    receivers.add(leader);
+    sendBundles(new RequestBundle(requests, checked, spread), receivers);
   }
 
-  private void sendBundles(List<Request> requests, List<PublicKey> receivers, boolean checked) {
+  private void sendBundles(RequestBundle whole, List<PublicKey> receivers) {
+    List<Request> requests = whole.requests();
     int start = 0;
     while (start < requests.size()) {
       int end = start;
@@ -143,7 +166,7 @@ public final class RequestRouter {
       while (end < requests.size() && sizeBytes < MAX_BUNDLE_BYTES) {
         sizeBytes += requests.get(end++).getSizeBytes();
       }
-      RequestBundle bundle = new RequestBundle(requests.subList(start, end), checked);
+      RequestBundle bundle = new RequestBundle(requests.subList(start, end), whole.checked(), whole.spread());
       byte[] message = new ByteWriter(sizeBytes + 8).write(bundle).toByteArray();
       for (PublicKey receiver : receivers) {
         if (!receiver.equals(directory.getIdentityKey())) {

@@ -104,6 +104,7 @@ public final class RequestAttestations {
     CheckerSelection.Checkers checkers = selection.selectCheckers(leader);
     BooleanSupplier attestingCheck =
         () -> {
+          selection.recordCheckDuty(scheduler.getMonotonicNanos());
           if (!ownCheck.resume()) {
             return false;
           }

@@ -94,6 +94,11 @@ final class MessageDispatcher implements NetworkListener {
   }
 
   @Override
+  public boolean isLocalPeer(PublicKey peer) {
+    return directory.isLocalPeer(peer);
+  }
+
+  @Override
   public void onConnected(PublicKey peer) {
     connectionHandlers.forEach(handler -> handler.accept(peer));
   }

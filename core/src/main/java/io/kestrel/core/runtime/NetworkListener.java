@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 public interface NetworkListener {
   void onMessage(PublicKey peer, Topic topic, byte[] message);
 
+  /** Returns whether {@code peer} belongs to the listener's own cluster. */
+  default boolean isLocalPeer(PublicKey peer) {
+    return false;
+  }
+
   void onConnected(PublicKey peer);
 
   /**

@@ -14,7 +14,8 @@ public enum Topic {
   STATE_REPORTS(false),
   READINESS(false),
   /** The handshakes of datagram sessions, which the transport itself consumes. */
-  TRANSPORT(false);
+  TRANSPORT(false),
+  COMPACT_PROPOSALS(false);
 
   private final boolean bulk;
 

@@ -1,5 +1,6 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.compact.CompactProposal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -28,6 +29,7 @@ class DecoderFuzzTest {
       List.of(
           bytes -> ByteReader.decode(bytes, AgreementMessage::decode),
           bytes -> ByteReader.decode(bytes, RequestBundle::decode),
+          bytes -> ByteReader.decode(bytes, CompactProposal::decode),
           bytes -> ByteReader.decode(bytes, ControlMessage::decode),
           bytes -> ByteReader.decode(bytes, CheckpointMessage::decode),
           bytes -> ByteReader.decode(bytes, Attestation::decode),

@@ -87,6 +87,10 @@ public final class Request implements Encodable, Comparable<Request> {
     return transferOffsets[index];
   }
 
+  public int getStartOffset() {
+    return start;
+  }
+
   public int getSignatureOffset() {
     return end - Signature.SIZE;
   }

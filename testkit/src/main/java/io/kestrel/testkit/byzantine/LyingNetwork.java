@@ -7,7 +7,7 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.testkit.forwarding.ForwardingListener;
+import io.kestrel.core.runtime.ForwardingListener;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

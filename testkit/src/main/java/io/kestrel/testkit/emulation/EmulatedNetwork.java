@@ -5,7 +5,7 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.testkit.forwarding.ForwardingListener;
+import io.kestrel.core.runtime.ForwardingListener;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

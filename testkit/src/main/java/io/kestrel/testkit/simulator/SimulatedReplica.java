@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
@@ -304,7 +305,7 @@ public final class SimulatedReplica {
             simulation.getGenesis(),
             simulation.getKeys().getIdentityKey(member.name()),
             simulation.createReplicaSettings(clusterId, pinnedConfiguration),
-            hooks.decorateEnvironment(environment, storage),
+            hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage),
             storage,
             new SimulatedAddressProber(simulation, host, process),
             hooks.getMergeProtocol());

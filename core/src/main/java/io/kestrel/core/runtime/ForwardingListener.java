@@ -1,8 +1,5 @@
-package io.kestrel.testkit.forwarding;
+package io.kestrel.core.runtime;
 
-import io.kestrel.core.runtime.DeliveryMode;
-import io.kestrel.core.runtime.NetworkListener;
-import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +14,11 @@ public abstract class ForwardingListener implements NetworkListener {
   @Override
   public void onMessage(PublicKey peer, Topic topic, byte[] message) {
     delegate.onMessage(peer, topic, message);
+  }
+
+  @Override
+  public boolean isLocalPeer(PublicKey peer) {
+    return delegate.isLocalPeer(peer);
   }
 
   @Override
