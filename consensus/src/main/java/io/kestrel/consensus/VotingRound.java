@@ -1,7 +1,5 @@
 package io.kestrel.consensus;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.kestrel.consensus.message.CertificateMessage;
 import io.kestrel.consensus.message.LockedBatch;
 import io.kestrel.consensus.message.Proposal;
@@ -18,6 +16,8 @@ import io.kestrel.protocol.evidence.SignedVote;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.membership.VoterSignature;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

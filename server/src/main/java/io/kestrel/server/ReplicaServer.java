@@ -1,7 +1,7 @@
 package io.kestrel.server;
 
-import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.replica.ReplicaStatus;
@@ -223,7 +223,8 @@ public final class ReplicaServer implements AutoCloseable {
       AddressProber prober,
       ServerHooks hooks,
       @Nullable Repair repair) {
-    Environment decorated = hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage);
+    Environment decorated =
+        hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage);
     Replica created =
         new Replica(
             genesis, identityKey, settings, decorated, storage, prober, hooks.getMergeProtocol());

@@ -1,7 +1,7 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.Failure;

@@ -35,7 +35,7 @@ public record CompactProposal(Hash messageHash, byte[] remainder, List<Reference
   }
 
   /** Removes {@code requests}: views, in ascending order, of the payload that ends the message. */
-  static CompactProposal create(byte[] message, Hash messageHash, List<Request> requests) {
+  public static CompactProposal create(byte[] message, Hash messageHash, List<Request> requests) {
     ByteWriter remainder = new ByteWriter();
     List<Reference> references = new ArrayList<>(requests.size());
     int offset = 0;
@@ -49,7 +49,7 @@ public record CompactProposal(Hash messageHash, byte[] remainder, List<Reference
     return new CompactProposal(messageHash, remainder.toByteArray(), references);
   }
 
-  static Hash computeMessageHash(byte[] message) {
+  public static Hash computeMessageHash(byte[] message) {
     return Hash.compute(Domain.PROPOSAL_MESSAGE, message);
   }
 

@@ -40,7 +40,9 @@ final class SentProposal {
     return message;
   }
 
-  /** Returns the encoded {@link CompactProposal} for {@code peer}, or null if it holds no request. */
+  /**
+   * Returns the encoded {@link CompactProposal} for {@code peer}, or null if it holds no request.
+   */
   byte @Nullable [] compactFor(PublicKey peer) {
     BitSet heldIndexes = new BitSet(bundles.length);
     for (int index = 0; index < bundles.length; index++) {

@@ -1,12 +1,12 @@
 package io.kestrel.core.merge;
 
-import io.kestrel.core.runtime.Stage;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.BatchHeader;

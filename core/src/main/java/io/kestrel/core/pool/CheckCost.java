@@ -1,8 +1,8 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.protocol.batch.MarkedRequest;
-import java.util.List;
 import io.kestrel.protocol.transfer.Request;
+import java.util.List;
 
 /** Estimates the CPU time of checking a request: its signature, and a hash and look-up per ID. */
 public final class CheckCost {

@@ -1,13 +1,13 @@
 package io.kestrel.core.pool;
 
-import io.kestrel.protocol.batch.CertifiedBatch;
-import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.Chain;
-import io.kestrel.protocol.batch.Payload;
-import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
@@ -50,7 +50,8 @@ public final class CheckerSelection implements ChainListener {
    */
   public record Checkers(List<PublicKey> active, @Nullable PublicKey spare) {}
 
-  public CheckerSelection(ChainStore chains, PeerDirectory directory, ReplicaSettings settings, Workers workers) {
+  public CheckerSelection(
+      ChainStore chains, PeerDirectory directory, ReplicaSettings settings, Workers workers) {
     this.workers = workers;
     this.chains = chains;
     this.directory = directory;
@@ -100,7 +101,7 @@ public final class CheckerSelection implements ChainListener {
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
       meanCheckMicros +=
-        (CheckCost.estimateMicros(payload.requests()) - meanCheckMicros) / SMOOTHING_BATCH_COUNT;
+          (CheckCost.estimateMicros(payload.requests()) - meanCheckMicros) / SMOOTHING_BATCH_COUNT;
     }
   }
 

@@ -13,7 +13,8 @@ import java.util.List;
  * @param checked whether the sender has found the requests valid and new
  * @param spread whether every voter receives the bundle, ahead of a proposal that names its digests
  */
-public record RequestBundle(List<Request> requests, boolean checked, boolean spread) implements Encodable {
+public record RequestBundle(List<Request> requests, boolean checked, boolean spread)
+    implements Encodable {
   public static final int VERSION = 2;
 
   public RequestBundle(List<Request> requests, boolean checked) {
@@ -23,7 +24,9 @@ public record RequestBundle(List<Request> requests, boolean checked, boolean spr
   public static RequestBundle decode(ByteReader reader) {
     reader.expectVersion("request bundle", VERSION);
     return new RequestBundle(
-        reader.readList(Payload.MAX_REQUEST_COUNT, Request::decode), reader.readBoolean(), reader.readBoolean());
+        reader.readList(Payload.MAX_REQUEST_COUNT, Request::decode),
+        reader.readBoolean(),
+        reader.readBoolean());
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.kestrel.core.pool;
 
-import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -422,7 +422,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean isObsolete(PendingRequest pending, long nowNanos) {
-    long maxAgeNanos = isProposable(pending) && !pending.prefetched ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
+    long maxAgeNanos =
+        isProposable(pending) && !pending.prefetched ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
     return pending.state != PendingRequest.State.CHECKING
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)

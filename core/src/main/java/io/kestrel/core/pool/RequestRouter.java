@@ -15,9 +15,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves requests around the cluster. The replica that receives them spreads a large bundle to every voter, so that the leader sends no payload. It forwards a small one to the leader, which
- * relays it to its checkers. Either way they have checked a request before it is proposed. A
- * request that the leader leaves out is broadcast, and then every voter can see the omission.
+ * Moves requests around the cluster. The replica that receives them spreads a large bundle to every
+ * voter, so that the leader sends no payload. It forwards a small one to the leader, which relays
+ * it to its checkers. Either way they have checked a request before it is proposed. A request that
+ * the leader leaves out is broadcast, and then every voter can see the omission.
  */
 public final class RequestRouter {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
@@ -58,7 +59,9 @@ public final class RequestRouter {
     relayQueue = new BundleQueue(scheduler, relayIntervalNanos, this::sendRelay);
     uncheckedQueue =
         new BundleQueue(
-            scheduler, () -> directory.scaleInterval(intervalNanos) / 8, requests -> sendFirstTime(requests, /* checked= */ false));
+            scheduler,
+            () -> directory.scaleInterval(intervalNanos) / 8,
+            requests -> sendFirstTime(requests, /* checked= */ false));
   }
 
   @Nullable PublicKey findLeader() {
@@ -166,7 +169,8 @@ public final class RequestRouter {
       while (end < requests.size() && sizeBytes < MAX_BUNDLE_BYTES) {
         sizeBytes += requests.get(end++).getSizeBytes();
       }
-      RequestBundle bundle = new RequestBundle(requests.subList(start, end), whole.checked(), whole.spread());
+      RequestBundle bundle =
+          new RequestBundle(requests.subList(start, end), whole.checked(), whole.spread());
       byte[] message = new ByteWriter(sizeBytes + 8).write(bundle).toByteArray();
       for (PublicKey receiver : receivers) {
         if (!receiver.equals(directory.getIdentityKey())) {

@@ -1,8 +1,5 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.protocol.runtime.Diagnostics;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Stage;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
@@ -18,12 +15,15 @@ import io.kestrel.core.pool.ComplaintTally;
 import io.kestrel.core.pool.ControlMessage;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

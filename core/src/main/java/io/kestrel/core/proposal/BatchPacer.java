@@ -1,17 +1,17 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.core.runtime.Workers;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The least time between a leader's batches. Each batch costs every replica of the network a fixed
  * amount of work. Agreements that take longer than the fastest recent one are a sign that replicas
- * wait for a core, so the interval grows with the difference, which frees the cores. With idle cores
- * it stays at its base value, since the difference is then the jitter of links and disks.
+ * wait for a core, so the interval grows with the difference, which frees the cores. With idle
+ * cores it stays at its base value, since the difference is then the jitter of links and disks.
  */
 public final class BatchPacer {
   /** Many small clusters get the higher value; see journal/many-processes.md. */

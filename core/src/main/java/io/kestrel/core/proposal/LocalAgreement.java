@@ -1,8 +1,5 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.runtime.Workers;
-import io.kestrel.protocol.runtime.Diagnostics;
-import io.kestrel.core.runtime.Stage;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementHost;
 import io.kestrel.consensus.AgreementStatus;
@@ -20,7 +17,9 @@ import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
@@ -34,6 +33,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.evidence.Equivocation;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -235,7 +235,10 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   public void validateBatch(Batch batch, Runnable onValid, Consumer<String> onInvalid) {
     PublicKey leader = Objects.requireNonNull(findLeader());
     recordImportClaims(batch.getHeader(), leader);
-    validation.start(validator.createCheck(getOwnChain(), batch, leader), startStageTimer(Stage.VALIDATION, onValid), onInvalid);
+    validation.start(
+        validator.createCheck(getOwnChain(), batch, leader),
+        startStageTimer(Stage.VALIDATION, onValid),
+        onInvalid);
   }
 
   @Override

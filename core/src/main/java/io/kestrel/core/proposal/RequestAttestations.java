@@ -88,7 +88,8 @@ public final class RequestAttestations {
   /**
    * Returns a resumable check of the requests of a fresh proposal, which replaces the last one.
    *
-   * @param ownCheck makes this replica's own check; while attestations may come, it runs only on idle cores
+   * @param ownCheck makes this replica's own check; while attestations may come, it runs only on
+   *     idle cores
    */
   BooleanSupplier createCheck(
       Hash headerHash,
@@ -96,8 +97,7 @@ public final class RequestAttestations {
       Configuration configuration,
       PublicKey leader,
       RequestValidation ownCheck) {
-    long checkMicros =
-        CheckCost.estimateMicros(requests);
+    long checkMicros = CheckCost.estimateMicros(requests);
     if (checkMicros < computeMinAttestedMicros(configuration)) {
       return ownCheck::resume;
     }

@@ -137,8 +137,7 @@ final class Ordering {
     }
   }
 
-  private RequestPool createRequestPool(
-      TransferIdIndex idIndex, IndexCoverage coverage) {
+  private RequestPool createRequestPool(TransferIdIndex idIndex, IndexCoverage coverage) {
     RequestRouter router =
         new RequestRouter(
             state.directory,

@@ -1,12 +1,12 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.compact.CompactProposal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.core.api.CheckpointMessage;
 import io.kestrel.core.chain.LogRecord;
+import io.kestrel.core.compact.CompactProposal;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.pool.ControlMessage;
 import io.kestrel.core.pool.RequestBundle;

@@ -15,7 +15,7 @@ final class CoreContention {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The share of wall time in the run queue; journal/idle-cores.md has the measurements. */
-  private static final double MAX_WAIT_SHARE = 0.15;
+  private static final double MAX_WAIT_SHARE = 0.3;
 
   /** Long, because the work that idle cores permit may be what caused the contention. */
   private static final long BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);

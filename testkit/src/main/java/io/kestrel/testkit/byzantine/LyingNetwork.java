@@ -2,12 +2,12 @@ package io.kestrel.testkit.byzantine;
 
 import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.core.exchange.ExchangeMessage;
+import io.kestrel.core.runtime.ForwardingListener;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.core.runtime.ForwardingListener;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.kestrel.testkit.emulation;
 
+import io.kestrel.core.runtime.ForwardingListener;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.core.runtime.ForwardingListener;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

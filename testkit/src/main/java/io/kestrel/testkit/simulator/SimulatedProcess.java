@@ -1,12 +1,12 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.function.BooleanSupplier;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,7 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
 import io.kestrel.core.merge.ExecutionListener;

@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.function.Predicate;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
@@ -27,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,8 @@ package io.kestrel.testkit.byzantine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.core.compact.CompactProposal;
+import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.SyncFrame;
@@ -109,7 +111,13 @@ class PeerMessageFuzzTest {
     createNetwork(seed);
     for (int clusterId = 0; clusterId < 3; clusterId++) {
       ScriptedLiar liar = new ScriptedLiar(simulation, simulation.getReplicas(clusterId).get(1));
-      liar.setMessageRule(this::addMutatedCopies);
+      liar.setMessageRule(
+          (peer, topic, message) -> {
+            if (topic == Topic.REQUESTS) {
+              sendMutatedReferences(liar, peer, message);
+            }
+            return addMutatedCopies(peer, topic, message);
+          });
       liars.add(liar);
     }
     simulation.start().getBanks().startTraffic(40);
@@ -161,6 +169,17 @@ class PeerMessageFuzzTest {
             .forEach(message -> liar.send(peer, Topic.BULK_SYNC, message));
       }
     }
+  }
+
+  /** Proposals are compacted below a liar's rule, so it sends references to a bundle itself. */
+  private void sendMutatedReferences(ScriptedLiar liar, PublicKey peer, byte[] bundle) {
+    CompactProposal proposal =
+        CompactProposal.create(
+            bundle,
+            CompactProposal.computeMessageHash(bundle),
+            ByteReader.decode(bundle, RequestBundle::decode).requests());
+    addMutatedCopies(peer, Topic.COMPACT_PROPOSALS, proposal.toBytes())
+        .forEach(message -> liar.send(peer, Topic.COMPACT_PROPOSALS, message));
   }
 
   private List<byte[]> addMutatedCopies(PublicKey peer, Topic topic, byte[] message) {
