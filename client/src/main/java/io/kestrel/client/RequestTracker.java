@@ -34,6 +34,9 @@ final class RequestTracker {
    */
   private static final int MAX_PROBES_PER_TICK = 32;
 
+  /** Correct voters execute a cut within this time of each other. */
+  private static final long OVERTAKING_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
   private final Scheduler scheduler;
   private final SigningContext signing;
   private final Router router;
@@ -49,6 +52,9 @@ final class RequestTracker {
   private final RequestWindow window;
   private Runnable capacityListener = () -> {};
   private long backlogLingerNanos;
+
+  /** When the newest request that has an outcome was signed. */
+  private long newestFinishedNanos = Long.MIN_VALUE;
 
   RequestTracker(
       Scheduler scheduler,
@@ -148,6 +154,9 @@ final class RequestTracker {
       } else {
 
         unexpired.add(request);
+        if (request.getSignedNanos() + OVERTAKING_MARGIN_NANOS < newestFinishedNanos) {
+          request.onOvertaken();
+        }
       }
     }
     int probeCount = 0;
@@ -193,6 +202,7 @@ final class RequestTracker {
 
   private void onRequestFinished(SentRequest request) {
     requests.remove(request);
+    newestFinishedNanos = Math.max(newestFinishedNanos, request.getSignedNanos());
     window.recordOutcome(scheduler.getMonotonicNanos() - request.getSignedNanos());
     capacityListener.run();
   }

@@ -159,6 +159,13 @@ final class SentRequest {
     return isProbe;
   }
 
+  /** Reports that a request which was signed clearly later has its outcome. */
+  void onOvertaken() {
+    if (sendCount == 1 && attempts.get(0).isOpen()) {
+      attempts.get(0).getLink().onOvertaken();
+    }
+  }
+
   /** Ends the submissions whose deadline has passed as unknown. */
   void expireDeadlines(long nowNanos) {
     if (nowNanos - nextDeadlineNanos < 0) {

@@ -37,6 +37,12 @@ public interface AgreementHost {
   boolean isProgressExpected();
 
   /**
+   * Returns the time by which a correct leader proposes the work that this replica holds, or {@link
+   * Long#MAX_VALUE} if it holds none.
+   */
+  long getProposalDueNanos();
+
+  /**
    * Checks everything about a fresh proposal, its link to the tip included, fetching and waiting
    * for what the check needs. Calls {@code onValid} if this replica may prepare it, {@code
    * onInvalid} with the reason if it may not, and neither while it cannot tell.

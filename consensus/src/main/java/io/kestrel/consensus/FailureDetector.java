@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,16 @@ final class FailureDetector {
 
   private static final int MIN_TICKS_PER_TIMEOUT = 7;
   private static final int RETRANSMISSIONS_PER_TIMEOUT = 4;
+  private static final int SILENCE_DIVISOR = 4;
+  private static final int SILENT_ROUND_COUNT = 3;
+  private static final int SMOOTHING_ROUND_COUNT = 8;
   private static final int GRACE_DIVISOR = 16;
   private static final int PROBE_DIVISOR = 50;
   private static final int ANNOUNCEMENT_DIVISOR = 5;
   private static final int DISCONNECTED_ANNOUNCEMENT_DIVISOR = 25;
   private static final int SLOW_ROUND_DIVISOR = 6;
   private static final int SLOW_TIMEOUT_COUNT = 2;
+  private static final int SLOW_VOTERS_TIMEOUT_COUNT = 80;
 
   private final Scheduler scheduler;
   private final long baseTimeoutNanos;
@@ -34,12 +39,17 @@ final class FailureDetector {
   private long viewStartNanos;
   private long progressNanos;
   private long proposalNanos;
+  private long ownVoteNanos;
+  private long meanRoundNanos;
   private boolean proposalReceived;
   private boolean awaitingAnnouncement;
   private long announcementTimeoutNanos;
 
   /** The time spent in slow rounds, less a credit for each prompt round. */
   private long slowNanos;
+
+  private int slowViewCount;
+  private boolean areVotersSlow;
 
   FailureDetector(Scheduler scheduler, long baseTimeoutNanos) {
     this.scheduler = scheduler;
@@ -85,9 +95,12 @@ final class FailureDetector {
     awaitingAnnouncement = false;
   }
 
-  void onViewChanged(int leaderIndex, int quorumSize) {
+  void onViewChanged(int leaderIndex, Configuration configuration) {
+    slowViewCount += slowNanos > 0 ? 1 : 0;
+    // One of f + 1 slow leaders in a row is correct, so another change is unlikely to help.
+    areVotersSlow = slowViewCount > configuration.getFaultTolerance();
     // Without a quorum no timeout is long enough, and a long one would only delay the recovery.
-    if (presentVoters.cardinality() + 1 >= quorumSize) {
+    if (presentVoters.cardinality() + 1 >= configuration.getQuorumSize()) {
       backoffLevel = Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL);
       presentVoters.clear();
     }
@@ -120,9 +133,30 @@ final class FailureDetector {
     }
   }
 
+  void onOwnVote() {
+    ownVoteNanos = scheduler.getMonotonicNanos();
+  }
+
+  /**
+   * Returns when a leader that has work counts as silent. Suspicions do not bind, so this follows
+   * the measured time of a round; see journal/fast-failover.md.
+   */
+  long computeSilenceDeadlineNanos(long proposalDueNanos) {
+    long timeoutNanos = getTimeoutNanos() / SILENCE_DIVISOR + SILENT_ROUND_COUNT * meanRoundNanos;
+    if (proposalReceived) {
+      return Math.max(proposalNanos, ownVoteNanos) + timeoutNanos;
+    }
+    return proposalDueNanos == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Math.max(progressNanos + timeoutNanos, proposalDueNanos + timeoutNanos / 2);
+  }
+
   void onCommit() {
     long nowNanos = scheduler.getMonotonicNanos();
     long roundNanos = proposalReceived ? nowNanos - proposalNanos : 0;
+    if (proposalReceived) {
+      meanRoundNanos += (roundNanos - meanRoundNanos) / SMOOTHING_ROUND_COUNT;
+    }
     long slowRoundNanos = getTimeoutNanos() / SLOW_ROUND_DIVISOR;
     slowNanos =
         roundNanos > slowRoundNanos
@@ -130,6 +164,10 @@ final class FailureDetector {
             : Math.max(0, slowNanos - slowRoundNanos);
     if (roundNanos < slowRoundNanos / 2 && nowNanos - progressNanos < getTimeoutNanos() / 2) {
       backoffLevel = Math.max(0, backoffLevel - 1);
+    }
+    if (meanRoundNanos < baseTimeoutNanos / SLOW_ROUND_DIVISOR / 2) {
+      slowViewCount = 0;
+      areVotersSlow = false;
     }
     progressNanos = nowNanos;
     proposalReceived = false;
@@ -147,7 +185,11 @@ final class FailureDetector {
     if (nowNanos - progressNanos >= getTimeoutNanos()) {
       return "it certified no batch within the leader timeout";
     }
-    return slowNanos > SLOW_TIMEOUT_COUNT * getTimeoutNanos() ? "it is persistently slow" : null;
+    return isPersistentlySlow() ? "it is persistently slow" : null;
+  }
+
+  private boolean isPersistentlySlow() {
+    return slowNanos > (areVotersSlow ? SLOW_VOTERS_TIMEOUT_COUNT : SLOW_TIMEOUT_COUNT) * getTimeoutNanos();
   }
 
   private void restartTimers() {

@@ -35,6 +35,11 @@ import org.jspecify.annotations.Nullable;
  * timers. docs/agreement.md has the protocol and its safety argument.
  */
 final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
+  /**
+   * Each batch writes one lock, so a quorum has synced this often during one sync of the leader.
+   */
+  private static final int MAX_PENDING_WRITE_COUNT = 64;
+
   private final AgreementHost host;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
@@ -167,6 +172,9 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
   @Override
   public void onVote(SignedVote vote) {
     history.recordVote(vote);
+    if (vote.getVoterIndex() == voters.getOwnIndex()) {
+      detector.onOwnVote();
+    }
   }
 
   @Override
@@ -238,7 +246,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
         voters.getConfiguration().epoch(),
         synchronizer.getView(),
         voters.getConfiguration().voters().get(leaderIndex).member().name());
-    detector.onViewChanged(leaderIndex, voters.getConfiguration().getQuorumSize());
+    detector.onViewChanged(leaderIndex, voters.getConfiguration());
     scheduler.schedule(detector.getAnnouncementTimeoutNanos(), this::checkLeader);
     enterView();
     broadcastStatus();
@@ -458,6 +466,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     restartGuard.onTick(voters);
     advanceRound();
     checkLeader();
+    checkSilence();
     retransmitIfStalled();
   }
 
@@ -467,8 +476,28 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
       suspectView("this replica may have voted in the view before its restart");
     } else if (!votingRound.isLeader() && (leaderEquivocated || fault != null)) {
       suspectView(fault != null ? fault : "it equivocated");
+    } else if (votingRound.isLeader() && gate.countPendingWrites() > MAX_PENDING_WRITE_COUNT) {
+      suspectView("its disk is far slower than its followers'");
     } else if (withholding.isWithholding()) {
       suspectView("it withholds commit certificates");
+    }
+  }
+
+  private void checkSilence() {
+    long deadlineNanos = detector.computeSilenceDeadlineNanos(host.getProposalDueNanos());
+    if (votingRound.isLeader() || votingRound.isOwnVotePending()) {
+      return;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (deadlineNanos < nowNanos + detector.getTickNanos()) {
+      // Also if it has passed: after a pause of this replica, waiting messages are read first.
+      scheduler.schedule(
+          Math.max(deadlineNanos - nowNanos, detector.getProbeDelayNanos()),
+          () -> {
+            if (detector.computeSilenceDeadlineNanos(host.getProposalDueNanos()) == deadlineNanos) {
+              suspectView("it is silent although a batch is due");
+            }
+          });
     }
   }
 

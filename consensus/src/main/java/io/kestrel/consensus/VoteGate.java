@@ -66,6 +66,10 @@ final class VoteGate {
     return open && durableWriteCount >= openingWriteNumber;
   }
 
+  long countPendingWrites() {
+    return writeCount - durableWriteCount;
+  }
+
   /** Allows voting from {@code height}, which no earlier process of this replica has reached. */
   void openFromHeight(long height) {
     open = true;

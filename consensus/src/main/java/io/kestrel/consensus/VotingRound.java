@@ -102,6 +102,13 @@ final class VotingRound {
     return commitTally.findCertificate() != null;
   }
 
+  /** Returns whether this replica's next vote waits for its own check, imports or disk. */
+  boolean isOwnVotePending() {
+    return lockStarted
+        ? commitTally.findVote(voters.getOwnIndex()) == null
+        : validationStarted && prepareTally.findVote(voters.getOwnIndex()) == null;
+  }
+
   boolean mayVote() {
     return voters.canSign() && gate.mayVote(round);
   }

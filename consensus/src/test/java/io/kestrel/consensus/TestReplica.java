@@ -86,6 +86,11 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
     return cluster.hasIdleCores(replicaId);
   }
 
+  @Override
+  public long getProposalDueNanos() {
+    return Long.MAX_VALUE;
+  }
+
   int getReplicaId() {
     return replicaId;
   }

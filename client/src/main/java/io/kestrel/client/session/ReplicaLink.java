@@ -125,6 +125,16 @@ public final class ReplicaLink implements FrameListener {
     return state != null && silentTickCount < UNRESPONSIVE_TICK_COUNT;
   }
 
+  /**
+   * Reports that another voter has answered a later request than one that is open here. If this
+   * replica has been silent for a whole tick, it is unresponsive until its next frame.
+   */
+  public void onOvertaken() {
+    if (silentTickCount + excessTickCount > 1) {
+      silentTickCount = Math.max(silentTickCount, UNRESPONSIVE_TICK_COUNT);
+    }
+  }
+
   /** Returns whether the replica has just pushed entries of any feed. */
   public boolean isPushingFeeds() {
     return feedSilentTickCount < UNRESPONSIVE_TICK_COUNT;

@@ -217,6 +217,19 @@ public final class BatchBuilder {
     return Math.min(requests.getOldestArrivalNanos(), controlRecords.getOldestArrivalNanos(chain));
   }
 
+  /** Returns whether a leader with this replica's state would propose ahead of its heartbeat. */
+  boolean hasWork(Chain chain) {
+    MergePlan plan = protocol.createPlan(chain.getTip().header(), 0, false);
+    return plan != null
+        && !isBlocked(chain)
+        && (plan.urgent() || requests.getOldestArrivalNanos() != Long.MAX_VALUE);
+  }
+
+  /** Returns the longest time for which a correct leader delays work after its previous batch. */
+  long getMaxDelayNanos() {
+    return pacer.getMaxIntervalNanos() * 3 / 2;
+  }
+
   /** Returns the time after which a batch imports every chain again. */
   long getFullImportIntervalNanos() {
     return settings.heartbeatIntervalNanos() / 2;

@@ -107,7 +107,7 @@ public final class BatchPacer {
   /**
    * A stretched interval must not delay a batch beyond its heartbeat, or voters suspect the leader.
    */
-  private long getMaxIntervalNanos() {
+  long getMaxIntervalNanos() {
     long baseNanos = getBaseIntervalNanos();
     return Math.max(baseNanos, Math.min(MAX_STRETCH * baseNanos, heartbeatIntervalNanos / 2));
   }

@@ -31,8 +31,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Complains when this cluster's chain stays unordered, naming the next term whose coordinator is
- * healthy. It also asks for the preferred coordinator's next term once that one has recovered.
+ * Complains when this cluster's chain stays unordered, or when the coordinator is silent or often
+ * late, naming the next term whose coordinator is healthy. It also asks for the preferred
+ * coordinator's next term once that one has recovered.
  */
 public final class CoordinatorMonitor implements ChainListener {
   private static final long REPEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -49,6 +50,13 @@ public final class CoordinatorMonitor implements ChainListener {
   /** Leaves a change of coordinator the time to end within the 10 s of promise P6. */
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
+  /** Longer than a change of the coordinator's leader; see journal/fast-failover.md. */
+  private static final double SILENCE_PER_LEADER_TIMEOUT = 0.5;
+
+  private static final int TOLERATED_INTERVAL_COUNT = 10;
+  private static final int MAX_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT / 2;
+  private static final int MAX_EXTRA_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT / 6;
+
   private final SigningContext signing;
   private final PublicKey identityKey;
   private final ChainStore chains;
@@ -58,6 +66,9 @@ public final class CoordinatorMonitor implements ChainListener {
   private final ControlRecordPool controlRecords;
   private final EpochKeys epochKeys;
   private final long orderingTimeoutNanos;
+  private final long silenceTimeoutNanos;
+  private final BatchPacer pacer;
+  private final AcceptanceLags lags;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
 
@@ -67,6 +78,8 @@ public final class CoordinatorMonitor implements ChainListener {
   private long termStartNanos;
   private long lastOrderedHeight;
   private long lastOrderedNanos;
+  private long ownSlowNanos;
+  private long preferredLateNanos;
   private int recoveryExponent;
   private long nextComplaintNanos = Long.MIN_VALUE;
   private int backoffExponent;
@@ -82,6 +95,7 @@ public final class CoordinatorMonitor implements ChainListener {
       WriteAvailability availability,
       ControlRecordPool controlRecords,
       EpochKeys epochKeys,
+      BatchPacer pacer,
       ReplicaSettings settings,
       Environment environment) {
     this.signing = signing;
@@ -93,6 +107,9 @@ public final class CoordinatorMonitor implements ChainListener {
     this.controlRecords = controlRecords;
     this.epochKeys = epochKeys;
     this.orderingTimeoutNanos = settings.orderingTimeoutNanos();
+    this.silenceTimeoutNanos = (long) (SILENCE_PER_LEADER_TIMEOUT * settings.leaderTimeoutNanos());
+    this.pacer = pacer;
+    this.lags = new AcceptanceLags(chains);
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
   }
@@ -114,6 +131,7 @@ public final class CoordinatorMonitor implements ChainListener {
       healthByClusterId.put(
           header.clusterId(), new HealthyPeriod(startNanos, nowNanos + orderingTimeoutNanos));
     }
+    lags.recordAcceptances(nowNanos);
     MergeFields merge = header.merge();
     if (header.clusterId() == chains.getOwnClusterId()
         && (merge.term() != parent.merge().term()
@@ -127,6 +145,7 @@ public final class CoordinatorMonitor implements ChainListener {
         recoveryExponent = stable ? 0 : Math.min(recoveryExponent + 1, MAX_RECOVERY_EXPONENT);
       }
       termStartNanos = nowNanos;
+      lags.onTermChanged();
       diagnostics.recordEvent(
           "term_changed", "networkEpoch=%d term=%d", merge.networkEpoch(), merge.term());
     }
@@ -141,10 +160,14 @@ public final class CoordinatorMonitor implements ChainListener {
       lastOrderedHeight = orderedHeight;
       lastOrderedNanos = nowNanos;
     }
-    if (chain == null || nowNanos < nextComplaintNanos) {
+    if (chain == null) {
       return;
     }
     MergeFields merge = chain.getTip().header().merge();
+    sampleClusters(chain, topology, nowNanos);
+    if (nowNanos < nextComplaintNanos) {
+      return;
+    }
     long term = selectTerm(topology, merge.term(), nowNanos);
     Configuration configuration = chain.getConfiguration();
     PrivateKey key = epochKeys.findSigningKey(configuration);
@@ -163,6 +186,40 @@ public final class CoordinatorMonitor implements ChainListener {
     controlRecords.submitComplaint(new Complaint(topology.networkEpoch(), term, signature));
   }
 
+  private void sampleClusters(Chain own, Topology topology, long nowNanos) {
+    for (int clusterId : topology.clusterIds()) {
+      lags.sampleCluster(clusterId, getToleranceNanos(), nowNanos);
+    }
+    if (nowNanos - own.getLastLink().getArrivalNanos() > getToleranceNanos()) {
+      ownSlowNanos = nowNanos;
+    }
+    int coordinatorId = MergeRules.getCoordinatorId(topology, own.getTip().header().merge().term());
+    if (lags.countLateSamples(topology.clusterIds().getFirst())
+        > lags.countLateSamples(coordinatorId) + MAX_EXTRA_LATE_SAMPLE_COUNT) {
+      preferredLateNanos = nowNanos;
+    }
+  }
+
+  /**
+   * Only a cluster that is busy and fast itself judges the coordinator early. If a majority is
+   * slow, another coordinator cannot help.
+   */
+  private boolean isFailing(int coordinatorId, long nowNanos) {
+    long timeoutNanos = Math.max(silenceTimeoutNanos, 3 * getToleranceNanos());
+    long lastBatchNanos = chains.getChain(coordinatorId).getLastLink().getArrivalNanos();
+    boolean silent =
+        nowNanos - Math.max(lastBatchNanos, ownSlowNanos) > timeoutNanos
+            && lags.computeExcessNanos(coordinatorId, nowNanos) > timeoutNanos;
+    boolean late =
+        nowNanos - ownSlowNanos > AcceptanceLags.WINDOW_SAMPLE_COUNT * Scheduler.TICK_NANOS
+            && lags.countLateSamples(coordinatorId) > MAX_LATE_SAMPLE_COUNT;
+    return silent || late;
+  }
+
+  private long getToleranceNanos() {
+    return TOLERATED_INTERVAL_COUNT * pacer.getBaseIntervalNanos();
+  }
+
   /** Returns the term that this replica wants, which is {@code currentTerm} while all is well. */
   private long selectTerm(Topology topology, long currentTerm, long nowNanos) {
     int clusterCount = topology.clusterIds().size();
@@ -173,7 +230,9 @@ public final class CoordinatorMonitor implements ChainListener {
         Math.min(orderingTimeoutNanos << (termStarted ? 0 : backoffExponent), MAX_TIMEOUT_NANOS);
     // A backlog that still drains is overload, which a change of coordinator would only add to.
     boolean draining = nowNanos - lastOrderedNanos < timeoutNanos - ORDERING_DELAY_NANOS;
-    if (unorderedNanos > (draining ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)) {
+    if (unorderedNanos > (draining ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)
+        || (termStarted
+            && isFailing(MergeRules.getCoordinatorId(topology, currentTerm), nowNanos))) {
       for (long term = currentTerm + 1; term <= currentTerm + clusterCount; term++) {
         if (findCurrentPeriod(MergeRules.getCoordinatorId(topology, term), nowNanos) != null) {
           return term;
@@ -183,7 +242,8 @@ public final class CoordinatorMonitor implements ChainListener {
     }
     HealthyPeriod preferred = findCurrentPeriod(topology.clusterIds().getFirst(), nowNanos);
     return preferred != null
-            && nowNanos - Math.max(preferred.startNanos(), termStartNanos)
+            && nowNanos
+                    - Math.max(preferred.startNanos(), Math.max(termStartNanos, preferredLateNanos))
                 > RECOVERY_NANOS << recoveryExponent
         ? Math.ceilDiv(currentTerm, clusterCount) * clusterCount
         : currentTerm;

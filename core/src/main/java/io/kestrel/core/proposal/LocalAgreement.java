@@ -69,6 +69,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private @Nullable Batch lastStoredBatch;
   private @Nullable Cancellable batchTimer;
   private long batchTimerNanos;
+  private long proposalDueNanos = Long.MAX_VALUE;
   private boolean started;
   private boolean tipChanged;
   private boolean stepScheduled;
@@ -232,6 +233,11 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   }
 
   @Override
+  public long getProposalDueNanos() {
+    return proposalDueNanos;
+  }
+
+  @Override
   public void validateBatch(Batch batch, Runnable onValid, Consumer<String> onInvalid) {
     PublicKey leader = Objects.requireNonNull(findLeader());
     recordImportClaims(batch.getHeader(), leader);
@@ -308,6 +314,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
 
   private void cancelChecks() {
     tipChanged = true;
+    proposalDueNanos = Long.MAX_VALUE;
     validation.cancel();
     validator.cancelCheck();
     storage.cancel();
@@ -350,8 +357,19 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       leaderMonitor.onLeaderChanged();
       requests.onLeaderChanged();
     }
-    if (!tipChanged && leader.equals(directory.getIdentityKey()) && isBatchDue(chain)) {
+    if (!leader.equals(directory.getIdentityKey())) {
+      expectProposal(chain);
+    } else if (!tipChanged && isBatchDue(chain)) {
       engine.onBatchDue();
+    }
+  }
+
+  private void expectProposal(Chain chain) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (proposalDueNanos == Long.MAX_VALUE
+        && nowNanos - chain.getLastLink().getArrivalNanos() >= builder.getMaxDelayNanos()
+        && builder.hasWork(chain)) {
+      proposalDueNanos = nowNanos;
     }
   }
 

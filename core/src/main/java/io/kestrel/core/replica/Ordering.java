@@ -116,6 +116,7 @@ final class Ordering {
             availability,
             controlRecords,
             epochKeys,
+            pacer,
             settings,
             environment);
   }
