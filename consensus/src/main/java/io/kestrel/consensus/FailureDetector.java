@@ -189,7 +189,8 @@ final class FailureDetector {
   }
 
   private boolean isPersistentlySlow() {
-    return slowNanos > (areVotersSlow ? SLOW_VOTERS_TIMEOUT_COUNT : SLOW_TIMEOUT_COUNT) * getTimeoutNanos();
+    return slowNanos
+        > (areVotersSlow ? SLOW_VOTERS_TIMEOUT_COUNT : SLOW_TIMEOUT_COUNT) * getTimeoutNanos();
   }
 
   private void restartTimers() {

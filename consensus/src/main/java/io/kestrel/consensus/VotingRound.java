@@ -40,7 +40,10 @@ final class VotingRound {
   }
 
   /** In a larger cluster, sending each vote to every voter takes longer than the delay it saves. */
-  private static final int MAX_BROADCAST_VOTER_COUNT = 16;
+  private static final int MAX_PREPARE_BROADCAST_COUNT = 16;
+
+  /** Lower, since a broadcast commit vote does not reach the leader any sooner. */
+  private static final int MAX_COMMIT_BROADCAST_COUNT = 7;
 
   private final Round round;
   private final VoterSet voters;
@@ -311,8 +314,9 @@ final class VotingRound {
   private void sendOwnVote(Phase phase) {
     SignedVote vote = getTally(phase).findVote(voters.getOwnIndex());
     if (vote != null) {
-      boolean broadcast =
-          voters.getVoterCount() <= MAX_BROADCAST_VOTER_COUNT && host.hasIdleCores();
+      int maxCount =
+          phase == Phase.PREPARE ? MAX_PREPARE_BROADCAST_COUNT : MAX_COMMIT_BROADCAST_COUNT;
+      boolean broadcast = voters.getVoterCount() <= maxCount && host.hasIdleCores();
       voters.multicast(
           new VoteMessage(phase, round, vote.vote().headerHash(), vote.signature().signature()),
           index -> broadcast || routing.isCollector(index, leaderIndex));

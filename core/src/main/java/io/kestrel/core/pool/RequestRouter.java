@@ -24,7 +24,7 @@ public final class RequestRouter {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
 
   /** Below this, a message to each voter costs more than the bytes that it saves the leader. */
-  private static final int MIN_SPREAD_BYTES = 1 << 10;
+  private static final int MIN_SPREAD_BYTES = 384;
 
   /** A request's wait for a batch in a small network whose replicas are short of cores. */
   private static final long BASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -60,7 +60,7 @@ public final class RequestRouter {
     uncheckedQueue =
         new BundleQueue(
             scheduler,
-            () -> directory.scaleInterval(intervalNanos) / 8,
+            () -> directory.scaleInterval(intervalNanos) / 3,
             requests -> sendFirstTime(requests, /* checked= */ false));
   }
 

@@ -61,8 +61,9 @@ class OrderingSimulationTest {
     List<SimulatedReplica> lost = simulation.getReplicas(FRANKFURT).subList(0, 3);
     lost.forEach(SimulatedReplica::losePower);
 
-    assertThat(measureTimeToReceipt(SYDNEY)).isLessThan(Duration.ofSeconds(3));
-    simulation.runFor(Duration.ofMillis(500));
+    Duration stall = measureTimeToReceipt(SYDNEY);
+    assertThat(stall).isLessThan(Duration.ofMillis(2_500));
+    simulation.runFor(Duration.ofMillis(2_500).minus(stall));
     assertThat(simulation.await("an outcome", submit(FRANKFURT), Duration.ofSeconds(1)))
         .isInstanceOf(Outcome.Refused.class);
 
