@@ -9,6 +9,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 - [Why the agreement engine is our own](own-agreement-engine.md)
 - [Who collects the votes](vote-routing.md)
+- [Spending idle cores on fewer message delays](idle-cores.md)
+- [Proposals by digest](compact-proposals.md)
 - [One fsync per batch](one-fsync-per-batch.md)
 - [Suspicions do not bind](non-binding-suspicions.md)
 - [Who checks a bank's signature](bank-signature-checks.md)

@@ -1,8 +1,5 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Stage;
-import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ProvenEntries;
@@ -84,16 +81,7 @@ final class ProofQueue {
   void resume() {
     if (!busy && !ranges.isEmpty() && outbox.isWritable()) {
       busy = true;
-      long startNanos = environment.scheduler().getMonotonicNanos();
-      var _ =
-          certifier.awaitCheckpoint(
-              ranges.getFirst().start() + 1,
-              checkpoint -> {
-                Stage.CHECKPOINT.recordDuration(
-                    environment.diagnostics(),
-                    environment.scheduler().getMonotonicNanos() - startNanos);
-                proveCoveredRanges(checkpoint);
-              });
+      var _ = certifier.awaitCheckpoint(ranges.getFirst().start() + 1, this::proveCoveredRanges);
     }
   }
 
