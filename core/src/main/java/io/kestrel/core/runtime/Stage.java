@@ -20,11 +20,13 @@ public enum Stage {
   /** From the certificate of an own batch with requests to its execution: the wide-area path. */
   GLOBAL_ORDER,
   /** The execution of one cut. */
-  EXECUTION,
-  /** From a cut's execution to f + 1 signatures on its checkpoint. */
-  CHECKPOINT;
+  EXECUTION;
 
   private final String label = name().toLowerCase(Locale.ROOT);
+
+  public String getLabel() {
+    return label;
+  }
 
   public void recordDuration(Diagnostics diagnostics, long durationNanos) {
     diagnostics.recordDuration(label, durationNanos);

@@ -28,6 +28,7 @@ public final class EventLog implements Diagnostics {
 
   private final Predicate<String> output;
   private final InstantSource clock;
+  private final Map<String, DurationTotal> durations = new ConcurrentHashMap<>();
   private final Map<String, EventState> events = new ConcurrentHashMap<>();
 
   /** Creates a log whose callers wait for {@code output}. */
@@ -64,6 +65,15 @@ public final class EventLog implements Diagnostics {
   /** Logs the failure that stops the replica. */
   public void recordFailure(String name, String detail) {
     log("error", MAX_EVENT_LINES_PER_SECOND, name, "%s", new Object[] {detail});
+  }
+
+  @Override
+  public void recordDuration(String name, long durationNanos) {
+    durations.merge(name, new DurationTotal(1, durationNanos), DurationTotal::add);
+  }
+
+  public SortedMap<String, DurationTotal> getDurations() {
+    return new TreeMap<>(durations);
   }
 
   /** Returns how often each event has occurred, logged or not. */

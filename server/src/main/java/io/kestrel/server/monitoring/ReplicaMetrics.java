@@ -54,6 +54,7 @@ public final class ReplicaMetrics {
     addDivergenceMetrics(text, status.divergence());
     addConnectionMetrics(text);
     addProcessMetrics(text);
+    addStageMetrics(text);
     text.add("kestrel_events_total", "Events and rejected inputs.", "event", log.getCounts());
     return text.toString();
   }
@@ -180,6 +181,19 @@ public final class ReplicaMetrics {
         "The share of recent datagrams to a peer that were lost.",
         "peer",
         statistics.lossRateByAddress());
+  }
+
+  private void addStageMetrics(PrometheusText text) {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    Map<String, Double> seconds = new LinkedHashMap<>();
+    log.getDurations()
+        .forEach(
+            (stage, total) -> {
+              counts.put(stage, total.count());
+              seconds.put(stage, total.sumNanos() / 1e9);
+            });
+    text.add("kestrel_stage_samples_total", "The timed runs of a stage.", "stage", counts);
+    text.add("kestrel_stage_seconds_total", "The time of those runs.", "stage", seconds);
   }
 
   private void addProcessMetrics(PrometheusText text) {

@@ -1,6 +1,7 @@
 package io.kestrel.testkit.agent;
 
 import io.kestrel.core.proposal.OrderingStatus;
+import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public record Observation(
     long wanBytesSent,
     long importedBytes,
     Map<String, Long> eventCounts,
+    Map<String, DurationTotal> stages,
     byte[] delayErrors,
     Map<Behavior, Long> lieAttempts) {
 

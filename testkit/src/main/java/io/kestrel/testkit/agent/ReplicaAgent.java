@@ -14,6 +14,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.emulation.EmulatedNetwork;
@@ -95,7 +96,10 @@ final class ReplicaAgent implements ServerHooks {
     return api;
   }
 
-  Observation executeInstruction(AgentInstruction instruction, Map<String, Long> eventCounts) {
+  Observation executeInstruction(
+      AgentInstruction instruction,
+      Map<String, Long> eventCounts,
+      Map<String, DurationTotal> stages) {
     if (instruction.impairments() != null) {
       impairments = instruction.impairments();
       applyImpairments();
@@ -116,6 +120,7 @@ final class ReplicaAgent implements ServerHooks {
         requireNonNull(network).getWideAreaBytesSent(),
         importedBytes,
         eventCounts,
+        stages,
         Histograms.encode(network.takeDelayErrorMicros()),
         liar.getAttemptCounts());
   }

@@ -90,7 +90,10 @@ public final class ReplicaMain {
       ReplicaThread thread = process.getServer().getReplicaThread();
       Map<String, Long> eventCounts = process.getLog().getCounts();
       CompletableFuture<Observation> result =
-          thread.submitQuery(() -> agent.executeInstruction(instruction, eventCounts));
+          thread.submitQuery(
+              () ->
+                  agent.executeInstruction(
+                      instruction, eventCounts, process.getLog().getDurations()));
       while (!result.isDone()) {
         try {
           return result.copy().orTimeout(1, TimeUnit.SECONDS).join();

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.history;
 
+import io.kestrel.server.monitoring.DurationTotal;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,12 @@ public record ReplicaRecord(
     return !lieAttempts.isEmpty();
   }
 
-  /** Totals over all of a replica's processes. */
+  /** Totals over all of a replica's processes; {@code stages} leaves out the warm-up. */
   public record ResourceUsage(
       double cpuSeconds,
       long maxRssBytes,
       long wanBytesSent,
       long importedBytes,
-      Map<String, Long> eventCounts) {}
+      Map<String, Long> eventCounts,
+      Map<String, DurationTotal> stages) {}
 }

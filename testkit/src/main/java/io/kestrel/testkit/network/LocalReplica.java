@@ -1,5 +1,6 @@
 package io.kestrel.testkit.network;
 
+import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.agent.Observation;
 import io.kestrel.testkit.emulation.Histograms;
@@ -36,6 +37,7 @@ public final class LocalReplica {
   private final ProcessBuilder processBuilder;
   private final ProcessSupervisor supervisor;
   private final List<ControlledProcess> processes = new ArrayList<>();
+  private final Map<String, DurationTotal> warmUpStages = new TreeMap<>();
   private final Histogram delayErrorMicros = Histograms.createEmpty();
   private Impairments impairments = new Impairments(LinkConditions.UNIMPAIRED, 0, 0, Set.of());
   private @Nullable ControlledProcess current;
@@ -192,7 +194,26 @@ public final class LocalReplica {
         processes.stream().mapToLong(ControlledProcess::getMaxRssBytes).max().orElse(0),
         streamLastObservations().mapToLong(Observation::wanBytesSent).sum(),
         streamLastObservations().mapToLong(Observation::importedBytes).sum(),
-        eventCounts);
+        eventCounts,
+        sumStages());
+  }
+
+  /** Leaves the durations observed so far out of {@link #getResourceUsage}. */
+  public void endWarmUp() {
+    var _ = requestObservation().thenRunAsync(this::recordWarmUpStages);
+  }
+
+  private synchronized void recordWarmUpStages() {
+    warmUpStages.putAll(sumStages());
+  }
+
+  private Map<String, DurationTotal> sumStages() {
+    Map<String, DurationTotal> totals = new TreeMap<>();
+    streamLastObservations()
+        .flatMap(observation -> observation.stages().entrySet().stream())
+        .forEach(entry -> totals.merge(entry.getKey(), entry.getValue(), DurationTotal::add));
+    warmUpStages.forEach((stage, total) -> totals.merge(stage, total, DurationTotal::subtract));
+    return totals;
   }
 
   /** Moves the emulator's lateness since the previous call into {@code total}. */

@@ -49,6 +49,8 @@ final class HtmlReport {
     page.append("</div>");
     appendElement("p", ReportTables.describeTotals(report));
     appendTable(ReportTables.listRegionRows(report));
+    appendElement("h2", "Stages");
+    appendTable(ReportTables.listStageRows(report));
     if (!report.feeds().isEmpty()) {
       appendElement("h2", "Feeds");
       appendTable(ReportTables.listFeedRows(report));

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param errors why the run did not exercise what the workload describes
  * @param savedPerS saved submissions per second of schedule, however late their receipts came
  * @param receiptsPerS receipts that arrived between time 0 and the end of the traffic, per second
+ * @param stagesMs by region, the mean duration of each stage that its replicas timed
  * @param feeds by the payee's region; empty if no bank reads its feed
  */
 public record Report(
@@ -24,6 +25,7 @@ public record Report(
     double transfersPerSignature,
     @Nullable Double worstRegionP99Ms,
     Map<String, RegionStatistics> regions,
+    Map<String, Map<String, Double>> stagesMs,
     Reads reads,
     Map<String, FeedStatistics> feeds,
     List<Event> events,

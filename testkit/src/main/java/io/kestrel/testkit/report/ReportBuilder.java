@@ -1,5 +1,7 @@
 package io.kestrel.testkit.report;
 
+import io.kestrel.core.runtime.Stage;
+import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.check.HistoryChecker;
 import io.kestrel.testkit.history.EventRecord;
 import io.kestrel.testkit.history.ReplicaRecord;
@@ -9,6 +11,7 @@ import io.kestrel.testkit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +54,39 @@ public final class ReportBuilder {
         transfersPerSignature,
         findWorstP99Millis(regions.values()),
         regions,
+        computeStageMeans(run),
         summarizeReads(run, issuedReadCount),
         feeds,
         run.events().stream().map(ReportBuilder::convertEvent).toList(),
         run.replicas().stream().map(ReportBuilder::convertReplica).toList(),
         harness);
+  }
+
+  private static Map<String, Map<String, Double>> computeStageMeans(RunRecord run) {
+    Map<String, Map<String, DurationTotal>> totalsByRegion = new LinkedHashMap<>();
+    for (ReplicaRecord replica : run.replicas()) {
+      Map<String, DurationTotal> totals =
+          totalsByRegion.computeIfAbsent(replica.region(), _ -> new HashMap<>());
+      replica
+          .usage()
+          .stages()
+          .forEach((stage, total) -> totals.merge(stage, total, DurationTotal::add));
+    }
+    Map<String, Map<String, Double>> meansByRegion = new LinkedHashMap<>();
+    totalsByRegion.forEach(
+        (region, totals) -> meansByRegion.put(region, computeMeansMillis(totals)));
+    return meansByRegion;
+  }
+
+  private static Map<String, Double> computeMeansMillis(Map<String, DurationTotal> totals) {
+    Map<String, Double> means = new LinkedHashMap<>();
+    for (Stage stage : Stage.values()) {
+      DurationTotal total = totals.get(stage.getLabel());
+      if (total != null && total.count() > 0) {
+        means.put(stage.getLabel(), total.sumNanos() / 1e6 / total.count());
+      }
+    }
+    return means;
   }
 
   private static long countReceipts(SubmissionTable table, long endMicros) {

@@ -2,9 +2,11 @@ package io.kestrel.testkit.report;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.core.runtime.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ public final class ReportTables {
   public static String formatSummary(Report report) {
     StringBuilder text = new StringBuilder();
     appendAligned(text, listRegionRows(report));
+    appendAligned(text, listStageRows(report));
     if (!report.feeds().isEmpty()) {
       appendAligned(text, listFeedRows(report));
     }
@@ -82,6 +85,19 @@ public final class ReportTables {
                         formatLatency(statistics.p99Ms()),
                         formatLatency(statistics.p999Ms()),
                         formatLatency(statistics.longestStallMs()))));
+    return rows;
+  }
+
+  static List<List<String>> listStageRows(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        Stream.concat(Stream.of("stage, mean ms"), report.stagesMs().keySet().stream()).toList());
+    for (Stage stage : Stage.values()) {
+      Stream<String> cells =
+          report.stagesMs().values().stream()
+              .map(means -> formatDecimal(means.getOrDefault(stage.getLabel(), 0.0)));
+      rows.add(Stream.concat(Stream.of(stage.getLabel()), cells).toList());
+    }
     return rows;
   }
 

@@ -13,6 +13,7 @@ import io.kestrel.testkit.history.FeedCredits;
 import io.kestrel.testkit.history.SubmissionTable;
 import io.kestrel.testkit.network.ClientPool;
 import io.kestrel.testkit.network.LocalNetwork;
+import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.network.Operators;
 import io.kestrel.testkit.network.Provisioner;
@@ -101,6 +102,7 @@ final class HostRun implements AutoCloseable {
     clock.sleepUntil(0);
 
     Counters before = readCounters();
+    network.getReplicas().forEach(LocalReplica::endWarmUp);
     reportProgress("Measuring for %.0f s".formatted(workload.durationSeconds()));
     events.fireEvents();
     clock.sleepUntil(workload.durationSeconds());

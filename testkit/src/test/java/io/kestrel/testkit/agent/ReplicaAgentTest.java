@@ -28,7 +28,7 @@ class ReplicaAgentTest {
     simulation.runFor(Duration.ofSeconds(5));
 
     agent.executeInstruction(
-        new AgentInstruction(createImpairments(Set.of(Behavior.FORGE)), null), Map.of());
+        new AgentInstruction(createImpairments(Set.of(Behavior.FORGE)), null), Map.of(), Map.of());
     simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(liar.getAttemptCounts().get(Behavior.FORGE)).isPositive();

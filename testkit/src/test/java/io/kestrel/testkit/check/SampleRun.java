@@ -59,7 +59,8 @@ public final class SampleRun {
 
   public static ReplicaRecord createReplica(
       long size, String root, Map<String, Long> lieAttempts, String failure) {
-    ReplicaRecord.ResourceUsage usage = new ReplicaRecord.ResourceUsage(1.5, 2, 3, 4, Map.of());
+    ReplicaRecord.ResourceUsage usage =
+        new ReplicaRecord.ResourceUsage(1.5, 2, 3, 4, Map.of(), Map.of());
     return new ReplicaRecord("lagos-1", "lagos", true, size, root, lieAttempts, failure, usage);
   }
 
