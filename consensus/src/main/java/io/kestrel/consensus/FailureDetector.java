@@ -18,6 +18,7 @@ final class FailureDetector {
   private static final int SILENCE_DIVISOR = 4;
   private static final int SILENT_ROUND_COUNT = 3;
   private static final int SMOOTHING_ROUND_COUNT = 8;
+  private static final int ANSWER_DIVISOR = 10;
   private static final int GRACE_DIVISOR = 16;
   private static final int PROBE_DIVISOR = 50;
   private static final int ANNOUNCEMENT_DIVISOR = 5;
@@ -39,7 +40,7 @@ final class FailureDetector {
   private long viewStartNanos;
   private long progressNanos;
   private long proposalNanos;
-  private long ownVoteNanos;
+  private long activityNanos;
   private long meanRoundNanos;
   private boolean proposalReceived;
   private boolean awaitingAnnouncement;
@@ -76,6 +77,11 @@ final class FailureDetector {
   /** Returns how long a certificate may arrive after the next proposal before peers are asked. */
   long getProbeDelayNanos() {
     return getTimeoutNanos() / PROBE_DIVISOR;
+  }
+
+  /** Returns how long a leader that seems silent has to answer a status. */
+  long getAnswerTimeoutNanos() {
+    return getTimeoutNanos() / ANSWER_DIVISOR;
   }
 
   /** Returns how long the leader of the current view has to show that it is running. */
@@ -133,8 +139,9 @@ final class FailureDetector {
     }
   }
 
-  void onOwnVote() {
-    ownVoteNanos = scheduler.getMonotonicNanos();
+  /** Reports an own vote, which the leader needs time to act on, or a status of the leader. */
+  void onActivity() {
+    activityNanos = scheduler.getMonotonicNanos();
   }
 
   /**
@@ -144,11 +151,13 @@ final class FailureDetector {
   long computeSilenceDeadlineNanos(long proposalDueNanos) {
     long timeoutNanos = getTimeoutNanos() / SILENCE_DIVISOR + SILENT_ROUND_COUNT * meanRoundNanos;
     if (proposalReceived) {
-      return Math.max(proposalNanos, ownVoteNanos) + timeoutNanos;
+      return Math.max(proposalNanos, activityNanos) + timeoutNanos;
     }
     return proposalDueNanos == Long.MAX_VALUE
         ? Long.MAX_VALUE
-        : Math.max(progressNanos + timeoutNanos, proposalDueNanos + timeoutNanos / 2);
+        : Math.max(
+            Math.max(progressNanos, activityNanos) + timeoutNanos,
+            proposalDueNanos + timeoutNanos / 2);
   }
 
   void onCommit() {
@@ -165,7 +174,7 @@ final class FailureDetector {
     if (roundNanos < slowRoundNanos / 2 && nowNanos - progressNanos < getTimeoutNanos() / 2) {
       backoffLevel = Math.max(0, backoffLevel - 1);
     }
-    if (meanRoundNanos < baseTimeoutNanos / SLOW_ROUND_DIVISOR / 2) {
+    if (slowNanos == 0 && meanRoundNanos < baseTimeoutNanos / SLOW_ROUND_DIVISOR * 3 / 4) {
       slowViewCount = 0;
       areVotersSlow = false;
     }

@@ -173,7 +173,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
   public void onVote(SignedVote vote) {
     history.recordVote(vote);
     if (vote.getVoterIndex() == voters.getOwnIndex()) {
-      detector.onOwnVote();
+      detector.onActivity();
     }
   }
 
@@ -405,6 +405,11 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
       case VoteMessage vote -> votingRound.onVote(senderIndex, vote);
       case CertificateMessage certificate -> votingRound.onCertificate(senderIndex, certificate);
       case ViewStatus status -> {
+        if (votingRound.isLeader()) {
+          voters.send(senderIndex, createStatus());
+        } else if (fromLeader) {
+          detector.onActivity();
+        }
         if (status.leaderVote() != null) {
           votingRound.onRelayedLeaderVote(status.leaderVote());
         }
@@ -483,22 +488,36 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     }
   }
 
+  /**
+   * A leader that answers a status is not silent: a liar may have shown work to the voters alone.
+   */
   private void checkSilence() {
-    long deadlineNanos = detector.computeSilenceDeadlineNanos(host.getProposalDueNanos());
-    if (votingRound.isLeader() || votingRound.isOwnVotePending()) {
+    if (votingRound.isLeader() || votingRound.isOwnVotePending() || !isVoting()) {
       return;
     }
+    long deadlineNanos = detector.computeSilenceDeadlineNanos(host.getProposalDueNanos());
+    long answerTimeoutNanos = detector.getAnswerTimeoutNanos();
     long nowNanos = scheduler.getMonotonicNanos();
-    if (deadlineNanos < nowNanos + detector.getTickNanos()) {
-      // Also if it has passed: after a pause of this replica, waiting messages are read first.
-      scheduler.schedule(
-          Math.max(deadlineNanos - nowNanos, detector.getProbeDelayNanos()),
+    if (deadlineNanos < nowNanos + answerTimeoutNanos + detector.getTickNanos()) {
+      scheduleWhileSilent(
+          Math.max(0, deadlineNanos - answerTimeoutNanos - nowNanos),
           () -> {
-            if (detector.computeSilenceDeadlineNanos(host.getProposalDueNanos()) == deadlineNanos) {
-              suspectView("it is silent although a batch is due");
-            }
+            voters.send(votingRound.getLeaderIndex(), createStatus());
+            scheduleWhileSilent(
+                answerTimeoutNanos, () -> suspectView("it is silent although a batch is due"));
           });
     }
+  }
+
+  private void scheduleWhileSilent(long delayNanos, Runnable task) {
+    long deadlineNanos = detector.computeSilenceDeadlineNanos(host.getProposalDueNanos());
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (detector.computeSilenceDeadlineNanos(host.getProposalDueNanos()) == deadlineNanos) {
+            task.run();
+          }
+        });
   }
 
   /** Asks for the current view to end. The request lapses unless its cause renews it. */

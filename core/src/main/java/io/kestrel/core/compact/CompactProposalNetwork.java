@@ -93,7 +93,7 @@ public final class CompactProposalNetwork implements Network {
     lastSentBundle = null;
     try {
       if (topic == Topic.REQUESTS) {
-        lastSentBundle = cache.addBundle(message);
+        lastSentBundle = cache.addSentBundle(message);
       } else if (topic == Topic.AGREEMENT
           && ByteReader.decode(message, AgreementMessage::decode) instanceof Proposal proposal) {
         sentProposal = new SentProposal(message, proposal, cache);
@@ -130,7 +130,7 @@ public final class CompactProposalNetwork implements Network {
         if (topic == Topic.COMPACT_PROPOSALS && isLocalPeer(peer)) {
           onCompactMessage(peer, message);
         } else if (topic == Topic.REQUESTS && isLocalPeer(peer)) {
-          cache.addBundle(message).addHolder(peer);
+          cache.addReceivedBundle(peer, message, this::isLocalPeer);
           List.copyOf(incompleteBySender.keySet()).forEach(this::deliverIfComplete);
         }
       } catch (DecodeException _) {
@@ -146,6 +146,11 @@ public final class CompactProposalNetwork implements Network {
         return;
       }
       CompactProposal proposal = ByteReader.decode(message, CompactProposal::decode);
+      if (!isLeader(peer)) {
+        // It may be a view ahead; but a liar's references would empty the cache.
+        queryWholeProposal(peer);
+        return;
+      }
       discardIncomplete(peer);
       Cancellable timer =
           scheduler.schedule(MISSING_REQUEST_TIMEOUT_NANOS, () -> queryWholeProposal(peer));

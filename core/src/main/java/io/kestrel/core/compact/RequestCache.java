@@ -8,21 +8,29 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of recently sent and received bundles by digest, with the peers that hold each. A
- * request leaves with the proposal that names it; beyond a limit, the oldest bundle leaves.
+ * request leaves with the proposal that names it; beyond its sender's limit, the oldest bundle
+ * leaves.
  */
 final class RequestCache {
-  static final int MAX_SIZE_BYTES = 16 << 20;
+  private static final int MAX_SIZE_BYTES = 4 << 20;
   private static final int MAX_BUNDLE_COUNT = 1_024;
 
   private final Map<Long, Entry> entriesByDigest = new HashMap<>();
-  private final Deque<CachedBundle> bundles = new ArrayDeque<>();
-  private int totalSizeBytes;
+  private final Map<PublicKey, SenderQueue> queuesBySender = new LinkedHashMap<>();
+  private final SenderQueue sentQueue = new SenderQueue();
+
+  private static final class SenderQueue {
+    final Deque<CachedBundle> bundles = new ArrayDeque<>();
+    int sizeBytes;
+  }
 
   /** A bundle is charged whole, because each of its requests is a view of its bytes. */
   static final class CachedBundle {
@@ -49,8 +57,26 @@ final class RequestCache {
     return new ByteReader(request.getBuffer(), request.getSignatureOffset(), Long.BYTES).readLong();
   }
 
+  CachedBundle addSentBundle(byte[] message) {
+    return addBundle(sentQueue, message);
+  }
+
+  void addReceivedBundle(PublicKey sender, byte[] message, Predicate<PublicKey> isMember) {
+    if (!queuesBySender.containsKey(sender)) {
+      queuesBySender.forEach(
+          (peer, queue) -> {
+            if (!isMember.test(peer)) {
+              queue.bundles.forEach(this::evictBundle);
+            }
+          });
+      queuesBySender.keySet().removeIf(isMember.negate());
+    }
+    addBundle(queuesBySender.computeIfAbsent(sender, _ -> new SenderQueue()), message)
+        .addHolder(sender);
+  }
+
   /** The first request with a digest stays, so that a forged copy cannot displace it. */
-  CachedBundle addBundle(byte[] message) {
+  private CachedBundle addBundle(SenderQueue queue, byte[] message) {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
     CachedBundle cached = new CachedBundle(bundle, message.length);
     for (Request request : bundle.requests()) {
@@ -59,10 +85,12 @@ final class RequestCache {
           new Entry(request, cached),
           (first, second) -> first.request.equals(second.request) ? second : first);
     }
-    bundles.add(cached);
-    totalSizeBytes += cached.sizeBytes;
-    while (totalSizeBytes > MAX_SIZE_BYTES || bundles.size() > MAX_BUNDLE_COUNT) {
-      evictBundle(bundles.remove());
+    queue.bundles.add(cached);
+    queue.sizeBytes += cached.sizeBytes;
+    while (queue.sizeBytes > MAX_SIZE_BYTES || queue.bundles.size() > MAX_BUNDLE_COUNT) {
+      CachedBundle oldest = queue.bundles.remove();
+      queue.sizeBytes -= oldest.sizeBytes;
+      evictBundle(oldest);
     }
     return cached;
   }
@@ -87,7 +115,6 @@ final class RequestCache {
   }
 
   private void evictBundle(CachedBundle bundle) {
-    totalSizeBytes -= bundle.sizeBytes;
     for (long digest : bundle.digests) {
       entriesByDigest.computeIfPresent(
           digest, (_, entry) -> entry.bundle.equals(bundle) ? null : entry);

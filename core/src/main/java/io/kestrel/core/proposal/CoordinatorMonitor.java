@@ -54,7 +54,7 @@ public final class CoordinatorMonitor implements ChainListener {
   private static final double SILENCE_PER_LEADER_TIMEOUT = 0.5;
 
   private static final int TOLERATED_INTERVAL_COUNT = 10;
-  private static final int MAX_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT / 2;
+  private static final int MAX_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT * 3 / 4;
   private static final int MAX_EXTRA_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT / 6;
 
   private final SigningContext signing;
@@ -78,6 +78,7 @@ public final class CoordinatorMonitor implements ChainListener {
   private long termStartNanos;
   private long lastOrderedHeight;
   private long lastOrderedNanos;
+  private long nextLateComplaintNanos = Long.MIN_VALUE;
   private long ownSlowNanos;
   private long preferredLateNanos;
   private int recoveryExponent;
@@ -145,6 +146,10 @@ public final class CoordinatorMonitor implements ChainListener {
         recoveryExponent = stable ? 0 : Math.min(recoveryExponent + 1, MAX_RECOVERY_EXPONENT);
       }
       termStartNanos = nowNanos;
+      // If the next coordinator is late too, the cause is elsewhere, and each change adds to it.
+      if (lags.countLateSamples(parent.merge().acceptedCut().clusterId()) > MAX_LATE_SAMPLE_COUNT) {
+        nextLateComplaintNanos = nowNanos + STABLE_TERM_NANOS;
+      }
       lags.onTermChanged();
       diagnostics.recordEvent(
           "term_changed", "networkEpoch=%d term=%d", merge.networkEpoch(), merge.term());
@@ -212,6 +217,7 @@ public final class CoordinatorMonitor implements ChainListener {
             && lags.computeExcessNanos(coordinatorId, nowNanos) > timeoutNanos;
     boolean late =
         nowNanos - ownSlowNanos > AcceptanceLags.WINDOW_SAMPLE_COUNT * Scheduler.TICK_NANOS
+            && nowNanos >= nextLateComplaintNanos
             && lags.countLateSamples(coordinatorId) > MAX_LATE_SAMPLE_COUNT;
     return silent || late;
   }

@@ -4,6 +4,7 @@ import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.exchange.ExchangeMessage;
+import io.kestrel.core.pool.LeaderLocator;
 import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes each network event to the component that owns it, and contains invalid input. */
 final class MessageDispatcher implements NetworkListener {
   private final PeerDirectory directory;
+  private final LeaderLocator leaderLocator;
   private final VerificationBudgets budgets;
   private final Diagnostics diagnostics;
   private final Map<Topic, Route> routes = new EnumMap<>(Topic.class);
@@ -37,8 +39,13 @@ final class MessageDispatcher implements NetworkListener {
 
   private record Route(Senders senders, BiConsumer<PublicKey, byte[]> handler) {}
 
-  MessageDispatcher(PeerDirectory directory, VerificationBudgets budgets, Diagnostics diagnostics) {
+  MessageDispatcher(
+      PeerDirectory directory,
+      LeaderLocator leaderLocator,
+      VerificationBudgets budgets,
+      Diagnostics diagnostics) {
     this.directory = directory;
+    this.leaderLocator = leaderLocator;
     this.budgets = budgets;
     this.diagnostics = diagnostics;
   }
@@ -96,6 +103,11 @@ final class MessageDispatcher implements NetworkListener {
   @Override
   public boolean isLocalPeer(PublicKey peer) {
     return directory.isLocalPeer(peer);
+  }
+
+  @Override
+  public boolean isLeader(PublicKey peer) {
+    return peer.equals(leaderLocator.findLeader());
   }
 
   @Override

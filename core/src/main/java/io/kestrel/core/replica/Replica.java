@@ -289,7 +289,11 @@ public final class Replica {
 
   private MessageDispatcher createDispatcher() {
     MessageDispatcher dispatcher =
-        new MessageDispatcher(state.directory, state.budgets, environment.diagnostics());
+        new MessageDispatcher(
+            state.directory,
+            ordering.agreement::findLeader,
+            state.budgets,
+            environment.diagnostics());
     dispatcher.addRoute(Topic.AGREEMENT, Senders.OWN_CLUSTER, ordering.agreement::onMessage);
     dispatcher.addRoute(Topic.REQUESTS, Senders.OWN_CLUSTER, ordering.requests::onMessage);
     dispatcher.addRoute(

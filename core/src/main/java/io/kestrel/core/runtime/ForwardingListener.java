@@ -22,6 +22,11 @@ public abstract class ForwardingListener implements NetworkListener {
   }
 
   @Override
+  public boolean isLeader(PublicKey peer) {
+    return delegate.isLeader(peer);
+  }
+
+  @Override
   public void onConnected(PublicKey peer) {
     delegate.onConnected(peer);
   }

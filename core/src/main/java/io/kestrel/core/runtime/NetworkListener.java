@@ -12,6 +12,11 @@ public interface NetworkListener {
     return false;
   }
 
+  /** Returns whether {@code peer} leads the listener's own cluster. */
+  default boolean isLeader(PublicKey peer) {
+    return false;
+  }
+
   void onConnected(PublicKey peer);
 
   /**

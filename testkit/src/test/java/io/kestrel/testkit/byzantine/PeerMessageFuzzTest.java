@@ -116,7 +116,7 @@ class PeerMessageFuzzTest {
             if (topic == Topic.REQUESTS) {
               sendMutatedReferences(liar, peer, message);
             }
-            return addMutatedCopies(peer, topic, message);
+            return addMutatedCopies(topic, message);
           });
       liars.add(liar);
     }
@@ -165,7 +165,7 @@ class PeerMessageFuzzTest {
     for (SimulatedReplica replica : simulation.getReplicas()) {
       PublicKey peer = replica.getMember().identityKey();
       for (SyncRequest request : requests) {
-        addMutatedCopies(peer, Topic.BULK_SYNC, new SyncFrame(1, request).toBytes())
+        addMutatedCopies(Topic.BULK_SYNC, new SyncFrame(1, request).toBytes())
             .forEach(message -> liar.send(peer, Topic.BULK_SYNC, message));
       }
     }
@@ -178,11 +178,11 @@ class PeerMessageFuzzTest {
             bundle,
             CompactProposal.computeMessageHash(bundle),
             ByteReader.decode(bundle, RequestBundle::decode).requests());
-    addMutatedCopies(peer, Topic.COMPACT_PROPOSALS, proposal.toBytes())
+    addMutatedCopies(Topic.COMPACT_PROPOSALS, proposal.toBytes())
         .forEach(message -> liar.send(peer, Topic.COMPACT_PROPOSALS, message));
   }
 
-  private List<byte[]> addMutatedCopies(PublicKey peer, Topic topic, byte[] message) {
+  private List<byte[]> addMutatedCopies(Topic topic, byte[] message) {
     List<byte[]> samples = samplesByTopic.computeIfAbsent(topic, _ -> new ArrayList<>());
     if (samples.size() < MAX_SAMPLE_COUNT) {
       samples.add(message);

@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.message.Proposal;
+import io.kestrel.core.compact.CompactProposal;
 import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Environment;
@@ -15,6 +16,7 @@ import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
@@ -117,6 +119,27 @@ class CompactProposalTest {
 
     assertThat(voter.proposals).containsExactly(proposal);
     assertThat(log.getCount("whole_proposal_queried")).isOne();
+  }
+
+  @Test
+  void anotherPeerEvictsNothingByFloodOrByReference() {
+    leader.receiveSpread(requests);
+    voter.receiveSpread(requests);
+    PublicKey liar = PublicKey.fromBytes(createBytes(4, PublicKey.SIZE));
+    for (int seed = 100; seed < 1_200; seed++) {
+      voter.receiver.onMessage(
+          liar, Topic.REQUESTS, new RequestBundle(List.of(createRequest(seed)), true).toBytes());
+    }
+    byte[] bundle = new RequestBundle(requests, true).toBytes();
+    List<Request> views = ByteReader.decode(bundle, RequestBundle::decode).requests();
+    voter.receiver.onMessage(
+        liar, Topic.COMPACT_PROPOSALS, CompactProposal.create(bundle, Hash.ZERO, views).toBytes());
+    runEvents();
+
+    propose();
+
+    assertThat(voter.proposals).containsExactly(proposal);
+    assertThat(leader.sentBytes).isLessThan(proposal.length / 20);
   }
 
   private void propose() {
@@ -233,6 +256,11 @@ class CompactProposalTest {
     @Override
     public boolean isLocalPeer(PublicKey peer) {
       return true;
+    }
+
+    @Override
+    public boolean isLeader(PublicKey peer) {
+      return peer.equals(leader.key);
     }
 
     @Override
