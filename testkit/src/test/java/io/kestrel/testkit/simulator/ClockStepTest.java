@@ -89,8 +89,18 @@ class ClockStepTest extends MembershipScenario {
   @Test
   void clocksThatStepOneAfterAnotherCostNoView() {
     startNetwork(4);
+    assertStepsCostNoView(1);
+    // Replicas that start together report together. With other phases, the leader learns last.
+    for (SimulatedReplica follower : listFollowers(FRANKFURT)) {
+      restartReplica(follower);
+      simulation.runFor(Duration.ofMillis(2_017));
+    }
+    assertStepsCostNoView(6);
+  }
+
+  private void assertStepsCostNoView(int firstHourCount) {
     simulation.getBanks().startTraffic(300);
-    for (int hourCount = 1; hourCount <= 5; hourCount++) {
+    for (int hourCount = firstHourCount; hourCount < firstHourCount + 5; hourCount++) {
       List<SimulatedReplica> voters = new ArrayList<>(listFollowers(FRANKFURT));
       voters.add(2, getLeader(FRANKFURT));
       for (SimulatedReplica voter : voters) {
