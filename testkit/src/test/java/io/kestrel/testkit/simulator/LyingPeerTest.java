@@ -30,6 +30,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter that does not lead tries to exhaust or delay the correct replicas. */
 class LyingPeerTest {
@@ -41,9 +43,23 @@ class LyingPeerTest {
           SimulationSettings.create(1, 4, 4, 4)
               .withSnapshotInterval(new SnapshotInterval(1_000_000, 86_400_000)));
 
-  @Test
-  void forgedRequestsDoNotUseUpQuotaOfBank() {
-    ScriptedPeer liar = new ScriptedPeer(simulation.getReplicas(0).getLast());
+  /** The bank submits through correct voters. The deadline is too short for a failover. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void forgedRequestsDoNotUseUpQuotaOfBank(int liarIndex) {
+    simulation.getReplicas(0).get(liarIndex).setApiReachable(false);
+    assertSavedDuringForgeries(liarIndex, Duration.ofMillis(500));
+  }
+
+  /** The peers drop all that a forger relays, so a bank that has selected it must fail over. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void bankThatSubmitsThroughTheForgerLosesOneFailover(int liarIndex) {
+    assertSavedDuringForgeries(liarIndex, Duration.ofMillis(500 + 750));
+  }
+
+  private void assertSavedDuringForgeries(int liarIndex, Duration timeout) {
+    ScriptedPeer liar = new ScriptedPeer(simulation.getReplicas(0).get(liarIndex));
     simulation.start();
     Transfer transfer = simulation.getBanks().createTransfer(0);
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
@@ -55,7 +71,7 @@ class LyingPeerTest {
       outcomes.add(simulation.getBanks().submitNew(0));
       simulation.runFor(Duration.ofMillis(50));
     }
-    simulation.runFor(Duration.ofMillis(500));
+    simulation.runFor(timeout);
 
     assertThat(outcomes).allMatch(outcome -> outcome.getNow(null) instanceof Outcome.Saved);
     assertThat(simulation.getLog().getCount("call_failed")).isEqualTo(initialFailureCount);
