@@ -65,7 +65,7 @@ public abstract sealed class AccountReader extends PrincipalClient
                                 StatementWalk.createStart(balance.value()),
                                 Math.min(endPosition, balance.checkpoint().size()),
                                 maxCount)
-                            .walk(core.getScheduler(), balance.checkpoint())));
+                            .readStatement(core.getScheduler(), balance.checkpoint())));
   }
 
   /** Reads the statement that ends where {@code statement}, which this SDK returned, begins. */
@@ -76,7 +76,7 @@ public abstract sealed class AccountReader extends PrincipalClient
         (callContext, head) ->
             new StatementWalk(
                     core.getReads(), callContext, statement, statement.getFirstPosition(), maxCount)
-                .walk(core.getScheduler(), head));
+                .readStatement(core.getScheduler(), head));
   }
 
   /**

@@ -111,7 +111,7 @@ final class RequestResolver {
 
     Failure cause = failure == null ? null : Failures.fromThrowable(failure);
     if (cause != null && !TRANSIENT_CODES.contains(cause.getCode())) {
-      request.abandon("its outcome cannot be read (" + Failures.describe(cause) + ")");
+      request.completeAsUnknown("its outcome cannot be read (" + Failures.describe(cause) + ")");
     }
   }
 }

@@ -196,7 +196,7 @@ final class RequestTracker {
       sendRequest(home, link, request.listOpenSubmissions());
       request.finish();
     } catch (CallFailedException exception) {
-      request.abandon(Failures.describe(exception.getFailure()));
+      request.completeAsUnknown(Failures.describe(exception.getFailure()));
     }
   }
 
@@ -208,6 +208,7 @@ final class RequestTracker {
   }
 
   void close() {
-    List.copyOf(requests).forEach(request -> request.abandon("the connection was closed"));
+    List.copyOf(requests)
+        .forEach(request -> request.completeAsUnknown("the connection was closed"));
   }
 }

@@ -187,7 +187,7 @@ final class SentRequest {
   }
 
   /** Ends the open submissions as unknown. */
-  void abandon(String cause) {
+  void completeAsUnknown(String cause) {
     Outcome unknown = OutcomeReporter.createUnknown(cause);
     submissions.forEach(submission -> submission.finish(unknown));
     finish();

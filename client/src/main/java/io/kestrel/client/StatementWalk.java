@@ -61,7 +61,8 @@ final class StatementWalk {
   }
 
   /** Walks to the end, under {@code checkpoint}, which covers the start. */
-  CompletableFuture<Verified<AccountStatement>> walk(Scheduler scheduler, Checkpoint checkpoint) {
+  CompletableFuture<Verified<AccountStatement>> readStatement(
+      Scheduler scheduler, Checkpoint checkpoint) {
     if (isComplete()) {
       return CompletableFuture.completedFuture(new Verified<>(createStatement(), checkpoint));
     }

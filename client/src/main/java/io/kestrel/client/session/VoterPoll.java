@@ -100,11 +100,11 @@ public final class VoterPoll {
     timer.cancel();
     timer =
         hasUnaskedVoters() && hedgeCount < MAX_HEDGE_COUNT
-            ? scheduler.schedule(HEDGE_DELAY_NANOS << hedgeCount, this::hedge)
+            ? scheduler.schedule(HEDGE_DELAY_NANOS << hedgeCount, this::sendHedgedCalls)
             : scheduler.schedule(TIMEOUT_NANOS, () -> complete(false));
   }
 
-  private void hedge() {
+  private void sendHedgedCalls() {
     hedgeCount++;
     askVoters(voters.size(), /* isRetry= */ true);
   }

@@ -189,7 +189,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     router.progress().onTick();
     router.submissions().failExpired(executedTimeMillis);
     router.submissions().failBarred();
-    router.feeds().maintain();
+    router.feeds().updateSubscriptions();
     sessions.onTick(updateWriteRefusal());
   }
 
@@ -202,7 +202,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   private void dropRevokedAccess() {
     sessions.removeRevokedCredentials();
-    router.feeds().maintain();
+    router.feeds().updateSubscriptions();
   }
 
   /** Returns whether the replica has begun or ceased to refuse writes since the last call. */

@@ -85,7 +85,7 @@ final class Feeds {
    * Ends the feeds of closed sessions and revoked keys. Pushes each bank's newest entry where an
    * overflow or a snapshot skipped it.
    */
-  void maintain() {
+  void updateSubscriptions() {
     subscriptionsByBank.forEach(
         (bankId, subscriptions) -> {
           subscriptions.removeIf(subscription -> endIfUnauthorized(subscription, bankId));

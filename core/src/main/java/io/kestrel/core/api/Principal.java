@@ -36,7 +36,7 @@ final class Principal {
   /** Proves feeds and the receipts of retries, for the sessions that this principal holds. */
   final WorkerQueue pushes;
 
-  final TokenBucket wastedCalls;
+  final TokenBucket uselessCallBudget;
 
   private final String name;
   private final TokenBucket dryRunBytes;
@@ -67,7 +67,7 @@ final class Principal {
             createQueue.get(),
             scheduler);
     this.pushes = new WorkerQueue(1, OTHER_ANSWER_BYTES_PER_SECOND, environment);
-    this.wastedCalls = SessionTable.createWasteBudget(scheduler);
+    this.uselessCallBudget = SessionTable.createUselessCallBudget(scheduler);
     this.dryRunBytes = new TokenBucket(scheduler, DRY_RUN_BYTES_PER_SECOND);
     this.progressCalls = new TokenBucket(scheduler, MAX_PROGRESS_CALLS_PER_SECOND);
   }

@@ -30,9 +30,9 @@ final class SessionTable {
   static final int MAX_UNSENT_RANGE_COUNT = 524_288;
 
   /** Calls that fail or that no quota counts. One costs the replica thread about 5 µs per KiB. */
-  private static final int WASTED_CALLS_PER_SECOND = 5_000;
+  private static final int USELESS_CALLS_PER_SECOND = 5_000;
 
-  private static final long WASTE_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long USELESS_CALL_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final PublicKey identityKey;
   private final SigningContext signing;
@@ -42,7 +42,7 @@ final class SessionTable {
   private final Environment environment;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final HolderTable<ClientSession> holders = new HolderTable<>();
-  private final TokenBucket anonymousWastedCalls;
+  private final TokenBucket anonymousUselessCallBudget;
   private final StatePusher statePusher;
   private @Nullable String closeReason;
 
@@ -62,13 +62,13 @@ final class SessionTable {
     this.certifier = certifier;
     this.store = store;
     this.environment = environment;
-    this.anonymousWastedCalls = createWasteBudget(environment.scheduler());
+    this.anonymousUselessCallBudget = createUselessCallBudget(environment.scheduler());
     this.statePusher =
         new StatePusher(router.state(), environment.scheduler(), sessions, this::removeSession);
   }
 
-  static TokenBucket createWasteBudget(Scheduler scheduler) {
-    return new TokenBucket(scheduler, WASTED_CALLS_PER_SECOND, WASTE_BURST_NANOS);
+  static TokenBucket createUselessCallBudget(Scheduler scheduler) {
+    return new TokenBucket(scheduler, USELESS_CALLS_PER_SECOND, USELESS_CALL_BURST_NANOS);
   }
 
   Session openSession(FrameSink sink) {
@@ -191,11 +191,11 @@ final class SessionTable {
       if (frame.hasAuthenticate()) {
         updateHolder(session);
       }
-      int wastedCount =
+      int uselessCallCount =
           session.outbox.takeFailureCount()
               + (frame.hasAuthenticate() || frame.hasUnsubscribe() ? 1 : 0);
-      if (wastedCount > 0) {
-        getWasteBudget().charge(wastedCount + frame.getSerializedSize() / 1024);
+      if (uselessCallCount > 0) {
+        getUselessCallBudget().charge(uselessCallCount + frame.getSerializedSize() / 1024);
       }
     }
 
@@ -206,12 +206,12 @@ final class SessionTable {
 
     @Override
     public long getPauseNanos() {
-      return getWasteBudget().getDelayNanos();
+      return getUselessCallBudget().getDelayNanos();
     }
 
-    private TokenBucket getWasteBudget() {
+    private TokenBucket getUselessCallBudget() {
       Principal holder = session.credentials.findHolder();
-      return holder == null ? anonymousWastedCalls : holder.wastedCalls;
+      return holder == null ? anonymousUselessCallBudget : holder.uselessCallBudget;
     }
 
     @Override

@@ -105,7 +105,8 @@ final class BatchPublisher implements ChainListener {
       Lease lease =
           getLeases(subscribe.clusterId())
               .computeIfAbsent(peer, _ -> new Lease(directory.isLocalPeer(peer)));
-      lease.renew(subscribe, chains.getChain(subscribe.clusterId()), scheduler.getMonotonicNanos());
+      lease.renewSubscription(
+          subscribe, chains.getChain(subscribe.clusterId()), scheduler.getMonotonicNanos());
       sendBacklog(peer, subscribe.clusterId(), lease);
     }
   }

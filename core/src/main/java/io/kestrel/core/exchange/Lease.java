@@ -40,7 +40,7 @@ final class Lease {
     this.local = local;
   }
 
-  void renew(ExchangeMessage.Subscribe subscribe, Chain chain, long nowNanos) {
+  void renewSubscription(ExchangeMessage.Subscribe subscribe, Chain chain, long nowNanos) {
     heldHeight = Math.min(subscribe.heldHeight(), chain.getHeight());
     if (content != Content.BATCHES || subscribe.streamId() > streamId) {
       // A standby that gets batches has missed none.

@@ -280,7 +280,7 @@ public final class ClusterState {
   }
 
   /** Ends the cluster's membership in the network. Its ID and configurations remain. */
-  void unlist(ClusterStatus finalStatus) {
+  void removeFromNetwork(ClusterStatus finalStatus) {
     status = finalStatus;
     finalConfiguration = null;
     members.clear();

@@ -22,7 +22,7 @@ final class RegionRules {
       case RegionOperation.CancelRegion(int clusterId) -> {
         ClusterState cluster = draft.editCluster(clusterId);
         cluster.requireStatus(ClusterStatus.PENDING);
-        cluster.unlist(ClusterStatus.CANCELLED);
+        cluster.removeFromNetwork(ClusterStatus.CANCELLED);
       }
       case RegionOperation.RetireRegion(int clusterId, int successorId) ->
           retireRegion(draft, clusterId, successorId);
@@ -111,7 +111,7 @@ final class RegionRules {
 
   private static TopologyEntry.Retirement finishRetirement(
       ClusterState cluster, BankTable banks, long position) {
-    cluster.unlist(ClusterStatus.RETIRED);
+    cluster.removeFromNetwork(ClusterStatus.RETIRED);
     cluster.retirementPosition = position;
     for (Bank bank : banks.listBanks()) {
       if (bank.homeClusterId() == cluster.getClusterId()) {

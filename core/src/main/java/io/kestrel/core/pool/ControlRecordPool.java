@@ -177,7 +177,7 @@ public final class ControlRecordPool implements ChainListener {
   }
 
   /** Drops obsolete records, and sends overdue ones to the leader. Called periodically. */
-  public void maintain(Chain chain) {
+  public void onTick(Chain chain) {
     long nowNanos = scheduler.getMonotonicNanos();
     complaints.removeExpired(nowNanos);
     commands.removeIf(

@@ -24,8 +24,8 @@ final class DeferredChecks {
   private final RequestChecker checker;
   private final Scheduler scheduler;
 
-  /** Mirrors what the leader allows this replica to waste, with a margin. */
-  private final TokenBucket wasteBudget;
+  /** Mirrors the leader's budget for this replica's useless checks, with a margin. */
+  private final TokenBucket uselessCheckBudget;
 
   /**
    * In arrival order. Those whose check has started, or that are certified, leave from the head.
@@ -37,7 +37,8 @@ final class DeferredChecks {
   DeferredChecks(RequestChecker checker, Scheduler scheduler) {
     this.checker = checker;
     this.scheduler = scheduler;
-    this.wasteBudget = new TokenBucket(scheduler, RelayBudgets.WASTED_MICROS_PER_SECOND / 2);
+    this.uselessCheckBudget =
+        new TokenBucket(scheduler, RelayBudgets.USELESS_CHECK_MICROS_PER_SECOND / 2);
   }
 
   /** Returns false if {@code pending} must be checked before it is forwarded. */
@@ -45,7 +46,7 @@ final class DeferredChecks {
     pending.deferred =
         pending.keys.size() <= MAX_TRANSFER_COUNT
             && scheduler.getMonotonicNanos() >= suspensionEndNanos
-            && wasteBudget.getDelayNanos() == 0;
+            && uselessCheckBudget.getDelayNanos() == 0;
     if (pending.deferred) {
       requests.add(pending);
     }
@@ -71,9 +72,9 @@ final class DeferredChecks {
   }
 
   /** Learns from the check of a request that the leader received unchecked and has not proposed. */
-  void recordOmission(PendingRequest checked, boolean wasted) {
-    if (wasted) {
-      wasteBudget.charge(RelayBudgets.computeChargeMicros(checked));
+  void recordOmission(PendingRequest checked, boolean isUseless) {
+    if (isUseless) {
+      uselessCheckBudget.charge(RelayBudgets.computeChargeMicros(checked));
     } else {
       suspendDeferral();
     }

@@ -49,7 +49,7 @@ final class OverdueRequests {
         overdue.add(pending);
       }
     }
-    router.escalate(overdue);
+    router.resendOverdueRequests(overdue);
     repeatForwarding(nowNanos, 2 * overdueAgeNanos);
   }
 

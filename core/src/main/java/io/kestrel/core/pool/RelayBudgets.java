@@ -7,19 +7,19 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Limits the checks that each peer wastes, by relaying requests that are forged or already
+ * Limits the useless checks that each peer causes, by relaying requests that are forged or already
  * recorded. {@link FairQuota} bounds how many of those wait at once; this bounds the workers' time
  * that they take.
  */
 final class RelayBudgets {
-  static final int WASTED_MICROS_PER_SECOND = 100_000;
+  static final int USELESS_CHECK_MICROS_PER_SECOND = 100_000;
 
   /** Retries are normal and forgeries are not, so a forgery costs this many checks. */
   private static final int FORGERY_WEIGHT = 20;
 
   private final Scheduler scheduler;
 
-  /** The relays that have recently wasted a check. */
+  /** The relays that have recently caused a useless check. */
   private final Map<Relay, TokenBucket> budgetByRelay = new LinkedHashMap<>();
 
   /**
@@ -32,9 +32,9 @@ final class RelayBudgets {
     this.scheduler = scheduler;
   }
 
-  static int computeChargeMicros(PendingRequest wasted) {
-    int weight = wasted.state == PendingRequest.State.INVALID ? FORGERY_WEIGHT : 1;
-    return weight * CheckCost.estimateMicros(wasted.request);
+  static int computeChargeMicros(PendingRequest pending) {
+    int weight = pending.state == PendingRequest.State.INVALID ? FORGERY_WEIGHT : 1;
+    return weight * CheckCost.estimateMicros(pending.request);
   }
 
   boolean isExhausted(Relay relay) {
@@ -42,12 +42,12 @@ final class RelayBudgets {
     return budget != null && budget.getDelayNanos() > 0;
   }
 
-  void chargeWastedCheck(Relay relay, PendingRequest wasted) {
+  void chargeUselessCheck(Relay relay, PendingRequest pending) {
     if (!budgetByRelay.containsKey(relay)) {
       budgetByRelay.values().removeIf(TokenBucket::isFull);
     }
     budgetByRelay
-        .computeIfAbsent(relay, _ -> new TokenBucket(scheduler, WASTED_MICROS_PER_SECOND))
-        .charge(computeChargeMicros(wasted));
+        .computeIfAbsent(relay, _ -> new TokenBucket(scheduler, USELESS_CHECK_MICROS_PER_SECOND))
+        .charge(computeChargeMicros(pending));
   }
 }

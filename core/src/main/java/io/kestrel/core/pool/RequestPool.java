@@ -282,7 +282,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   /** Drops obsolete requests, and spreads overdue ones. Called periodically. */
-  public void maintain() {
+  public void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
     deferredChecks.startOverdueChecks(router.getWaitToleranceNanos());
     if (nowNanos >= nextPurgeNanos) {
@@ -368,22 +368,22 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         }
       }
       answerListeners(pending);
-      recordWaste(pending);
+      chargeUselessCheck(pending);
     }
     router.forwardToLeader(offered);
     changeListener.run();
   }
 
-  private void recordWaste(PendingRequest pending) {
+  private void chargeUselessCheck(PendingRequest pending) {
     if (!pending.pooled || (pending.relay == null && !pending.omittedUnchecked)) {
       return;
     }
-    boolean wasted = pending.state == PendingRequest.State.INVALID || !hasNewTransfer(pending);
+    boolean isUseless = pending.state == PendingRequest.State.INVALID || !hasNewTransfer(pending);
     if (pending.omittedUnchecked) {
       pending.omittedUnchecked = false;
-      deferredChecks.recordOmission(pending, wasted);
-    } else if (wasted && pending.relay != null) {
-      relayBudgets.chargeWastedCheck(pending.relay, pending);
+      deferredChecks.recordOmission(pending, isUseless);
+    } else if (isUseless && pending.relay != null) {
+      relayBudgets.chargeUselessCheck(pending.relay, pending);
       table.remove(pending.request);
     }
   }

@@ -121,7 +121,7 @@ public final class RequestRouter {
   }
 
   /** Sends overdue requests to the leader, and to every voter if a client gave them to this one. */
-  void escalate(List<PendingRequest> overdue) {
+  void resendOverdueRequests(List<PendingRequest> overdue) {
     forwardToLeader(overdue);
     List<Request> requests = new ArrayList<>();
     for (PendingRequest pending : overdue) {

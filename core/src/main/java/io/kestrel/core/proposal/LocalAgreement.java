@@ -410,8 +410,8 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     if (engine == null || chain == null) {
       return;
     }
-    requests.maintain();
-    controlRecords.maintain(chain);
+    requests.onTick();
+    controlRecords.onTick(chain);
     runStep();
     AgreementStatus status = engine.getStatus();
     if (status.voting() && !status.leader().equals(directory.getIdentityKey())) {

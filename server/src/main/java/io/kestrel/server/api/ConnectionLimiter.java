@@ -75,7 +75,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     Channel channel = (Channel) accepted;
     synchronized (holders) {
       if (holders.getItemCount() >= maxConnectionCount) {
-        holders.selectByCount().evict("connectionCount=" + maxConnectionCount + " is at its limit");
+        holders
+            .selectByCount()
+            .evictConnection("connectionCount=" + maxConnectionCount + " is at its limit");
       }
     }
     new Connection(channel).register();
@@ -103,7 +105,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       while ((largest =
               holders.selectBySize(connection -> connection.bufferBytes.get(), MAX_BUFFER_BYTES))
           != null) {
-        largest.evict(
+        largest.evictConnection(
             "all clients have bufferBytes=%d, expected at most %d"
                 .formatted(totalBufferBytes.get(), MAX_BUFFER_BYTES));
       }
@@ -163,7 +165,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     }
 
     /** Closes the socket, and drops what the client has not read. */
-    void evict(String reason) {
+    void evictConnection(String reason) {
       synchronized (holders) {
         String holderName = holders.findHolder(this);
         if (holderName == null) {

@@ -136,7 +136,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
           CLOSE_TIMEOUT_NANOS,
           () -> {
             if (!isComplete && connection != null) {
-              connection.evict("the client does not read the end of a closed session");
+              connection.evictConnection("the client does not read the end of a closed session");
             }
           });
     }

@@ -50,7 +50,7 @@ final class SimulatedDatagramSession {
   }
 
   /** Ends the handshake. */
-  void establish() {
+  void completeHandshake() {
     established = true;
     sender.probePath();
   }

@@ -171,7 +171,7 @@ final class SimulatedNetwork {
         long connectingNanos = Math.max(0, channel.connectedNanos - events.getNowNanos());
         process.schedule(
             connectingNanos + drawHandshakeNanos(receiver, DTLS_ROUND_TRIP_COUNT),
-            channel.datagrams::establish);
+            channel.datagrams::completeHandshake);
       }
       return channel.datagrams;
     }

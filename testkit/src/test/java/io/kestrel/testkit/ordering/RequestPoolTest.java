@@ -247,7 +247,7 @@ class RequestPoolTest {
     finishChecks();
     sentBundles.clear();
 
-    events.schedule(TimeUnit.MILLISECONDS.toNanos(130), pool::maintain);
+    events.schedule(TimeUnit.MILLISECONDS.toNanos(130), pool::onTick);
     events.runNext(Long.MAX_VALUE);
     finishChecks();
 

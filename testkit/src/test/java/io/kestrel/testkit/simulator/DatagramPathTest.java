@@ -185,7 +185,7 @@ class DatagramPathTest {
 
   private void connect(PacketConditions conditions) {
     links.setPacketConditions(new PacketConditions(0, 1, 0, false));
-    session.establish();
+    session.completeHandshake();
     runFor(500);
     links.setPacketConditions(conditions);
   }
