@@ -4,7 +4,7 @@
 13,000 signatures a second, or 0.7 core on the thread that also votes.
 
 **Choice.** A cut lists the hashes of the headers that it imports. A batch from a local relay waits for that cut, or for a proved child, unless a commit, a vote
-or a peer needs it now. [protocol.md](../docs/protocol.md#which-certificates-a-replica-verifies) has the rules.
+or a peer needs it now. [exchange.md](../docs/exchange.md#which-certificates-a-replica-verifies) has the rules.
 
 **Why it is safe.** The only new ways to append a batch are two hashes inside certified batches: a child's `parentHash`, and a cut's `importHashes`. A correct
 voter checked each against a batch that it had appended, so by induction both name certified batches. The end of an epoch is never deferred, so a certificate is

@@ -38,7 +38,7 @@ peer were in it. Each column is one run, and each holds several changes, so the 
 
 | step | evidence | change |
 | --- | --- | --- |
-| 9. Falling behind raised a replica's cost | Each pushed batch arrived above a gap, so its certificate was verified. Fetches of 4 MiB timed out in full send queues, were repeated, and each started a backup. The cluster served 140 MB/s of fetches, nine in ten of them failing, and its healthy machines reached 97% CPU. | A [lagging replica](../docs/protocol.md#catching-up) is sent nothing. It pulls 2.5 s of batches at a time from several local peers, with a long timeout and no backups. |
+| 9. Falling behind raised a replica's cost | Each pushed batch arrived above a gap, so its certificate was verified. Fetches of 4 MiB timed out in full send queues, were repeated, and each started a backup. The cluster served 140 MB/s of fetches, nine in ten of them failing, and its healthy machines reached 97% CPU. | A [lagging replica](../docs/exchange.md#catching-up) is sent nothing. It pulls 2.5 s of batches at a time from several local peers, with a long timeout and no backups. |
 | 10. Restarted voters were checkers | 55 attestation timeouts in 2 s, and leaders replaced as slow | Cold and lagging voters check and relay last. A large network checks batches of up to 5 ms without attestations. |
 | 11. Certificates on the voting thread | Signatures were 59% of it. | Workers verify deferrable certificates of 16 signatures or more. |
 | 12. The runner caused the tail of a replacement | Rounds took 482 ms before the joiner had fetched anything. Each of the region's ten runners started the SDK at that moment, and opened 40 TLS connections; the machines went from about 70% to 97% CPU. | Runners connect before the warm-up. |

@@ -146,7 +146,7 @@ each had a stall of about 0.4 s, probably a full collection ([journal](connected
 
 ## Replicas and clusters
 
-A replica's work per second does not grow with the number of clusters, because the [batch interval](../docs/protocol.md#when-a-cluster-makes-a-batch) does. Latency grows by
+A replica's work per second does not grow with the number of clusters, because the [batch interval](../docs/timers.md#batch-interval) does. Latency grows by
 about two intervals. At 25 clusters of 40 and 40,000 transfers/s, give a replica 1.25 cores, and 2 in the first clusters of the preference order.
 
 | clusters × voters | batch interval, ms | peers | messages sent/s | KB sent/s | signatures verified/s | the same in the coordinator |

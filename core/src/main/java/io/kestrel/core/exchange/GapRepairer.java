@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the batches of one chain that peers claim to hold and that have not arrived in time. It
- * has one open fetch at most. docs/protocol.md lists the rules under "Repair".
+ * has one open fetch at most. docs/exchange.md lists the rules under "Repair".
  *
  * <p>A small gap on a link with spare capacity is <em>urgent</em>: several ranks may start a backup
  * for it. Any other gap is fetched by one rank at a time, and only while the chain does not grow,
