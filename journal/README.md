@@ -24,6 +24,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Shortening the path of a cut](leader-to-leader.md)
 - [Verifying only the certificates that something waits for](deferred-certificates.md)
 - [Peer transport](peer-transport.md)
+- [Datagrams with parity between regions](datagram-transport.md)
+- [Streams, standbys and hand-over in the exchange](exchange-streams.md)
 
 ## Membership and state transfer
 

@@ -1,0 +1,36 @@
+# Streams, standbys and hand-over in the exchange
+
+**Problem.** With handshakes and packet loss in the simulator, a planned stop of a leader cost two round trips, and no seed recovered from an outage on a thin link.
+
+All figures are simulated, with three regions of 4 and 0.1% loss. "Before" is the previous exchange on the new transport, for 2 seeds; "after" has 10.
+
+| event | rise of the highest latency before, ms | after | change |
+| --- | --- | --- | --- |
+| A leader is replaced. | up to 5 | up to 4 | The old route now lasts until the new one is as fast, instead of one lease. |
+| A leader stops by plan. | 350 to 400 | up to 5; about 75 in its own region in 2 of 20 runs | It declares itself cold, and waits for its routes to move. |
+| A sender or relay goes silent, at a round trip of 160 ms. | 340 to 400 | 180 to 205 | The standby hears of each batch, and its subscription starts at the gap. |
+| A former leader stops sending at once. | 190 without the change | under 25 | The standby gets the batches for 3 s. |
+| Batches overtake the end of an epoch by 25 ms. | 200 without the change | under 35 | They wait for it. |
+
+A silent relay cannot cost less than a round trip with one copy. `redundant_copies` stays for that reason. The erasure-coded routing is removed: it sent 1.6 copies and had the highest latency.
+
+## A link of 1.5 times the chain's rate
+
+`ThinLinkTest` cuts one region off for 3 s. Headers and statuses leave about 0.35 of the chain's rate for catching up.
+
+| attempt | result |
+| --- | --- |
+| Fetch the gap beside the live stream, with timeouts from measured round trips. | No recovery. The flows competed, the live stream lost batches, and replaced senders kept delivering their queues. |
+| Fetch only the missing heights. | No recovery. |
+| One ordered stream from the subscriber's height, with a window of 256 batches, and fetches above that. | No recovery. Each change of sender or mode sent a whole window again. |
+| A window of about a second, no fetch while the chain grows, and no backup while the link is full. | It caught up, and then collapsed again: resumed parity made one chain late, and backups through the coordinator filled the other links. |
+| Little parity after congestion, and the coordinator relays only a chain that is slightly late or falls ever further behind. | 50 of 50 seeds have normal latency after 16 to 38 s. |
+
+With UDP blocked, 17 of 18 seeds recovered, in 6 to 36 s. One had not after two minutes, and its cause was not found. The test's first limit of 40 s was a guess, which TCP missed in 2 of 6 seeds.
+
+## What remains
+
+- The package has 21 files instead of 30, but as many lines. The removed routing paid for the stream's window and the standby.
+- The limits of 64 batches for a backup and of 40 ms for a full link were not varied. Only the last two rows of the first table were checked by switching the change off.
+- For two minutes after a link was full, a silent relay costs a further timeout.
+- A batch that is spread above a gap makes local peers fetch the gap from a relay that lacks it too.
