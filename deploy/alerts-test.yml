@@ -57,3 +57,85 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: "The state of a differed from its peers'. Check its memory and its JDK."}
+  - name: a region whose replicas are all down raises a critical alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel", region="lagos", instance="a"}', values: 1 0x30}
+      - {series: 'up{job="kestrel", region="lagos", instance="b"}', values: 1 0x30}
+      - {series: 'up{job="kestrel", region="lagos", instance="c"}', values: 1 0x30}
+      - {series: 'up{job="kestrel", region="lagos", instance="d"}', values: 1 0x30}
+      - {series: 'kestrel_ready{region="lagos", instance="a"}', values: 1 stale}
+      - {series: 'kestrel_quorum_margin{region="lagos", instance="a"}', values: 1 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{severity="critical"}) > bool 0', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: one lying replica that exports several series does not hide the alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ready{region="lagos", instance="a", copy="1"}', values: 1x9}
+      - {series: 'kestrel_ready{region="lagos", instance="a", copy="2"}', values: 1x9}
+      - {series: 'kestrel_ready{region="lagos", instance="a", copy="3"}', values: 1x9}
+      - {series: 'kestrel_ready{region="lagos", instance="b"}', values: 0x9}
+      - {series: 'kestrel_ready{region="lagos", instance="c"}', values: 0x9}
+      - {series: 'kestrel_ready{region="lagos", instance="d"}', values: 0x9}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="KestrelRegionRefusesWrites"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: a joiner that has fetched 500 GB and has 1.5 TB free raises no disk alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_disk_free_bytes{instance="a"}', values: 2000000000000-8333333333x60 1500000000000x400}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: KestrelDiskFilling, exp_alerts: []}
+      - {eval_time: 6h, alertname: KestrelDiskFilling, exp_alerts: []}
+  - name: f + 1 voters name a degraded voter at once, and one liar names nobody
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_voters{region="lagos", instance="a"}', values: 4x5}
+      - {series: 'kestrel_voters{region="lagos", instance="b"}', values: 4x5}
+      - {series: 'kestrel_voters{region="lagos", instance="c"}', values: 4x5}
+      - {series: 'kestrel_voters{region="lagos", instance="d"}', values: 4x5}
+      - {series: 'kestrel_voter_problem{region="lagos", instance="a", voter="lagos-3", cause="slow_disk"}', values: 1x5}
+      - {series: 'kestrel_voter_problem{region="lagos", instance="b", voter="lagos-3", cause="slow_disk"}', values: 1x5}
+      - {series: 'kestrel_voter_problem{region="lagos", instance="d", voter="lagos-1", cause="pauses", copy="1"}', values: 1x5}
+      - {series: 'kestrel_voter_problem{region="lagos", instance="d", voter="lagos-1", cause="pauses", copy="2"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: KestrelVoterDegraded
+        exp_alerts:
+          - exp_labels: {region: lagos, voter: lagos-3, cause: slow_disk, severity: warning}
+            exp_annotations: {summary: "lagos-3 is degraded: slow_disk. Run kestrel status."}
+  - name: a backfill of eight hours raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ready{region="lagos", instance="a"}', values: 0x480}
+      - {series: 'kestrel_voting{region="lagos", instance="a"}', values: 0x480}
+      - {series: 'kestrel_history_complete{region="lagos", instance="a"}', values: 0x480}
+      - {series: 'kestrel_missing_entries{region="lagos", instance="a"}', values: 500000-1000x480}
+      - {series: 'kestrel_backfilled_bytes_total{region="lagos", instance="a"}', values: 0+2000000000x480}
+      - {series: 'kestrel_disk_free_bytes{region="lagos", instance="a"}', values: 2000000000000-2000000000x480}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[8h])', eval_time: 8h, exp_samples: []}
+  - name: a disk that the ledger fills in two days alerts
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_disk_free_bytes{instance="a"}', values: 600000000000-200000000x300}
+    alert_rule_test:
+      - eval_time: 5h
+        alertname: KestrelDiskFilling
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The disk of a is nearly full. A replica stops when it is full."}
+  - name: a high p99 alerts although one replica has no requests
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_commit_latency_seconds_bucket{region="lagos", instance="a", le="0.5"}', values: 0+90x9}
+      - {series: 'kestrel_commit_latency_seconds_bucket{region="lagos", instance="a", le="1.0"}', values: 0+100x9}
+      - {series: 'kestrel_commit_latency_seconds_bucket{region="lagos", instance="a", le="+Inf"}', values: 0+100x9}
+      - {series: 'kestrel_commit_latency_seconds_bucket{region="lagos", instance="b", le="0.5"}', values: 0+0x9}
+      - {series: 'kestrel_commit_latency_seconds_bucket{region="lagos", instance="b", le="1.0"}', values: 0+0x9}
+      - {series: 'kestrel_commit_latency_seconds_bucket{region="lagos", instance="b", le="+Inf"}', values: 0+0x9}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: KestrelHighLatency
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: warning}
+            exp_annotations: {summary: "The p99 of lagos is above 500 ms. Its replicas log the cause as slow_second."}

@@ -1,5 +1,6 @@
 # Prometheus alert rules. Scrape the replicas as job "kestrel", each with a "region" label.
-# A replica can lie about its own metrics, so region-wide alerts use the median.
+# A replica can lie about its own metrics, so region-wide alerts count each instance once,
+# and need the median or f + 1 of them. Scrape and evaluate every 2 s to see a gray failure within 10 s.
 groups:
   - name: kestrel
     rules:
@@ -9,18 +10,50 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down. Restart or replace it."
+      - alert: KestrelRegionDown
+        expr: avg by (region) (up{job="kestrel"}) <= 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "At least half of the replicas of {{ $labels.region }} are down."
       - alert: KestrelRegionRefusesWrites
-        expr: quantile by (region) (0.5, kestrel_ready) < 0.5
+        # A replica that is joining is not ready, and does not count.
+        expr: >-
+          quantile by (region) (0.5, min by (region, instance) (kestrel_ready)
+          unless on (instance) (kestrel_history_complete == 0 unless kestrel_voting == 1)) < 0.5
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} refuses writes. Run kestrel status."
       - alert: KestrelNoQuorumMargin
-        expr: quantile by (region) (0.5, kestrel_quorum_margin) <= 0
+        expr: quantile by (region) (0.5, min by (region, instance) (kestrel_quorum_margin)) <= 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} cannot lose another voter."
+      - record: kestrel:voter_problem
+        expr: >-
+          count by (region, voter, cause) (max by (region, instance, voter, cause) (kestrel_voter_problem))
+          > on (region) group_left floor((quantile by (region) (0.5, max by (region, instance) (kestrel_voters)) - 1) / 3)
+      - alert: KestrelVoterDegraded
+        expr: kestrel:voter_problem{cause!~"silent|recovering"}
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.voter }} is degraded: {{ $labels.cause }}. Run kestrel status."
+      - alert: KestrelVoterNotVoting
+        expr: kestrel:voter_problem{cause=~"silent|recovering"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.voter }} does not vote: {{ $labels.cause }}. Run kestrel status."
+      - alert: KestrelHighLatency
+        expr: >-
+          quantile by (region) (0.5, histogram_quantile(0.99,
+          sum by (region, instance, le) (rate(kestrel_commit_latency_seconds_bucket[2m]))) >= 0) > 0.5
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of {{ $labels.region }} is above 500 ms. Its replicas log the cause as slow_second."
       - alert: KestrelEquivocation
         expr: kestrel_equivocators > 0
         labels: {severity: critical}
@@ -37,24 +70,33 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} held two different proofs of one epoch. Audit the ledger."
       - alert: KestrelFrequentLeaderChanges
-        expr: quantile by (region) (0.5, increase(kestrel_events_total{event="view_changed"}[10m])) > 10
+        expr: >-
+          quantile by (region) (0.5,
+          max by (region, instance) (increase(kestrel_events_total{event="view_changed"}[10m]))) > 10
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.region }} keeps changing its leader. Check disks, CPU and links."
       - alert: KestrelReplicaNotReady
-        expr: kestrel_ready == 0
+        expr: kestrel_ready == 0 unless kestrel_history_complete == 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses writes. Its /readyz gives the reason."
       - alert: KestrelBackfillStalled
-        expr: kestrel_missing_entries > 0 and rate(kestrel_backfilled_bytes_total[5m]) == 0
+        expr: >-
+          (kestrel_missing_entries > 0 or (kestrel_history_complete == 0 and delta(kestrel_unindexed_entries[5m]) >= 0))
+          and rate(kestrel_backfilled_bytes_total[5m]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks history and fetches none."
       - alert: KestrelDiskFilling
-        expr: predict_linear(kestrel_disk_free_bytes[6h], 3 * 86400) < 0 or kestrel_disk_free_bytes < 5e9
+        # The trend must have held three hours ago too, and a backfill's does not count.
+        expr: >-
+          (predict_linear(kestrel_disk_free_bytes[1h], 3 * 86400) < 0
+          and kestrel_disk_free_bytes + 3 * 86400 * deriv(kestrel_disk_free_bytes[1h] offset 3h) < 0
+          unless increase(kestrel_backfilled_bytes_total[1h]) > 0)
+          or kestrel_disk_free_bytes < 5e9
         for: 30m
         labels: {severity: warning}
         annotations:
