@@ -1,7 +1,7 @@
 // Watches a sandbox in Chromium. The tests run in order, and leave screenshots in target/.
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -69,6 +69,27 @@ test("shows regions, leaders, throughput and latency", async () => {
     ),
   ]);
   await saveScreenshot("healthy");
+});
+
+test("claims nothing about the network when its key is rejected", async (context) => {
+  await runKestrel("keygen --output unknown.key");
+  writeFileSync(
+    join(directory, "unknown.toml"),
+    'genesis = "genesis.toml"\nregion = "lagos"\nkey_file = "unknown.key"\n',
+  );
+  const address = `127.${randomInt(1, 256)}.${randomInt(256)}.1:7500`;
+  const commandLine = `dashboard --profile unknown.toml --listen ${address}`;
+  const dashboard = execFile(KESTREL, commandLine.split(" "), { cwd: directory });
+  context.after(() => {
+    dashboard.kill();
+    return page.goto(url);
+  });
+  await once(dashboard.stdout, "data");
+  await page.goto(`http://${address}/`);
+  await waitForText("#health", "No status from frankfurt, lagos, sydney");
+  await waitForText("article.unknown", "is not registered");
+  await saveScreenshot("rejected-key");
+  assert.doesNotMatch(await page.locator("body").innerText(), /refuse|first voters/);
 });
 
 test("shows a replacement, and then its history", async () => {

@@ -7,10 +7,16 @@ import org.jspecify.annotations.Nullable;
 /** The last result of a repeated call, of which at most one is in flight. Thread-safe. */
 final class LatestValue<T> {
   private volatile @Nullable T value;
+  private volatile long arrivalNanos;
   private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
 
   @Nullable T findValue() {
     return value;
+  }
+
+  /** Returns the value, or null if it arrived more than {@code maxAgeNanos} ago. */
+  @Nullable T findRecentValue(long maxAgeNanos) {
+    return System.nanoTime() - arrivalNanos > maxAgeNanos ? null : value;
   }
 
   /**
@@ -18,7 +24,14 @@ final class LatestValue<T> {
    */
   synchronized CompletableFuture<?> refreshValue(Supplier<CompletableFuture<T>> source) {
     if (call.isDone()) {
-      call = source.get().thenAccept(result -> value = result);
+      call =
+          source
+              .get()
+              .thenAccept(
+                  result -> {
+                    value = result;
+                    arrivalNanos = System.nanoTime();
+                  });
     }
     return call;
   }

@@ -30,11 +30,21 @@ final class NetworkMonitor {
   /** A later answer is shown by the next view. */
   private static final long MAX_WAIT_MILLIS = 700;
 
+  /** Covers the page's interval, and a poll that waits for one voter's timeout. */
+  private static final long MAX_STATUS_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
   private static final int HISTORY_ROW_COUNT = 12;
 
-  /** What the page shows. */
+  /**
+   * What the page shows. {@code regionsWithoutHistory} are missing from {@code history}, or
+   * outdated in it.
+   */
   record NetworkView(
-      String name, Hash networkId, List<RegionView> regions, List<EpochView> history) {}
+      String name,
+      Hash networkId,
+      List<RegionView> regions,
+      List<EpochView> history,
+      List<String> regionsWithoutHistory) {}
 
   private record History(long epoch, List<EpochView> rows) {}
 
@@ -86,7 +96,11 @@ final class NetworkMonitor {
         genesis.getBaseName(),
         genesis.getNetworkId(),
         regions,
-        history.stream().limit(HISTORY_ROW_COUNT).toList());
+        history.stream().limit(HISTORY_ROW_COUNT).toList(),
+        listClusters().stream()
+            .filter(this::lacksHistory)
+            .map(ClusterMembership::getName)
+            .toList());
   }
 
   private void pollRegions() {
@@ -98,9 +112,7 @@ final class NetworkMonitor {
         calls.add(polls.status().refreshValue(() -> fetchStatus(cluster.getName(), operator)));
         calls.add(polls.membership().refreshValue(operator::getMembership));
       }
-      History history = polls.history().findValue();
-      if (cluster.getState() != ClusterMembership.State.STATE_PENDING
-          && (history == null || history.epoch() < cluster.getEpoch())) {
+      if (lacksHistory(cluster)) {
         calls.add(polls.history().refreshValue(() -> fetchHistory(cluster)));
       }
     }
@@ -108,6 +120,12 @@ final class NetworkMonitor {
         .exceptionally(_ -> null)
         .completeOnTimeout(null, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS)
         .join();
+  }
+
+  private boolean lacksHistory(ClusterMembership cluster) {
+    History history = getPolls(cluster).history().findValue();
+    return cluster.getState() != ClusterMembership.State.STATE_PENDING
+        && (history == null || history.epoch() < cluster.getEpoch());
   }
 
   private static CompletableFuture<RegionStatus> fetchStatus(
@@ -174,7 +192,9 @@ final class NetworkMonitor {
               MembershipViews.findCluster(membership, cluster.getSuccessorClusterId())
                   .map(ClusterMembership::getName)
                   .orElse("another region"));
-      default -> RegionView.createActive(cluster, getPolls(cluster).status().findValue());
+      default ->
+          RegionView.createActive(
+              cluster, getPolls(cluster).status().findRecentValue(MAX_STATUS_AGE_NANOS));
     };
   }
 

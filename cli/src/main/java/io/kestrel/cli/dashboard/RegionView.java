@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One card of the page.
  *
- * @param state {@code available}, {@code unavailable}, {@code connecting}, {@code pending} or
- *     {@code retired}
+ * @param state {@code available}, {@code unavailable}, {@code connecting}, {@code unknown}, {@code
+ *     pending} or {@code retired}
+ * @param epoch the epoch that f + 1 voters have reached; null if fewer answer
  * @param quorumMargin how many more voters may fail; null, like the next two, if nobody was polled
  * @param ledgerSize the size that f + 1 voters have reached, which includes a correct one
  * @param lagMillis how long the region's oldest unordered batch has waited, by the same rule
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 record RegionView(
     String name,
     String state,
-    long epoch,
+    @Nullable Long epoch,
     boolean coordinates,
     @Nullable Integer quorumMargin,
     @Nullable Long ledgerSize,
@@ -36,7 +37,7 @@ record RegionView(
     if (status == null || status.voters().isEmpty()) {
       return status == null
           ? createUnpolled(cluster, "connecting", List.of(), List.of())
-          : createUnpolled(cluster, "unavailable", List.of(), List.of(status.summary()));
+          : createUnpolled(cluster, "unknown", List.of(), List.of(status.summary()));
     }
     List<RegionStatus.VoterRow> voters = status.voters();
     int faultTolerance = Configuration.computeFaultTolerance(voters.size());
@@ -48,14 +49,18 @@ record RegionView(
         replicas.add(view);
       }
     }
+    boolean isAnswering = status.hasAnswers();
     return new RegionView(
         cluster.getName(),
-        status.acceptsWrites() ? "available" : "unavailable",
-        cluster.getEpoch(),
+        !isAnswering ? "unknown" : status.acceptsWrites() ? "available" : "unavailable",
+        findLowerBound(voters, "/ordering/epoch", faultTolerance),
         status.coordinates(),
-        faultTolerance - (int) voters.stream().filter(voter -> !voter.isVoting()).count(),
-        findLowerBound(voters, "ledger_size", faultTolerance),
-        findLowerBound(voters, "unordered_millis", faultTolerance),
+        isAnswering
+            ? Integer.valueOf(
+                faultTolerance - (int) voters.stream().filter(voter -> !voter.isVoting()).count())
+            : null,
+        findLowerBound(voters, "/ledger_size", faultTolerance),
+        findLowerBound(voters, "/unordered_millis", faultTolerance),
         replicas,
         cluster.getRequestedChangesList().stream().map(RegionView::describeChange).toList());
   }
@@ -75,16 +80,15 @@ record RegionView(
 
   private static RegionView createUnpolled(
       ClusterMembership cluster, String state, List<ReplicaView> replicas, List<String> notes) {
-    return new RegionView(
-        cluster.getName(), state, cluster.getEpoch(), false, null, null, null, replicas, notes);
+    return new RegionView(cluster.getName(), state, null, false, null, null, null, replicas, notes);
   }
 
-  /** Returns the value of {@code field} that more than {@code faultTolerance} voters reach. */
+  /** Returns the value at {@code pointer} that more than {@code faultTolerance} voters reach. */
   private static @Nullable Long findLowerBound(
-      List<RegionStatus.VoterRow> voters, String field, int faultTolerance) {
+      List<RegionStatus.VoterRow> voters, String pointer, int faultTolerance) {
     return voters.stream()
         .flatMap(voter -> Stream.ofNullable(voter.details()))
-        .map(details -> details.path(field).asLong(0))
+        .map(details -> details.at(pointer).asLong(0))
         .sorted(Comparator.reverseOrder())
         .skip(faultTolerance)
         .findFirst()

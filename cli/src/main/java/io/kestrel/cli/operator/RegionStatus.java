@@ -123,6 +123,11 @@ public record RegionStatus(
     return new RegionStatus(region, false, false, reason, List.of());
   }
 
+  /** Returns whether any voter answered. Otherwise the fault may be in the caller's own link. */
+  public boolean hasAnswers() {
+    return voters.stream().anyMatch(voter -> voter.details() != null);
+  }
+
   private String describeWrites() {
     if (voters.isEmpty()) {
       return "unknown";

@@ -8,7 +8,12 @@ const LATENCY_WINDOW_SAMPLE_COUNT = 30;
 const MAX_SAMPLE_COUNT = 120;
 const CHART_HEIGHT = 30;
 
-const STATE_STYLES = { available: "good", unavailable: "bad", pending: "warning" };
+const STATE_STYLES = {
+  available: "good",
+  unavailable: "bad",
+  unknown: "warning",
+  pending: "warning",
+};
 const STATE_LABELS = { available: "accepts writes", unavailable: "refuses writes" };
 const ROLE_STYLES = { leader: "accent", follower: "", unreachable: "bad", retiring: "muted" };
 
@@ -103,6 +108,10 @@ function describeHealth(regions) {
   if (refusing) {
     return [`Writes refused in ${refusing}`, "bad"];
   }
+  const unknown = listNames(({ state }) => state === "unknown");
+  if (unknown) {
+    return [`No status from ${unknown}`, "warning"];
+  }
   if (marginless) {
     return [`No quorum margin in ${marginless}`, "warning"];
   }
@@ -131,7 +140,7 @@ function renderFigures({ view, ledgerSize, rate }) {
       : "no recent transfers",
   );
   const coordinator = view.regions.find((region) => region.coordinates);
-  setText("coordinator", coordinator?.name ?? "none");
+  setText("coordinator", coordinator?.name ?? "–");
 }
 
 function describeProgress(replica, region) {
@@ -166,7 +175,7 @@ function createRegionFigures(region) {
     ["Quorum margin", margin, margin > 0 ? "" : margin === 0 ? "warning" : "bad"],
     ["Lag", formatNumber(region.lag_millis, " ms"), ""],
     ["p99", formatPercentile(sumLatencies([region]), 0.99), ""],
-    ["Epoch", region.epoch, ""],
+    ["Epoch", formatNumber(region.epoch), ""],
   ];
   return createElement(
     "dl",
@@ -220,12 +229,19 @@ function createHistoryRow({ time_millis, region, epoch, joined, left, position }
   );
 }
 
+function describeHistory({ history, regions_without_history: missing }) {
+  if (missing.length > 0) {
+    return `The current history of ${missing.join(", ")} has not been read.`;
+  }
+  return history.length > 0 ? "" : "Every region has its first voters.";
+}
+
 function renderView(view) {
   renderFigures(addSample(view));
   renderHealth(...describeHealth(view.regions));
   document.getElementById("regions").replaceChildren(...view.regions.map(createRegionCard));
   document.getElementById("history").replaceChildren(...view.history.map(createHistoryRow));
-  document.getElementById("no-history").hidden = view.history.length > 0;
+  setText("history-note", describeHistory(view));
 }
 
 async function fetchView() {

@@ -12,6 +12,7 @@ import java.util.List;
 
 /** Renders {@code report.html}: one page with no script and no external resource. */
 final class HtmlReport {
+  private static final double MAX_HARNESS_LATENESS_MILLIS = 20;
   private static final String STYLE =
       """
       body{font:14px/1.45 system-ui,sans-serif;color:#1f2933;max-width:1180px;margin:24px auto;padding:0 16px}
@@ -49,6 +50,7 @@ final class HtmlReport {
     page.append("</div>");
     appendElement("p", ReportTables.describeTotals(report));
     appendTable(ReportTables.listRegionRows(report));
+    appendLatencyNotes();
     appendElement("h2", "Stages");
     appendTable(ReportTables.listStageRows(report));
     if (!report.feeds().isEmpty()) {
@@ -72,6 +74,24 @@ final class HtmlReport {
     appendElement("h2", "Replicas");
     appendTable(ReportTables.listReplicaRows(report));
     return page + "</body></html>\n";
+  }
+
+  private void appendLatencyNotes() {
+    appendElement(
+        "p",
+        "A submission without a receipt has infinite latency. So a p99 is infinite if more than 1%"
+            + " of the submissions were refused or have no known outcome.");
+    double latenessMillis =
+        Math.max(
+            report.harness().submissionLag().p99Ms(), report.harness().linkDelayError().p99Ms());
+    if (latenessMillis > MAX_HARNESS_LATENESS_MILLIS) {
+      appendElement(
+          "p",
+          "The harness itself was late by "
+              + Math.round(latenessMillis)
+              + " ms at the 99th percentile. Unless an event paused replicas, this run lacked CPU"
+              + " time, and its latencies are too high. Lower --rate or use more cores.");
+    }
   }
 
   private void appendRegionPlots(SubmissionTable table) {
