@@ -111,3 +111,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
+- [A replica that distrusts its own state](divergence.md)
+- [Labels on data directories](data-labels.md)
+- [Accidents of the host](host-accidents.md)
+- [Saved data across jumps to snapshots](saved-data.md)
+- [Judging the sources of a state transfer](sync-sources.md)
+- [Diagnosing gray failures](gray-failure-diagnosis.md)

@@ -112,7 +112,7 @@ test("shows a replacement, and then its history", async () => {
 test("shows a lost quorum, and then the retirement", async () => {
   await runKestrel("dev down --directory . --replica lagos-1,lagos-2");
   await waitForText("#health", /^Writes refused in lagos$/);
-  await waitForText("article.unavailable", /Quorum margin-1.*lagos-1unreachable/);
+  await waitForText("article.unavailable", /Quorum margin-1.*lagos-1unreachablesilent/);
   await saveScreenshot("outage");
 
   await runKestrel("region retire lagos --successor sydney --sign-with operators/network-2.key");
@@ -142,6 +142,16 @@ test("shows markup from a replica as text, and its sync progress", async () => {
   await waitForText("td.detail", markup);
   await waitForText("article", "42%");
   assert.equal(await page.locator("main img").count(), 0);
+  await page.unrouteAll();
+});
+
+test("names a degraded replica and the cause", async () => {
+  const view = await (await fetch(`${url}network.json`)).json();
+  const detail = "slow disk: a write is durable after 152 ms";
+  Object.assign(view.regions[0].replicas[0], { cause: "slow_disk", detail });
+  await page.route("**/network.json", (route) => route.fulfill({ json: view }));
+  await waitForText("#health", "frankfurt-1: slow disk");
+  await waitForText("td.warning", detail);
   await page.unrouteAll();
 });
 

@@ -17,6 +17,7 @@ import io.kestrel.cli.operator.AuditorCommand;
 import io.kestrel.cli.operator.BankCommand;
 import io.kestrel.cli.operator.EvidenceCommand;
 import io.kestrel.cli.operator.MemberCommand;
+import io.kestrel.cli.operator.MoveCommand;
 import io.kestrel.cli.operator.OperatorCommand;
 import io.kestrel.cli.operator.ProposalCommand;
 import io.kestrel.cli.operator.RegionCommand;
@@ -59,6 +60,7 @@ public final class Main {
           StatusCommand.class,
           DashboardCommand.class,
           BootstrapCommand.class,
+          MoveCommand.class,
           MemberCommand.class,
           RegionCommand.class,
           BankCommand.class,
@@ -79,6 +81,7 @@ public final class Main {
   private static final Set<String> CONNECTING_COMMANDS =
       Set.of(
           "status",
+          "move",
           "member",
           "region",
           "bank",

@@ -15,6 +15,8 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.GetMembership;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.api.MoveCoordinator;
+import io.kestrel.protocol.api.MoveLeader;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.RegistryPage;
 import io.kestrel.protocol.api.ServerFrame;
@@ -86,6 +88,27 @@ public final class OperatorClient extends PrincipalClient {
   public CompletableFuture<List<ReplicaReport>> getStatus() {
     return runCall(
         callContext -> new StatusPoll(core.getScheduler(), core.getRouter(), callContext).start());
+  }
+
+  /**
+   * Asks the voter named {@code leader} to hand over, if it leads. Returns how many voters
+   * answered; {@link #getStatus} shows the effect.
+   */
+  public CompletableFuture<Integer> moveLeader(String leader) {
+    return broadcastCall(
+        ClientFrame.newBuilder().setMoveLeader(MoveLeader.newBuilder().setLeader(leader)));
+  }
+
+  /**
+   * Asks the region's voters to prefer {@code clusterId} as the coordinator for {@code duration},
+   * and returns how many do. The role moves once a majority of regions prefers it.
+   */
+  public CompletableFuture<Integer> moveCoordinator(int clusterId, Duration duration) {
+    int seconds = (int) Math.min(duration.toSeconds(), Integer.MAX_VALUE);
+    return broadcastCall(
+        ClientFrame.newBuilder()
+            .setMoveCoordinator(
+                MoveCoordinator.newBuilder().setClusterId(clusterId).setDurationSeconds(seconds)));
   }
 
   /**
@@ -161,6 +184,12 @@ public final class OperatorClient extends PrincipalClient {
   @Override
   Principal getPrincipal() {
     return principal;
+  }
+
+  private CompletableFuture<Integer> broadcastCall(ClientFrame.Builder call) {
+    return runCall(
+        callContext ->
+            new StatusPoll(core.getScheduler(), core.getRouter(), callContext).broadcastCall(call));
   }
 
   private static ClientFrame.Builder createCommandCall(SignedCommand command, boolean isDryRun) {

@@ -12,9 +12,11 @@ import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -40,9 +42,30 @@ final class StatusPoll {
   }
 
   CompletableFuture<List<ReplicaReport>> start() {
-    return callContext
-        .waitUntilPresent(scheduler, CHECK_INTERVAL_NANOS, this::findSettledSession)
-        .thenCompose(this::pollVoters);
+    return awaitSession().thenCompose(this::pollVoters);
+  }
+
+  /** Sends {@code call} to the same voters, and returns how many acknowledged it. */
+  CompletableFuture<Integer> broadcastCall(ClientFrame.Builder call) {
+    Set<ReplicaLink> acknowledged = new HashSet<>();
+    return awaitSession()
+        .thenCompose(
+            session ->
+                VoterPoll.start(
+                    scheduler,
+                    callContext,
+                    session,
+                    call,
+                    session.getLinks().size(),
+                    (link, reply) -> {
+                      acknowledged.add(link);
+                      return false;
+                    }))
+        .thenApply(ignored -> acknowledged.size());
+  }
+
+  private CompletableFuture<ClusterSession> awaitSession() {
+    return callContext.waitUntilPresent(scheduler, CHECK_INTERVAL_NANOS, this::findSettledSession);
   }
 
   private Optional<ClusterSession> findSettledSession() {

@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.divergence.Repair;
+import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.AddressProber;
@@ -52,6 +53,7 @@ public final class ReplicaServer implements AutoCloseable {
   private final Deque<Runnable> closeActions;
 
   private final ReplicaThread replicaThread;
+  private final NettyNetwork network;
   private final ReplicaStorage storage;
   private final Replica replica;
 
@@ -101,7 +103,7 @@ public final class ReplicaServer implements AutoCloseable {
       closeActions.add(files::close);
     }
 
-    NettyNetwork network = new NettyNetwork(loops, thread, tls, log);
+    network = new NettyNetwork(loops, thread, tls, log);
     ListenAddresses.bindAdvertised(
         "peer_listen_address", configuration.peerListenAddress(), log, network::bind);
     storage = callOnReplicaThread(() -> hooks.decorateStorage(files.getStorage()));
@@ -123,7 +125,7 @@ public final class ReplicaServer implements AutoCloseable {
     closeActions.addFirst(api::close);
     startMonitoring(
         configuration.metricsListenAddress(),
-        new ReplicaMetrics(log, network, workers, api, configuration.dataDirectory()));
+        new ReplicaMetrics(log, thread, network, workers, api, configuration.dataDirectory()));
     log.recordEvent(
         "server_started",
         "version=%s region=%s networkId=%s peerAddress=%s apiAddress=%s",
@@ -235,6 +237,8 @@ public final class ReplicaServer implements AutoCloseable {
                 Json.format(
                     Json.createTree(created.getStatus())
                         .put("software_version", SoftwareVersion.getVersion())));
+    created.setHostProbe(
+        new HostProbe(ReplicaMetrics::getCollectorNanos, network::takePacketCounts));
     hooks.onReplicaCreated(created);
     if (repair != null) {
       created.applyRepair(repair);

@@ -40,6 +40,7 @@ class ArchitectureTest {
           "membership",
           "sync",
           "divergence",
+          "health",
           "api",
           "replica");
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Polls the regions when a page asks, so an unwatched network pays nothing. Each region is polled
@@ -192,10 +193,17 @@ final class NetworkMonitor {
               MembershipViews.findCluster(membership, cluster.getSuccessorClusterId())
                   .map(ClusterMembership::getName)
                   .orElse("another region"));
-      default ->
-          RegionView.createActive(
-              cluster, getPolls(cluster).status().findRecentValue(MAX_STATUS_AGE_NANOS));
+      default -> RegionView.createActive(cluster, findCurrentStatus(cluster));
     };
+  }
+
+  /** A failed poll claims nothing, so its reason stays visible until the next one ends. */
+  private @Nullable RegionStatus findCurrentStatus(ClusterMembership cluster) {
+    LatestValue<RegionStatus> latest = getPolls(cluster).status();
+    RegionStatus status = latest.findValue();
+    return status != null && !status.hasAnswers()
+        ? status
+        : latest.findRecentValue(MAX_STATUS_AGE_NANOS);
   }
 
   private List<ClusterMembership> listClusters() {

@@ -55,10 +55,7 @@ record RegionView(
         !isAnswering ? "unknown" : status.acceptsWrites() ? "available" : "unavailable",
         findLowerBound(voters, "/ordering/epoch", faultTolerance),
         status.coordinates(),
-        isAnswering
-            ? Integer.valueOf(
-                faultTolerance - (int) voters.stream().filter(voter -> !voter.isVoting()).count())
-            : null,
+        isAnswering ? Integer.valueOf(status.computeQuorumMargin()) : null,
         findLowerBound(voters, "/ledger_size", faultTolerance),
         findLowerBound(voters, "/unordered_millis", faultTolerance),
         replicas,

@@ -3,6 +3,7 @@ package io.kestrel.cli.dashboard;
 import io.kestrel.cli.operator.RegionStatus;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.core.api.LatencyHistogram;
+import io.kestrel.core.health.Cause;
 import io.kestrel.protocol.api.MemberStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * One row of the page. A replica may report anything, so only typed values reach the browser.
  *
+ * @param cause the label of its {@link Cause}
  * @param detail its problem or its stage of joining; empty if neither
  * @param syncFraction the part of the history that it holds and has indexed; null if all or unknown
  * @param latencyBuckets its commit latencies since its start
@@ -19,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 record ReplicaView(
     String name,
     String role,
+    String cause,
     String detail,
     @Nullable Long ledgerSize,
     @Nullable Double syncFraction,
@@ -30,7 +33,15 @@ record ReplicaView(
     JsonNode details = voter.details();
     Long ledgerSize = voter.ledgerSize();
     if (details == null || ledgerSize == null) {
-      return new ReplicaView(voter.name(), voter.role(), voter.problem(), null, null, List.of(), 0);
+      return new ReplicaView(
+          voter.name(),
+          voter.role(),
+          voter.diagnosis().cause(),
+          voter.describeProblems(),
+          null,
+          null,
+          List.of(),
+          0);
     }
     long remainingCount =
         Math.max(
@@ -39,7 +50,8 @@ record ReplicaView(
     return new ReplicaView(
         voter.name(),
         voter.role(),
-        voter.problem(),
+        voter.diagnosis().cause(),
+        voter.describeProblems(),
         ledgerSize,
         remainingCount > 0
             ? Double.valueOf(1 - (double) remainingCount / Math.max(remainingCount, ledgerSize))
@@ -71,6 +83,7 @@ record ReplicaView(
     return new ReplicaView(
         MembershipViews.decodeMember(member).name(),
         isRetiring ? "retiring" : "learner",
+        Cause.NONE.getLabel(),
         detail,
         null,
         null,

@@ -7,9 +7,13 @@ import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.monitoring.Json;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -38,14 +42,23 @@ public record RegionStatus(
       @Nullable Long ledgerSize,
       @Nullable String ledgerRoot,
       String problem,
+      VoterDiagnosis diagnosis,
       List<String> equivocators,
       @Nullable JsonNode details) {
-    static VoterRow create(ReplicaReport report) {
+    static VoterRow create(ReplicaReport report, List<JsonNode> allDetails, int faultTolerance) {
       OperatorStatus status = report.status();
       String name = report.member().name();
       if (status == null) {
         return new VoterRow(
-            name, "unreachable", null, null, null, report.problem(), List.of(), null);
+            name,
+            "unreachable",
+            null,
+            null,
+            null,
+            report.problem(),
+            VoterDiagnosis.create(name, null, allDetails, faultTolerance),
+            List.of(),
+            null);
       }
       ReplicaState state = status.getState();
       JsonNode details = Json.parseLeniently(status.getDetailsJson());
@@ -58,6 +71,7 @@ public record RegionStatus(
           state.hasWriteRefusal()
               ? state.getWriteRefusal().getCode() + ": " + state.getWriteRefusal().getMessage()
               : "",
+          VoterDiagnosis.create(name, details, allDetails, faultTolerance),
           report.listAccusations().stream().map(accusation -> accusation.member().name()).toList(),
           details);
     }
@@ -66,12 +80,15 @@ public record RegionStatus(
     boolean isHealthy() {
       return problem.isEmpty()
           && details != null
-          && isVoting()
+          && diagnosis.voting()
           && details.at("/sync/history_complete").asBoolean(false);
     }
 
-    public boolean isVoting() {
-      return details != null && details.at("/ordering/voting").asBoolean(false);
+    /** Returns the diagnosis and the problem; empty if it has neither. */
+    public String describeProblems() {
+      return Stream.of(diagnosis.description(), problem)
+          .filter(text -> !text.isEmpty())
+          .collect(Collectors.joining("; "));
     }
 
     private String describeRules() {
@@ -96,8 +113,17 @@ public record RegionStatus(
   }
 
   public static RegionStatus summarize(String region, List<ReplicaReport> reports) {
-    List<VoterRow> voters = reports.stream().map(VoterRow::create).toList();
-    int faultTolerance = Configuration.computeFaultTolerance(voters.size());
+    int faultTolerance = Configuration.computeFaultTolerance(reports.size());
+    List<JsonNode> allDetails =
+        reports.stream()
+            .flatMap(report -> Stream.ofNullable(report.status()))
+            .map(status -> Json.parseLeniently(status.getDetailsJson()))
+            .toList();
+    List<VoterRow> voters =
+        reports.stream()
+            .map(report -> VoterRow.create(report, allDetails, faultTolerance))
+            .toList();
+    long votingCount = countVotingVoters(voters);
     long answerCount = reports.stream().filter(report -> report.status() != null).count();
     boolean acceptsWrites =
         voters.stream()
@@ -109,11 +135,12 @@ public record RegionStatus(
             && voters.stream().filter(voter -> isCoordinating(voter.details())).count()
                 > faultTolerance;
     String summary =
-        "%d of %d voters answer, and a quorum is %d%s"
+        "%d of %d voters answer, and a quorum is %d%s%s"
             .formatted(
                 answerCount,
                 voters.size(),
                 voters.size() - faultTolerance,
+                votingCount < answerCount ? "; only " + votingCount + " vote" : "",
                 coordinates ? "; it coordinates the global order" : "");
     return new RegionStatus(region, acceptsWrites, coordinates, summary, voters);
   }
@@ -121,6 +148,33 @@ public record RegionStatus(
   /** Returns the status of a region that could not be polled. */
   public static RegionStatus createUnknown(String region, String reason) {
     return new RegionStatus(region, false, false, reason, List.of());
+  }
+
+  /** Returns how many more voters may fail; negative without a quorum. */
+  public int computeQuorumMargin() {
+    return (int) countVotingVoters(voters)
+        - voters.size()
+        + Configuration.computeFaultTolerance(voters.size());
+  }
+
+  /** Returns the voter that f + 1 voters name as their leader. */
+  Optional<String> findLeader() {
+    List<String> claims =
+        voters.stream()
+            .flatMap(voter -> Stream.ofNullable(voter.details()))
+            .map(details -> details.at("/ordering/leader").asString(""))
+            .toList();
+    return voters.stream()
+        .map(VoterRow::name)
+        .filter(
+            name ->
+                Collections.frequency(claims, name)
+                    > Configuration.computeFaultTolerance(voters.size()))
+        .findFirst();
+  }
+
+  private static long countVotingVoters(List<VoterRow> voters) {
+    return voters.stream().filter(voter -> voter.diagnosis().voting()).count();
   }
 
   /** Returns whether any voter answered. Otherwise the fault may be in the caller's own link. */
@@ -170,7 +224,7 @@ public record RegionStatus(
             voter.details == null ? "-" : voter.details.path("software_version").asString("-"),
             voter.describeRules(),
             String.join(",", voter.equivocators),
-            voter.problem);
+            voter.describeProblems());
       }
     }
     return voters + "\n" + regions;

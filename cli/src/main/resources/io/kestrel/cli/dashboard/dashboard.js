@@ -6,6 +6,7 @@ const FETCH_TIMEOUT_MILLIS = 5_000;
 const RATE_WINDOW_SAMPLE_COUNT = 5;
 const LATENCY_WINDOW_SAMPLE_COUNT = 30;
 const MAX_SAMPLE_COUNT = 120;
+const MAX_WARNING_COUNT = 3;
 const CHART_HEIGHT = 30;
 
 const STATE_STYLES = {
@@ -112,8 +113,18 @@ function describeHealth(regions) {
   if (unknown) {
     return [`No status from ${unknown}`, "warning"];
   }
+  const warnings = regions
+    .flatMap(({ replicas }) => replicas)
+    .filter(({ cause }) => cause !== "none")
+    .map(({ name, cause }) => `${name}: ${cause.replace("_", " ")}`);
+  if (warnings.length > MAX_WARNING_COUNT) {
+    warnings.splice(MAX_WARNING_COUNT, Infinity, `${warnings.length - MAX_WARNING_COUNT} more`);
+  }
   if (marginless) {
-    return [`No quorum margin in ${marginless}`, "warning"];
+    warnings.unshift(`No quorum margin in ${marginless}`);
+  }
+  if (warnings.length > 0) {
+    return [warnings.join(" · "), "warning"];
   }
   return listNames(({ state }) => state === "connecting")
     ? ["Connecting", "muted"]
@@ -137,7 +148,7 @@ function renderFigures({ view, ledgerSize, rate }) {
     "latency-detail",
     latencies.requestCount > 0
       ? `median; p99 ${formatPercentile(latencies, 0.99)}`
-      : "no recent transfers",
+      : "no recent transfers reported",
   );
   const coordinator = view.regions.find((region) => region.coordinates);
   setText("coordinator", coordinator?.name ?? "–");
@@ -164,7 +175,11 @@ function createReplicaRows(replica, region) {
     createElement("td", ROLE_STYLES[replica.role] ?? "warning", replica.role),
     createElement("td", "number muted", ...describeProgress(replica, region)),
   );
-  const detail = createElement("td", "detail", replica.detail);
+  const detail = createElement(
+    "td",
+    replica.cause === "none" ? "detail" : "detail warning",
+    replica.detail,
+  );
   detail.colSpan = row.cells.length;
   return replica.detail ? [row, createElement("tr", "", detail)] : [row];
 }

@@ -11,12 +11,15 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.PortReservations;
 import io.kestrel.server.monitoring.Json;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.testkit.byzantine.Liar;
+import io.kestrel.testkit.emulation.SyncDelay;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.io.IOException;
 import java.net.URI;
@@ -144,6 +147,49 @@ class OperatorCommandsTest {
     Path secondProfile = network.writeProfile("second", "lagos", "bank_id = 7\nkey_id = 1");
     assertThat(submitTransfer(secondProfile, "1")).contains("result ok");
     assertThat(submitTransfer(profile, "1")).containsIgnoringCase("key_revoked");
+  }
+
+  @Test
+  void hungDiskIsNamedAndCountsNeitherAsReadyNorTowardTheMargin() throws Exception {
+    SyncDelay delay = new SyncDelay();
+    network.stopReplica("lagos-2");
+    network.startReplica(
+        "lagos-2",
+        new ServerHooks() {
+          @Override
+          public Directory decorateDirectory(Directory dataDirectory) {
+            return delay.wrapDirectory(dataDirectory);
+          }
+        });
+    runCommand(network.addProfile("status", "--wait=1m"));
+
+    delay.setDelayNanos(SyncDelay.HUNG_NANOS);
+    try {
+      waitUntil(
+          () ->
+              fetchPage("/metrics")
+                  .body()
+                  .contains("kestrel_voter_problem{cause=\"hung_disk\",voter=\"lagos-2\"} 1"));
+      waitUntil(() -> fetchPage("/metrics").body().contains("kestrel_quorum_margin 0"));
+      assertThat(fetchPage("lagos-2", "/readyz").statusCode()).isEqualTo(503);
+      assertThat(CommandResult.runCommand(network.addProfile("status")).output())
+          .containsPattern("lagos-2 .* hung disk");
+      assertFailure(1, "hung disk", network.addProfile("status", "--wait=1ms"));
+    } finally {
+      delay.setDelayNanos(0);
+    }
+    runCommand(network.addProfile("status", "--wait=1m"));
+  }
+
+  @Test
+  void movesTheLeader() {
+    assertThat(runCommand(network.addProfile("move", "leader")))
+        .containsPattern("lagos-(\\d) leads lagos instead of lagos-(?!\\1)");
+    assertThat(runCommand(network.addProfile("move", "coordinator", "lagos")))
+        .contains("lagos coordinates");
+    assertFailure(2, "region=paris is unknown", network.addProfile("move", "coordinator", "paris"));
+    assertFailure(
+        1, "expected at most", network.addProfile("move", "coordinator", "lagos", "--for=721h"));
   }
 
   @Test

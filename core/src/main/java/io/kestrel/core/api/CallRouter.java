@@ -24,6 +24,7 @@ record CallRouter(
     ProgressReads progress,
     ConfigurationReads configurations,
     OperatorCommands commands,
+    RoleMoves roleMoves,
     OperatorReads operatorReads) {
   /** The largest valid call is a command of 256 KiB. */
   static final int MAX_CALL_BYTES = 260 << 10;
@@ -77,6 +78,8 @@ record CallRouter(
       case GET_CLOSED_DAY -> queueRead(session, call, days::getClosedDay);
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);
       case SUBMIT_COMMAND -> queueRead(session, call, commands::submitCommand);
+      case MOVE_LEADER -> queueRead(session, call, roleMoves::moveLeader);
+      case MOVE_COORDINATOR -> queueRead(session, call, roleMoves::moveCoordinator);
       case GET_OPERATOR_STATUS -> queueRead(session, call, operatorReads::getOperatorStatus);
       case LIST_REGISTRY -> queueRead(session, call, operatorReads::listRegistry);
       case GET_MEMBERSHIP -> queueRead(session, call, operatorReads::getMembership);

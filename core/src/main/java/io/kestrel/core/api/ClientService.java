@@ -9,6 +9,7 @@ import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.WriteAvailability;
+import io.kestrel.core.proposal.CoordinatorMonitor;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LocalAgreement;
@@ -42,6 +43,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       ControlRecordPool controlRecords,
       WriteAvailability availability,
       LocalAgreement agreement,
+      CoordinatorMonitor coordinatorMonitor,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
       IndexCoverage coverage,
@@ -102,6 +104,12 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new ProgressReads(state, backend.chains(), backend.agreement(), statements, steps),
             new ConfigurationReads(storage.proofs(), ledger, steps),
             new OperatorCommands(state, ledger, store, backend.controlRecords(), steps),
+            new RoleMoves(
+                state.getClusterId(),
+                ledger,
+                backend.agreement(),
+                backend.coordinatorMonitor(),
+                environment),
             new OperatorReads(
                 state,
                 ledger,

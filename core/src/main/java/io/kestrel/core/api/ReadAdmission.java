@@ -46,7 +46,12 @@ final class ReadAdmission {
           GET_CHECKPOINT,
           GET_BALANCES ->
           anyPrincipal.sharedReads;
-      case SUBMIT_COMMAND, GET_OPERATOR_STATUS, GET_MEMBERSHIP, LIST_REGISTRY ->
+      case SUBMIT_COMMAND,
+          MOVE_LEADER,
+          MOVE_COORDINATOR,
+          GET_OPERATOR_STATUS,
+          GET_MEMBERSHIP,
+          LIST_REGISTRY ->
           Objects.requireNonNullElse(permissions.operator(), anyPrincipal).ownReads;
       default ->
           Objects.requireNonNullElse(permissions.findBankReader(findBankId(frame)), anyPrincipal)

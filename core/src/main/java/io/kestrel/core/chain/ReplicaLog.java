@@ -25,6 +25,8 @@ public final class ReplicaLog {
   private final Map<Hash, LogLocation> proposalLocations = new LinkedHashMap<>();
 
   private final WriteAheadLog log;
+  private long voteWriteCount;
+  private long durableVoteWriteCount;
   private long proposalHeight;
   private byte[] voteState = new byte[0];
   private long voteStateAddress = Long.MAX_VALUE;
@@ -90,7 +92,21 @@ public final class ReplicaLog {
   public void writeVoteState(byte[] state, Runnable onDurable) {
     voteState = state;
     voteStateAddress = log.append(new LogRecord.VoteState(state));
-    log.sync(onDurable);
+    voteWriteCount++;
+    log.sync(
+        () -> {
+          durableVoteWriteCount++;
+          onDurable.run();
+        });
+  }
+
+  /** Returns the number, from 1, of the oldest vote state that is not durable, or 0. */
+  public long getOldestPendingVoteWrite() {
+    return voteWriteCount > durableVoteWriteCount ? durableVoteWriteCount + 1 : 0;
+  }
+
+  public long countPendingVoteWrites() {
+    return voteWriteCount - durableVoteWriteCount;
   }
 
   /** Appends a proposal for the next height of the replica's own chain, unless it is stored. */

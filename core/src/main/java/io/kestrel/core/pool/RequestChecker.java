@@ -79,6 +79,10 @@ final class RequestChecker {
     }
   }
 
+  int getQueueSize() {
+    return queue.getSize();
+  }
+
   private void submitGroups(int minQueueSize) {
     while (queue.getSize() >= minQueueSize
         && (runningGroupCount < MAX_RUNNING_GROUP_COUNT

@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +89,19 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.relayBudgets = new RelayBudgets(scheduler);
     this.overdueRequests = new OverdueRequests(table, router, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests);
+  }
+
+  /** Returns the length of each of the pool's queues, by name. */
+  public Map<String, Long> measureQueueDepths() {
+    return Map.of(
+        "pool_requests",
+        (long) table.requestQuota.getTotalUsage(),
+        "pool_transfers",
+        (long) table.transferQuota.getTotalUsage(),
+        "signature_checks",
+        (long) checker.getQueueSize(),
+        "unexecuted_transfers",
+        recentIds.getUnexecutedCount());
   }
 
   /** Sets the task that runs whenever requests have been checked. */

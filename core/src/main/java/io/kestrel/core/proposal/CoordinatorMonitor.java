@@ -84,6 +84,8 @@ public final class CoordinatorMonitor implements ChainListener {
   private int recoveryExponent;
   private long nextComplaintNanos = Long.MIN_VALUE;
   private int backoffExponent;
+  private int chosenClusterId;
+  private long choiceExpiryNanos = Long.MIN_VALUE;
 
   private record HealthyPeriod(long startNanos, long endNanos) {}
 
@@ -121,6 +123,16 @@ public final class CoordinatorMonitor implements ChainListener {
     scheduler.schedulePeriodically(Scheduler.TICK_NANOS, this::checkCoordinator);
   }
 
+  /**
+   * Prefers {@code clusterId} instead of the topology's first cluster, at an operator's request.
+   */
+  public void preferCluster(int clusterId, long durationNanos) {
+    chosenClusterId = clusterId;
+    choiceExpiryNanos = scheduler.getMonotonicNanos() + durationNanos;
+    preferredLateNanos = termStartNanos;
+    recoveryExponent = 0;
+  }
+
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     long nowNanos = scheduler.getMonotonicNanos();
@@ -141,7 +153,9 @@ public final class CoordinatorMonitor implements ChainListener {
       backoffExponent =
           previousTermFailed ? Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT) : 0;
       long previousTerm = parent.merge().term();
-      if (previousTerm > 0 && previousTerm % ledger.getTopology().clusterIds().size() == 0) {
+      if (previousTerm > 0
+          && MergeRules.getCoordinatorId(ledger.getTopology(), previousTerm)
+              == getPreferredId(ledger.getTopology())) {
         boolean stable = nowNanos - termStartNanos > STABLE_TERM_NANOS;
         recoveryExponent = stable ? 0 : Math.min(recoveryExponent + 1, MAX_RECOVERY_EXPONENT);
       }
@@ -199,7 +213,7 @@ public final class CoordinatorMonitor implements ChainListener {
       ownSlowNanos = nowNanos;
     }
     int coordinatorId = MergeRules.getCoordinatorId(topology, own.getTip().header().merge().term());
-    if (lags.countLateSamples(topology.clusterIds().getFirst())
+    if (lags.countLateSamples(getPreferredId(topology))
         > lags.countLateSamples(coordinatorId) + MAX_EXTRA_LATE_SAMPLE_COUNT) {
       preferredLateNanos = nowNanos;
     }
@@ -220,6 +234,13 @@ public final class CoordinatorMonitor implements ChainListener {
             && nowNanos >= nextLateComplaintNanos
             && lags.countLateSamples(coordinatorId) > MAX_LATE_SAMPLE_COUNT;
     return silent || late;
+  }
+
+  private int getPreferredId(Topology topology) {
+    return scheduler.getMonotonicNanos() < choiceExpiryNanos
+            && topology.clusterIds().contains(chosenClusterId)
+        ? chosenClusterId
+        : topology.clusterIds().getFirst();
   }
 
   private long getToleranceNanos() {
@@ -246,12 +267,13 @@ public final class CoordinatorMonitor implements ChainListener {
       }
       return currentTerm;
     }
-    HealthyPeriod preferred = findCurrentPeriod(topology.clusterIds().getFirst(), nowNanos);
+    HealthyPeriod preferred = findCurrentPeriod(getPreferredId(topology), nowNanos);
+    int preferredIndex = topology.clusterIds().indexOf(getPreferredId(topology));
     return preferred != null
             && nowNanos
                     - Math.max(preferred.startNanos(), Math.max(termStartNanos, preferredLateNanos))
                 > RECOVERY_NANOS << recoveryExponent
-        ? Math.ceilDiv(currentTerm, clusterCount) * clusterCount
+        ? currentTerm + Math.floorMod(preferredIndex - currentTerm, clusterCount)
         : currentTerm;
   }
 

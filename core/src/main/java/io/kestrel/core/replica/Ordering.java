@@ -44,6 +44,7 @@ final class Ordering {
   final ControlRecordPool controlRecords;
   final RequestAttestations attestations;
   final LocalAgreement agreement;
+  final CoordinatorMonitor coordinatorMonitor;
   final EpochKeys epochKeys;
   final EvidenceRecorder evidence;
   final EpochChangeRules epochChanges;
@@ -54,7 +55,6 @@ final class Ordering {
   private final ReplicatedState state;
   private final BatchPacer pacer;
   private final CheckerSelection checkers;
-  private final CoordinatorMonitor coordinatorMonitor;
 
   Ordering(
       SigningContext signing,

@@ -10,6 +10,9 @@ import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.divergence.GatedNetwork;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.exchange.BatchExchange;
+import io.kestrel.core.health.HealthMonitor;
+import io.kestrel.core.health.HostProbe;
+import io.kestrel.core.health.SampleWindow;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.membership.MembershipAgent;
 import io.kestrel.core.membership.ReadinessProver;
@@ -38,6 +41,8 @@ import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +65,7 @@ public final class Replica {
   private final MembershipAgent membership;
   private final Ordering ordering;
   private final ClientService api;
+  private final HealthMonitor health;
   private final GatedNetwork network;
   private final DivergenceMonitor divergence;
 
@@ -73,7 +79,8 @@ public final class Replica {
       MergeProtocol.Factory mergeProtocol) {
     this.clusterId = settings.clusterId();
     network = new GatedNetwork(hostEnvironment.network());
-    environment = hostEnvironment.withNetwork(network);
+    SampleWindow samples = new SampleWindow(hostEnvironment.diagnostics());
+    environment = hostEnvironment.withNetwork(network).withDiagnostics(samples);
     SignatureScheme scheme = environment.signatureScheme();
     SigningContext signing = new SigningContext(scheme, genesis.getNetworkId());
     state =
@@ -145,6 +152,15 @@ public final class Replica {
             storage,
             environment,
             this::stopAnswering);
+    health =
+        new HealthMonitor(
+            samples,
+            state.log,
+            state.chains,
+            state.ledger,
+            state.directory,
+            ordering.agreement::findStatus,
+            environment);
     addListeners();
   }
 
@@ -161,6 +177,11 @@ public final class Replica {
     divergence.applyRepair(repair);
   }
 
+  /** Sets the source of the measurements that the ports lack. Called before {@link #start}. */
+  public void setHostProbe(HostProbe probe) {
+    health.setHostProbe(probe);
+  }
+
   /** Recovers the state on disk, then joins the network. */
   public void start() {
     environment.network().start(createDispatcher());
@@ -172,6 +193,7 @@ public final class Replica {
     membership.start();
     api.start();
     divergence.start();
+    health.start();
   }
 
   /** Returns the entry point for clients' sessions. */
@@ -238,9 +260,17 @@ public final class Replica {
         sync.getStatus(),
         membership.getStatus(),
         divergence.getStatus(),
+        health.getStatus(),
+        measureQueueDepths(),
         ordering.evidence.listAccusations().stream()
             .map(accusation -> accusation.member().name())
             .toList());
+  }
+
+  private Map<String, Long> measureQueueDepths() {
+    Map<String, Long> depths = new TreeMap<>(ordering.requests.measureQueueDepths());
+    depths.put("vote_writes", state.log.countPendingVoteWrites());
+    return depths;
   }
 
   private ClientService.Backend createApiBackend(SigningContext signing, PrivateKey identityKey) {
@@ -253,6 +283,7 @@ public final class Replica {
         ordering.controlRecords,
         ordering.availability,
         ordering.agreement,
+        ordering.coordinatorMonitor,
         ordering.evidence,
         ordering.epochChanges,
         sync.getIndexCoverage(),
@@ -302,6 +333,7 @@ public final class Replica {
     dispatcher.addRoute(Topic.ATTESTATIONS, Senders.OWN_CLUSTER, ordering.attestations::onMessage);
     dispatcher.addRoute(Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     dispatcher.addRoute(Topic.READINESS, Senders.OWN_CLUSTER, readiness::onMessage);
+    dispatcher.addRoute(Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
     dispatcher.addRoute(Topic.EXCHANGE, Senders.KNOWN_PEERS, exchange::onMessage);
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {
       dispatcher.addRoute(

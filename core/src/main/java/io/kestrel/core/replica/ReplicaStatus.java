@@ -2,11 +2,13 @@ package io.kestrel.core.replica;
 
 import io.kestrel.core.api.LatencyHistogram;
 import io.kestrel.core.divergence.DivergenceStatus;
+import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.sync.SyncStatus;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,19 @@ public record ReplicaStatus(
     SyncStatus sync,
     MembershipStatus membership,
     DivergenceStatus divergence,
+    HealthStatus health,
+    Map<String, Long> queueDepths,
     List<String> equivocators) {
+  /** Returns why the replica refuses writes or does not vote, or null if it is ready. */
+  public @Nullable String findReadinessProblem() {
+    if (writeRefusal != null) {
+      return writeRefusal.code() + ": " + writeRefusal.detail();
+    }
+    return health.diagnosis().voting()
+        ? null
+        : "NOT_VOTING: " + health.diagnosis().cause().getLabel();
+  }
+
   /** How far this replica holds, and has executed, one cluster's chain. */
   public record ChainStatus(int clusterId, long epoch, long height, long executedHeight) {}
 }

@@ -17,6 +17,10 @@ public record Environment(
     RandomGenerator random,
     SignatureScheme signatureScheme,
     Diagnostics diagnostics) {
+  public Environment withDiagnostics(Diagnostics newDiagnostics) {
+    return new Environment(scheduler, workers, network, random, signatureScheme, newDiagnostics);
+  }
+
   public Environment withNetwork(Network newNetwork) {
     return new Environment(scheduler, workers, newNetwork, random, signatureScheme, diagnostics);
   }

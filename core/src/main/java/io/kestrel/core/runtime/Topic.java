@@ -15,7 +15,8 @@ public enum Topic {
   READINESS(false),
   /** The handshakes of datagram sessions, which the transport itself consumes. */
   TRANSPORT(false),
-  COMPACT_PROPOSALS(false);
+  COMPACT_PROPOSALS(false),
+  HEALTH(false);
 
   private final boolean bulk;
 

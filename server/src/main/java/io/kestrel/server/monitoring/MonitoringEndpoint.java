@@ -5,7 +5,6 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.HttpExchange;
-import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.server.monitoring.PageServer.Page;
 import java.io.IOException;
@@ -46,10 +45,10 @@ public final class MonitoringEndpoint implements AutoCloseable {
   }
 
   private static Page checkReadiness(ReplicaStatus status) {
-    Refusal refusal = status.writeRefusal();
-    return refusal == null
+    String problem = status.findReadinessProblem();
+    return problem == null
         ? Page.createText(HTTP_OK, "ok")
-        : Page.createText(HTTP_UNAVAILABLE, refusal.code() + ": " + refusal.detail());
+        : Page.createText(HTTP_UNAVAILABLE, problem);
   }
 
   private Page createPage(HttpExchange exchange) {

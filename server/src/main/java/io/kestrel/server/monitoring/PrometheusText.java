@@ -1,7 +1,10 @@
 package io.kestrel.server.monitoring;
 
 import io.kestrel.core.api.LatencyHistogram;
+import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 
 /** Builds the Prometheus text exposition format, version 0.0.4. */
 public final class PrometheusText {
@@ -21,6 +24,16 @@ public final class PrometheusText {
     samples.forEach(
         (labelValue, value) ->
             text.append("%s{%s=\"%s\"} %s\n".formatted(name, label, labelValue, value)));
+  }
+
+  /** Adds a gauge with a sample of 1 for each set of labels, whose values are identifiers. */
+  public void addLabelSets(String name, String help, List<Map<String, String>> labelSets) {
+    appendHeader(name, help);
+    for (Map<String, String> labels : labelSets) {
+      StringJoiner line = new StringJoiner(",", name + "{", "} 1\n");
+      new TreeMap<>(labels).forEach((label, value) -> line.add(label + "=\"" + value + '"'));
+      text.append(line);
+    }
   }
 
   public void addFlag(String name, String help, boolean value) {

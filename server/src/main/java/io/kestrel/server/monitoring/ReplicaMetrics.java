@@ -1,6 +1,7 @@
 package io.kestrel.server.monitoring;
 
 import io.kestrel.core.divergence.DivergenceStatus;
+import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.replica.ReplicaStatus.ChainStatus;
@@ -8,6 +9,7 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers.Pool;
 import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.server.api.ApiEndpoint;
+import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.DatagramStatistics;
@@ -19,6 +21,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /** Computes the metrics when they are scraped, so that an unmonitored replica pays nothing. */
@@ -26,6 +30,7 @@ public final class ReplicaMetrics {
   private static final double MILLIS_PER_SECOND = 1_000;
 
   private final EventLog log;
+  private final ReplicaThread replicaThread;
   private final NettyNetwork network;
   private final WorkerPools workers;
   private final ApiEndpoint api;
@@ -33,25 +38,39 @@ public final class ReplicaMetrics {
 
   public ReplicaMetrics(
       EventLog log,
+      ReplicaThread replicaThread,
       NettyNetwork network,
       WorkerPools workers,
       ApiEndpoint api,
       Path dataDirectory) {
     this.log = log;
+    this.replicaThread = replicaThread;
     this.network = network;
     this.workers = workers;
     this.api = api;
     this.dataDirectory = dataDirectory;
   }
 
+  /** Returns the total time of garbage collection. */
+  public static long getCollectorNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
+  }
+
   String format(ReplicaStatus status) {
     PrometheusText text = new PrometheusText();
     addLedgerMetrics(text, status);
     if (status.ordering() != null) {
-      addOrderingMetrics(text, status.ordering());
+      addOrderingMetrics(text, status.ordering(), status.health());
     }
     addSyncMetrics(text, status.sync());
     addDivergenceMetrics(text, status.divergence());
+    HealthMetrics.addMetrics(text, status.health());
+    Map<String, Long> queueDepths = new TreeMap<>(status.queueDepths());
+    queueDepths.put("replica_thread", replicaThread.countQueuedEvents());
+    text.add("kestrel_queue_depth", "The items that wait in a queue.", "queue", queueDepths);
     addConnectionMetrics(text);
     addProcessMetrics(text);
     addStageMetrics(text);
@@ -62,7 +81,9 @@ public final class ReplicaMetrics {
   private static void addLedgerMetrics(PrometheusText text, ReplicaStatus status) {
     text.add("kestrel_cluster_id", "The ID of this replica's cluster.", status.clusterId());
     text.addFlag(
-        "kestrel_ready", "Whether this replica accepts writes.", status.writeRefusal() == null);
+        "kestrel_ready",
+        "Whether this replica accepts writes and votes.",
+        status.findReadinessProblem() == null);
     text.add("kestrel_ledger_entries", "The size of the executed ledger.", status.ledgerSize());
     text.add(
         "kestrel_network_epoch", "The number of regions added or retired.", status.networkEpoch());
@@ -98,18 +119,19 @@ public final class ReplicaMetrics {
         status.membership().registeredKeyCount());
   }
 
-  private static void addOrderingMetrics(PrometheusText text, OrderingStatus ordering) {
+  private static void addOrderingMetrics(
+      PrometheusText text, OrderingStatus ordering, HealthStatus health) {
     text.add("kestrel_epoch", "This cluster's epoch.", ordering.epoch());
     text.add("kestrel_view", "The view, which rises with each change of leader.", ordering.view());
     text.add(
         "kestrel_term", "The term, which rises with each change of coordinator.", ordering.term());
     text.addFlag("kestrel_leader", "Whether this replica leads its cluster.", ordering.leading());
-    text.addFlag("kestrel_voting", "Whether this replica votes.", ordering.voting());
+    text.addFlag("kestrel_voting", "Whether this replica votes.", health.diagnosis().voting());
     text.add("kestrel_voters", "The voters of this cluster.", ordering.voterCount());
     text.add(
         "kestrel_quorum_margin",
-        "The responsive voters minus the quorum size.",
-        ordering.responsiveVoterCount() - ordering.quorumSize());
+        "The voters that vote, minus the quorum size.",
+        health.countVotingVoters() - ordering.quorumSize());
   }
 
   private static void addSyncMetrics(PrometheusText text, SyncStatus sync) {
@@ -215,14 +237,10 @@ public final class ReplicaMetrics {
         "kestrel_heap_used_bytes",
         "The Java heap in use.",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
-    long collectionMillis =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum();
     text.add(
         "kestrel_gc_seconds_total",
         "The time spent in garbage collection.",
-        collectionMillis / MILLIS_PER_SECOND);
+        getCollectorNanos() / 1e9);
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     text.add(
         "process_cpu_seconds_total",

@@ -4,6 +4,7 @@ import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -61,6 +62,11 @@ public final class ReplicaThread implements Scheduler, Executor {
   /** Stops the replica because of {@code failure}, unless it has stopped. Thread-safe. */
   public void fail(Throwable failure) {
     termination.completeExceptionally(failure);
+  }
+
+  /** Returns the number of events that other threads have queued. Thread-safe. */
+  public long countQueuedEvents() {
+    return ((SingleThreadEventExecutor) loop).pendingTasks();
   }
 
   /** Stops running events. Thread-safe. */

@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.netty.buffer.ByteBuf;
@@ -34,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final TrafficClass trafficClass;
   private final boolean outbound;
   private final FrameDecoder decoder;
+  private final PacketCounter packets = new PacketCounter();
 
   /** Holds what arrived in the same read as the end of the handshake, until there is an owner. */
   private final ArrayDeque<ByteBuf> unreadBuffers = new ArrayDeque<>(2);
@@ -66,6 +68,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   boolean isOutbound() {
     return outbound;
+  }
+
+  HostProbe.PacketCounts takePacketCounts() {
+    return packets.takeCounts(channel);
   }
 
   void start(Owner newOwner) {
@@ -151,6 +157,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void write(ByteBuf buffer) {
     ticksSinceWrite = 0;
+    packets.countWrite(buffer.readableBytes());
     var _ = channel.writeAndFlush(buffer, channel.voidPromise());
   }
 

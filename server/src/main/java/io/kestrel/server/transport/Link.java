@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Backoff;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
@@ -84,6 +85,11 @@ final class Link implements Connection.Owner {
   /** Returns whether the link holds nothing that a new link to the same peer would lack. */
   boolean isDisposable() {
     return !isConnected() && !dialing && (!isKnownPeer() || idleTicks >= limits.idleTimeoutTicks());
+  }
+
+  HostProbe.PacketCounts takePacketCounts() {
+    Connection connection = findSendingConnection();
+    return connection == null ? HostProbe.PacketCounts.ZERO : connection.takePacketCounts();
   }
 
   int getQueuedBytes() {

@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
@@ -78,6 +79,11 @@ final class LinkTable {
   /** Returns the size of all send queues at the last tick. Thread-safe. */
   long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  HostProbe.PacketCounts takePacketCounts(PublicKey peer) {
+    Link link = links.get(peer);
+    return link == null ? HostProbe.PacketCounts.ZERO : link.takePacketCounts();
   }
 
   @Nullable String findAddress(PublicKey peer) {

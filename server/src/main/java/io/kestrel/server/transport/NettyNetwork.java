@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
@@ -161,6 +162,11 @@ public final class NettyNetwork implements Network {
   /** Returns the size of the sent datagrams, with parity and IP headers. Thread-safe. */
   public long getSentDatagramBytes() {
     return datagrams.getSentBytes();
+  }
+
+  /** Returns the packets of the ordering connection to {@code peer} since the previous call. */
+  public HostProbe.PacketCounts takePacketCounts(PublicKey peer) {
+    return orderingLinks.takePacketCounts(peer);
   }
 
   private NetworkListener getListener() {

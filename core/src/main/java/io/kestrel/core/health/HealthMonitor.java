@@ -1,0 +1,282 @@
+package io.kestrel.core.health;
+
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.MergeRules;
+import io.kestrel.core.proposal.OrderingStatus;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples this replica's disk, event loop and connections, and exchanges the diagnosis with its
+ * cluster. A peer's claim about this replica counts only if f + 1 voters make it. The thresholds
+ * are explained in journal/gray-failure-diagnosis.md.
+ */
+public final class HealthMonitor {
+  private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long HUNG_SYNC_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SLOW_SYNC_MICROS = 50_000;
+  private static final long PAUSED_SAMPLE_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int MIN_PAUSED_SAMPLE_COUNT = 2;
+  private static final long MAX_LOSS_PER_MILLION = 5_000;
+  private static final int MEDIAN_SAMPLE_COUNT = 5;
+
+  /** A peer lags if it lacks what this replica had this many samples ago: 2 to 3 s. */
+  private static final int LAG_SAMPLE_COUNT = 3;
+
+  private final SampleWindow window;
+  private final ReplicaLog log;
+  private final ChainStore chains;
+  private final Ledger ledger;
+  private final PeerDirectory directory;
+  private final Supplier<@Nullable OrderingStatus> orderingStatus;
+  private final Environment environment;
+  private final Map<PublicKey, PeerHealth> peers = new HashMap<>();
+  private HostProbe hostProbe = HostProbe.NONE;
+  private long startNanos;
+  private long sampleStartNanos;
+  private long sampleCount;
+  private long collectorPauseNanos;
+  private long stalledWriteNumber;
+  private long syncStallNanos;
+  private boolean hasCaughtUp;
+  private Cause reportedCause = Cause.NONE;
+  private String lastSlowSecond = "";
+
+  public HealthMonitor(
+      SampleWindow window,
+      ReplicaLog log,
+      ChainStore chains,
+      Ledger ledger,
+      PeerDirectory directory,
+      Supplier<@Nullable OrderingStatus> orderingStatus,
+      Environment environment) {
+    this.window = window;
+    this.log = log;
+    this.chains = chains;
+    this.ledger = ledger;
+    this.directory = directory;
+    this.orderingStatus = orderingStatus;
+    this.environment = environment;
+  }
+
+  public void setHostProbe(HostProbe probe) {
+    hostProbe = probe;
+  }
+
+  public void start() {
+    startNanos = getNowNanos();
+    collectorPauseNanos = hostProbe.collectorPauseNanos().getAsLong();
+    scheduleTick();
+  }
+
+  public void onMessage(PublicKey sender, byte[] message) {
+    getPeer(sender)
+        .recordReport(
+            ByteReader.decode(message, HealthReport::decode),
+            window.listSamples(LAG_SAMPLE_COUNT).getLast().progress,
+            getNowNanos());
+  }
+
+  public HealthStatus getStatus() {
+    Diagnosis own = diagnoseReplica();
+    Chain chain = chains.findOwnChain();
+    List<Voter> voters = chain == null ? List.of() : chain.getConfiguration().voters();
+    return new HealthStatus(
+        own,
+        voters.stream().map(voter -> describeVoter(voter.member(), own)).toList(),
+        lastSlowSecond);
+  }
+
+  private HealthStatus.VoterHealth describeVoter(Member member, Diagnosis own) {
+    PublicKey key = member.identityKey();
+    if (key.equals(directory.getIdentityKey())) {
+      return new HealthStatus.VoterHealth(member.name(), own, 0, 0);
+    }
+    PeerHealth peer = getPeer(key);
+    return new HealthStatus.VoterHealth(
+        member.name(),
+        peer.getDiagnosis(directory.isResponsive(key), getNowNanos()),
+        peer.getRoundTripMicros(),
+        peer.getLossPerMillion(getNowNanos()));
+  }
+
+  private void scheduleTick() {
+    long dueNanos = getNowNanos() + Scheduler.TICK_NANOS;
+    environment.scheduler().schedule(Scheduler.TICK_NANOS, () -> onTick(getNowNanos() - dueNanos));
+  }
+
+  private void onTick(long lagNanos) {
+    Sample sample = window.getOpenSample();
+    sample.maxLagNanos = Math.max(sample.maxLagNanos, lagNanos);
+    // A process that has just started loads classes and catches up, which is no fault.
+    sample.totalLagNanos += sampleCount < SampleWindow.SAMPLE_COUNT ? 0 : lagNanos;
+    measureSyncStall(sample);
+    measureChainStalls(sample);
+    if (sampleCount == 0 || getNowNanos() - sampleStartNanos >= SAMPLE_NANOS) {
+      closeSample(sample);
+      sendReports(sample.progress);
+    }
+    scheduleTick();
+  }
+
+  /** Counts ticks instead of time, so that a pause of the process is not blamed on the disk. */
+  private void measureSyncStall(Sample sample) {
+    long writeNumber = log.getOldestPendingVoteWrite();
+    boolean isStalled = writeNumber != 0 && writeNumber == stalledWriteNumber;
+    syncStallNanos = isStalled ? syncStallNanos + Scheduler.TICK_NANOS : 0;
+    stalledWriteNumber = writeNumber;
+    sample.syncStallNanos = Math.max(sample.syncStallNanos, syncStallNanos);
+  }
+
+  /**
+   * The order needs the own chain, the coordinator's and a majority of all. A chain that is not
+   * among those delays nothing, however long it is silent.
+   */
+  private void measureChainStalls(Sample sample) {
+    OrderingStatus ordering = orderingStatus.get();
+    if (ordering == null) {
+      return;
+    }
+    Topology topology = ledger.getTopology();
+    List<Chain> newestFirst =
+        chains.getChains().stream()
+            .filter(chain -> topology.clusterIds().contains(chain.getClusterId()))
+            .sorted(
+                Comparator.comparingLong((Chain chain) -> chain.getLastLink().getArrivalNanos())
+                    .reversed())
+            .toList();
+    for (int index = 0; index < newestFirst.size(); index++) {
+      Chain chain = newestFirst.get(index);
+      boolean isNeeded =
+          index < MergeRules.getMajoritySize(topology)
+              || chain.getClusterId() == chains.getOwnClusterId()
+              || chain.getClusterId() == MergeRules.getCoordinatorId(topology, ordering.term());
+      long stallNanos = getNowNanos() - Math.max(startNanos, chain.getLastLink().getArrivalNanos());
+      if (isNeeded && stallNanos > sample.chainStallNanos) {
+        sample.chainStallNanos = stallNanos;
+        sample.stalledChain = ledger.getClusters().get(chain.getClusterId()).getName();
+      }
+    }
+  }
+
+  private void closeSample(Sample sample) {
+    long totalPauseNanos = hostProbe.collectorPauseNanos().getAsLong();
+    sample.collectorPauseNanos = totalPauseNanos - collectorPauseNanos;
+    collectorPauseNanos = totalPauseNanos;
+    sample.progress = new Progress(chains.getHeight(chains.getOwnClusterId()), ledger.getSize());
+    window.closeSample();
+    sampleStartNanos = getNowNanos();
+    sampleCount++;
+    hasCaughtUp |= sampleCount > LAG_SAMPLE_COUNT && mayVote() && !isLagging();
+    String explanation = SlowSeconds.explainSecond(window.listSamples(2));
+    if (explanation != null) {
+      lastSlowSecond = explanation;
+      environment.diagnostics().recordEvent("slow_second", "%s", explanation);
+    }
+  }
+
+  private void sendReports(Progress progress) {
+    peers.keySet().removeIf(key -> !directory.isLocalPeer(key));
+    Diagnosis diagnosis = diagnoseReplica();
+    if (diagnosis.cause() != reportedCause) {
+      reportedCause = diagnosis.cause();
+      environment.diagnostics().recordEvent("diagnosis_changed", "%s", diagnosis);
+    }
+    for (PublicKey key : directory.getLocalPeers()) {
+      PeerHealth peer = getPeer(key);
+      peer.recordPackets(hostProbe.packetCounter().apply(key));
+      environment
+          .network()
+          .send(key, Topic.HEALTH, peer.createReport(diagnosis, progress, getNowNanos()).toBytes());
+    }
+  }
+
+  private Diagnosis diagnoseReplica() {
+    List<Sample> samples = window.listSamples(SampleWindow.SAMPLE_COUNT);
+    long syncMicros = computeMedianMicros(Sample::getSyncNanos);
+    long lossPerMillion = findWeakQuorumValue(peer -> peer.getLossPerMillion(getNowNanos()));
+    boolean isHung = syncStallNanos >= HUNG_SYNC_NANOS;
+    boolean isLagging = isLagging();
+    Cause cause;
+    if (isHung) {
+      cause = Cause.HUNG_DISK;
+    } else if (!mayVote() || (isLagging && !hasCaughtUp)) {
+      cause = Cause.RECOVERING;
+    } else if (samples.stream()
+            .filter(sample -> sample.totalLagNanos >= PAUSED_SAMPLE_LAG_NANOS)
+            .count()
+        >= MIN_PAUSED_SAMPLE_COUNT) {
+      cause = Cause.PAUSES;
+    } else if (syncMicros >= SLOW_SYNC_MICROS) {
+      cause = Cause.SLOW_DISK;
+    } else if (lossPerMillion > MAX_LOSS_PER_MILLION) {
+      cause = Cause.PACKET_LOSS;
+    } else {
+      cause = isLagging ? Cause.LAGGING : Cause.NONE;
+    }
+    return new Diagnosis(
+        cause,
+        mayVote() && !isHung && !isLagging,
+        syncMicros,
+        TimeUnit.NANOSECONDS.toMicros(
+            samples.stream().mapToLong(sample -> sample.maxLagNanos).max().orElseThrow()),
+        computeMedianMicros(
+            sample -> sample.getMeanNanos(Stage.VALIDATION) + sample.getSyncNanos()),
+        lossPerMillion);
+  }
+
+  private boolean mayVote() {
+    OrderingStatus status = orderingStatus.get();
+    return status != null && status.voting();
+  }
+
+  private boolean isLagging() {
+    return findWeakQuorumValue(peer -> peer.isAhead(getNowNanos()) ? 1 : 0) > 0;
+  }
+
+  /** Returns the highest value that f + 1 of the other voters reach. */
+  private long findWeakQuorumValue(ToLongFunction<PeerHealth> getValue) {
+    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
+    return MergeRules.findHighestReachedBy(
+        Configuration.computeFaultTolerance(voters.size()) + 1,
+        voters.stream()
+            .filter(key -> !key.equals(directory.getIdentityKey()))
+            .map(this::getPeer)
+            .mapToLong(getValue)
+            .toArray());
+  }
+
+  private long computeMedianMicros(ToLongFunction<Sample> getNanos) {
+    long[] nanos =
+        window.listSamples(MEDIAN_SAMPLE_COUNT).stream().mapToLong(getNanos).sorted().toArray();
+    return TimeUnit.NANOSECONDS.toMicros(nanos[nanos.length / 2]);
+  }
+
+  private PeerHealth getPeer(PublicKey key) {
+    return peers.computeIfAbsent(key, _ -> new PeerHealth());
+  }
+
+  private long getNowNanos() {
+    return environment.scheduler().getMonotonicNanos();
+  }
+}

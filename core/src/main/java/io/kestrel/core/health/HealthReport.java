@@ -1,0 +1,38 @@
+package io.kestrel.core.health;
+
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+
+/**
+ * What a replica sends to each member of its cluster once a second.
+ *
+ * @param sendNanos the sender's monotonic time
+ * @param echoNanos the receiver's last {@code sendNanos} plus the time since its arrival, or 0
+ * @param receiverLags whether the receiver's last report was seconds behind the sender
+ * @param lossPerMillion the packet loss from the sender to the receiver
+ */
+record HealthReport(
+    Diagnosis diagnosis,
+    Progress progress,
+    long sendNanos,
+    long echoNanos,
+    boolean receiverLags,
+    long lossPerMillion)
+    implements Encodable {
+  static HealthReport decode(ByteReader reader) {
+    return new HealthReport(
+        Diagnosis.decode(reader),
+        Progress.decode(reader),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readBoolean(),
+        reader.readNonNegativeLong("lossPerMillion"));
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.write(diagnosis).write(progress).writeLong(sendNanos).writeLong(echoNanos);
+    writer.writeBoolean(receiverLags).writeLong(lossPerMillion);
+  }
+}

@@ -1,0 +1,19 @@
+package io.kestrel.core.health;
+
+import java.util.List;
+
+/**
+ * One replica's view of itself and of its cluster's voters.
+ *
+ * @param voters includes the replica itself if it is a voter
+ * @param lastSlowSecond the detail of the latest {@code slow_second} event, or empty
+ */
+public record HealthStatus(Diagnosis diagnosis, List<VoterHealth> voters, String lastSlowSecond) {
+  /** A voter's own diagnosis, and the measurements of the connection to it. */
+  public record VoterHealth(
+      String name, Diagnosis diagnosis, long roundTripMicros, long lossPerMillion) {}
+
+  public long countVotingVoters() {
+    return voters.stream().filter(voter -> voter.diagnosis().voting()).count();
+  }
+}
