@@ -55,6 +55,10 @@ The new index alone would leave a slow peer before its longer timeout is used, s
 before its report was executed. No system can prevent that: a voter that is cut off cannot report, and no change may wait for one voter. The check now exempts one lost key
 per corrupted key file. Exempting every replica with a corrupted disk would have hidden wrong erasures. `ActivationTest` asserts that such a voter regains its vote.
 
+**The durability check took a detached disk for a lost one.** Seeds 69234 and 71159, 2 of a later 36,000. Two of four voters started on temporarily empty disks between a cut's
+certificate and its first execution. Their own disks held the cut and came back, but the check saw only the empty ones. It now counts what was synced to such a disk until it returns,
+and then checks every cut again. A disk that is lost counts as before. `SavedDataTest` has both cases.
+
 **A repaired replica reported a whole history too early.** `DivergenceProcessTest` found this one on a loaded machine. Entries that were executed again were compared with the disk only at the next flush, up to a
 snapshot interval later. If that flush was the shutdown's, it quarantined the file and left a gap. A start now flushes after the replay, and the history is complete only after that.
 The simulator's blocks have 4 entries and its tests waited for several snapshots, which hid the delay.

@@ -11,6 +11,7 @@ import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.simulator.FastSignatureScheme;
@@ -158,11 +159,11 @@ public final class RotationScenario implements Scenario {
   private void startOnEmptyDisks() {
     List<SimulatedReplica> voters =
         shuffleVoters().subList(0, 1 + random.nextInt(faultTolerance + 1));
-    List<SimulatedDisk> disks = voters.stream().map(SimulatedReplica::getDisk).toList();
-    voters.forEach(voter -> voter.restartOnDisk(new SimulatedDisk()));
-    for (int index = 0; index < voters.size(); index++) {
+    List<Cancellable> faults =
+        voters.stream().map(SimulatedReplica::restartOnTemporaryDisk).toList();
+    for (Cancellable fault : faults) {
       runForUpTo(Duration.ofMillis(1L << random.nextInt(6, 14)));
-      voters.get(index).restartOnDisk(disks.get(index));
+      fault.cancel();
     }
   }
 

@@ -10,6 +10,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -57,6 +58,20 @@ final class DurabilityChecker {
     DurableState state = new DurableState(this);
     getStates(clusterId).computeIfAbsent(identityKey, _ -> new ArrayList<>()).add(state);
     return state;
+  }
+
+  /**
+   * Keeps counting what a replica has synced to a disk that is detached but intact. The
+   * cancellation follows the disk's return, and checks every cut against what the replica found.
+   */
+  Cancellable recordDetachedDisk(int clusterId, PublicKey identityKey, DurableState state) {
+    DurableState detached = state.copyState();
+    List<DurableState> twins = Objects.requireNonNull(getStates(clusterId).get(identityKey));
+    twins.add(detached);
+    return () -> {
+      twins.remove(detached);
+      checkAllCuts();
+    };
   }
 
   /** Checks the cut that {@code ledger} has just executed. A baseline's merge has no cuts. */
@@ -115,8 +130,12 @@ final class DurabilityChecker {
         && command.getCommand().operations().stream()
             .anyMatch(ReplicaOperation.ReportKeysErased.class::isInstance)) {
       getStates(scope.clusterId()).remove(scope.identityKey());
-      cutByLedgerSize.keySet().forEach(ledgerSize -> checkPosition(ledgerSize - 1));
+      checkAllCuts();
     }
+  }
+
+  private void checkAllCuts() {
+    cutByLedgerSize.keySet().forEach(ledgerSize -> checkPosition(ledgerSize - 1));
   }
 
   private boolean isHeldBy(int clusterId, int position) {

@@ -58,6 +58,18 @@ final class DurableState {
         storage.evidence());
   }
 
+  /** Returns the current state, which later calls to the stores do not change. */
+  DurableState copyState() {
+    DurableState copy = new DurableState(checker);
+    copy.storedPositions.or(storedPositions);
+    copy.addressByHeaderHash.putAll(addressByHeaderHash);
+    copy.syncedAddress = syncedAddress;
+    copy.snapshot = snapshot;
+    copy.heldHeights.putAll(heldHeights);
+    copy.executableSize = executableSize;
+    return copy;
+  }
+
   void recordDiskFault() {
     advanceExecutableSize();
     storedPositions.set(snapshot.ledgerSize(), executableSize);

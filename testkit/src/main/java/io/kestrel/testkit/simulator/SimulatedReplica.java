@@ -138,6 +138,20 @@ public final class SimulatedReplica {
     start();
   }
 
+  /** Restarts on an empty disk, as after a failed mount. The cancellation restarts on its own. */
+  public Cancellable restartOnTemporaryDisk() {
+    SimulatedDisk ownDisk = disk;
+    Cancellable detachment =
+        simulation
+            .getDurabilityChecker()
+            .recordDetachedDisk(clusterId, member.identityKey(), durableState);
+    restartOnDisk(new SimulatedDisk());
+    return () -> {
+      restartOnDisk(ownDisk);
+      detachment.cancel();
+    };
+  }
+
   /** While the disk is full, a failed write stops the process, as it stops a server. */
   public void setDiskFull(boolean full) {
     diskFull = full;

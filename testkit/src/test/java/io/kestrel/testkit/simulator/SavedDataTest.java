@@ -1,13 +1,18 @@
 package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +144,46 @@ class SavedDataTest extends MembershipScenario {
       waitUntilComplete(replica);
       replica.kill();
     }
+  }
+
+  @Test
+  void cutSurvivesOnDisksThatAreDetachedBeforeItsFirstExecution() {
+    CompletableFuture<Outcome> outcome = certifyUnexecutedCut();
+    List<Cancellable> faults =
+        listFollowers(FRANKFURT).stream().map(SimulatedReplica::restartOnTemporaryDisk).toList();
+    long position = simulation.getNewestLedger().getSize();
+    runUntil("singapore executes the cut", () -> simulation.getNewestLedger().getSize() > position);
+
+    faults.forEach(Cancellable::cancel);
+    simulation.getReplicas().forEach(SimulatedReplica::start);
+
+    simulation.finish(TIMEOUT);
+    assertThat(((Outcome.Saved) outcome.join()).receipt().getPosition()).isEqualTo(position);
+  }
+
+  @Test
+  void checkerRejectsACutWhoseDisksAreLostBeforeItsFirstExecution() {
+    var _ = certifyUnexecutedCut();
+    listFollowers(FRANKFURT).forEach(voter -> voter.restartOnDisk(new SimulatedDisk()));
+
+    assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1)))
+        .hasMessageContaining("is durable only in clusterIds=[1]");
+  }
+
+  /** Runs until exactly a quorum of Frankfurt holds a cut with a transfer. */
+  private CompletableFuture<Outcome> certifyUnexecutedCut() {
+    createNetwork(UnaryOperator.identity(), 4, 4);
+    simulation.start().runFor(Duration.ofSeconds(3));
+    listFollowers(FRANKFURT).getLast().kill();
+    AtomicBoolean isCertified = new AtomicBoolean();
+    getLeader(FRANKFURT)
+        .getReplica()
+        .addChainListener(
+            (_, _, payload) -> isCertified.compareAndSet(false, !payload.requests().isEmpty()));
+    CompletableFuture<Outcome> outcome =
+        simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(FRANKFURT));
+    runUntil("the cut is certified", isCertified::get);
+    return outcome;
   }
 
   @Test
