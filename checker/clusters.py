@@ -1,11 +1,13 @@
 """Follows each cluster's epochs, voters and chain time through the ledger."""
 
 from dataclasses import dataclass, field
+from hashlib import sha256
 
 from checker.formats import Configuration
 from checker.violations import Promise
 
 MIN_VOTER_COUNT = 4
+COMMAND_DOMAIN = b"\x17"
 
 
 def compute_fault_tolerance(voter_count):
@@ -33,6 +35,7 @@ class Clusters:
         self.signing_keys = set()
         self.next_sequences = {}
         self.recorded_commands = set()
+        self.withdrawn_commands = set()
         self.requested_regions = {}
         self.requested_retirements = set()
         for region, configuration in genesis_regions:
@@ -68,6 +71,9 @@ class Clusters:
             self.report_violation(position, f"sequence={command.sequence}, expected {expected}")
         elif command.data in self.recorded_commands:
             self.report_violation(position, "the command is recorded twice")
+        command_hash = sha256(COMMAND_DOMAIN + command.data).digest()
+        if (command.scope, command_hash) in self.withdrawn_commands:
+            self.report_violation(position, f"command_hash={command_hash.hex()} was withdrawn")
         self.recorded_commands.add(command.data)
         self.next_sequences[command.scope] = max(expected, command.sequence) + 1
 
@@ -82,6 +88,8 @@ class Clusters:
                 cluster.requested_changes.append(({replacement}, {name}))
             case ("add_region", region, _, _, names):
                 self.requested_regions[region] = set(names)
+            case ("withdraw_command", command_hash):
+                self.withdrawn_commands.add((scope, command_hash))
             case ("retire_region", cluster_id, successor_id):
                 self.requested_retirements.add((cluster_id, successor_id))
 

@@ -128,6 +128,12 @@ def read_scope(reader):
     return Scope(reader.read_u16() if tag >= 2 else None, reader.read_key() if tag == 3 else None)
 
 
+def read_rules_report(reader):
+    cluster_id, _, rules_version = reader.read_u16(), reader.read_key(), reader.read_u16()
+    reader.read_bytes(SIGNATURE_BYTES)
+    return cluster_id, rules_version
+
+
 U8, U16, U31, U63 = Reader.read_u8, Reader.read_u16, Reader.read_u31, Reader.read_u63
 KEY, STRING = Reader.read_key, Reader.read_string
 
@@ -141,6 +147,8 @@ OPERATIONS = {
     9: ("add_auditor", KEY),
     10: ("remove_auditor", KEY),
     16: ("set_operators", read_scope, read_operator_set),
+    17: ("activate_rules", U16, lambda reader: reader.read_list(read_rules_report)),
+    18: ("withdraw_command", lambda reader: reader.read_bytes(HASH_BYTES)),
     32: ("add_region", STRING, STRING, read_operator_set, read_member_names),
     33: ("cancel_region", U16),
     34: ("retire_region", U16, U16),
@@ -148,6 +156,7 @@ OPERATIONS = {
     49: ("remove_member", STRING, U8),
     50: ("replace_member", STRING, read_member_name),
     51: ("cancel_change", STRING),
+    56: ("set_member_addresses", read_member_name),
     64: ("register_epoch_keys", read_keys),
     65: ("replace_epoch_keys", read_keys, U8),
     66: ("report_ready",),

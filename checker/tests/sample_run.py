@@ -76,9 +76,14 @@ def encode_genesis():
     return b"\x01" + encode_string("sample") + bytes(16) + operators + encode_list(clusters)
 
 
+def encode_command_entry_body(command):
+    """Appends an empty list of signatures and the result `ok`."""
+    return command + encode_list([]) + bytes(3)
+
+
 def encode_command(scope, sequence, operations):
     command = b"\x01" + scope + struct.pack(">Q", sequence) + encode_list(operations)
-    return command + encode_list([]) + bytes(3)
+    return encode_command_entry_body(command)
 
 
 def encode_membership(voter_names, previous_position=-1, key_epoch=1):

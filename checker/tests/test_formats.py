@@ -3,8 +3,9 @@
 import unittest
 from pathlib import Path
 
-from checker.formats import FormatError, decode_entry, decode_genesis
+from checker.formats import FormatError, Reader, decode_entry, decode_genesis, read_command
 from checker.merkle import MerkleTree
+from checker.tests.sample_run import encode_command_entry_body
 
 LINES = (Path(__file__).parents[2] / "docs/format-vectors.txt").read_text().splitlines()
 VECTORS = {
@@ -28,6 +29,20 @@ class FormatsTest(unittest.TestCase):
         self.assertEqual(command.operations[0], ("add_member", "r4"))
         self.assertEqual(membership.configuration.epoch, 1)
         self.assertEqual(topology.cluster_ids, [0, 2])
+
+    def test_decodes_command_version_2(self):
+        reader = Reader(encode_command_entry_body(VECTORS["expiring_command"]))
+        command = read_command(reader)
+        reader.check_end()
+        self.assertEqual((command.sequence, command.sequence_count), (5, 4096))
+        self.assertEqual(command.expiry_ms, 1_800_000_000_000)
+        expected_operations = [("withdraw_command", bytes(32)), ("activate_rules", 3, [(1, 4)])]
+        self.assertEqual(command.operations, expected_operations)
+        self.assertEqual(command.data, VECTORS["expiring_command"])
+
+    def test_rejects_command_version_3(self):
+        reader = Reader(encode_command_entry_body(b"\x03" + VECTORS["expiring_command"][1:]))
+        self.assertRaisesRegex(FormatError, "version=3", read_command, reader)
 
     def test_rejects_every_truncation(self):
         for entry in ENTRIES:

@@ -5,6 +5,7 @@ import struct
 import tempfile
 import unittest
 from contextlib import redirect_stderr, redirect_stdout
+from hashlib import sha256
 from pathlib import Path
 from uuid import UUID
 
@@ -16,6 +17,9 @@ from checker.tests.sample_run import (
     DURATION_S,
     SampleRun,
     encode_command,
+    encode_command_entry_body,
+    encode_list,
+    encode_member,
     encode_membership,
     encode_retirement,
 )
@@ -216,6 +220,11 @@ class MembershipTest(RecordTest):
         self.sample.add_entry("command", body=self.sample.entries[1]["body"])
         self.assert_violates(Promise.MEMBERSHIP)
 
+    def test_accepts_change_of_addresses(self):
+        operation = bytes([56]) + encode_member("frankfurt-2")
+        self.sample.add_entry("command", body=encode_command(b"\x02\x00\x00", 1, [operation]))
+        self.assert_violates()
+
     def test_rejects_member_that_ledger_does_not_list(self):
         self.sample.replicas.append(dict(id="frankfurt-1", member=True, byzantine=False))
         self.assert_violates(Promise.MEMBERSHIP)
@@ -233,6 +242,51 @@ class MembershipTest(RecordTest):
 
     def test_rejects_retirement_without_command(self):
         self.retire_sydney(is_requested=False)
+        self.assert_violates(Promise.MEMBERSHIP)
+
+
+def encode_version_2_command(sequence=1, sequence_count=8, expiry_ms=10_000, operations=()):
+    header = struct.pack(">BBQHQ", 2, 1, sequence, sequence_count, expiry_ms)
+    return header + encode_list(operations)
+
+
+class CommandVersion2Test(RecordTest):
+    """The network's next sequence number is 1."""
+
+    def add_commands(self, *commands):
+        for command in commands:
+            self.sample.add_entry("command", body=encode_command_entry_body(command))
+
+    def test_accepts_commands_that_share_sequence_range(self):
+        self.add_commands(encode_version_2_command(), encode_version_2_command(sequence_count=2))
+        self.assert_violates()
+
+    def test_rejects_command_after_its_sequence_range(self):
+        self.add_commands(encode_version_2_command(), encode_version_2_command(sequence_count=1))
+        self.assert_violates(Promise.MEMBERSHIP)
+
+    def test_rejects_command_before_its_sequence_range(self):
+        self.add_commands(encode_version_2_command(sequence=2))
+        self.assert_violates(Promise.MEMBERSHIP)
+
+    def test_rejects_replay_within_sequence_range(self):
+        self.add_commands(encode_version_2_command(), encode_version_2_command())
+        self.assert_violates(Promise.MEMBERSHIP)
+
+    def test_accepts_command_at_its_expiry(self):
+        self.add_commands(encode_version_2_command(expiry_ms=len(self.sample.entries)))
+        self.assert_violates()
+
+    def test_rejects_expired_command(self):
+        self.add_commands(encode_version_2_command(expiry_ms=len(self.sample.entries) - 1))
+        self.assert_violates(Promise.MEMBERSHIP)
+
+    def test_rejects_withdrawn_command(self):
+        command = encode_version_2_command()
+        withdrawal = bytes([18]) + sha256(b"\x17" + command).digest()
+        self.add_commands(encode_version_2_command(operations=[withdrawal]))
+        self.assert_violates()
+        self.add_commands(command)
         self.assert_violates(Promise.MEMBERSHIP)
 
 
