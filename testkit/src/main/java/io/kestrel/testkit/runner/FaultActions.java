@@ -7,6 +7,8 @@ import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * Injects a fault, waits for its end and undoes it. What a replica process emulates by itself
@@ -68,7 +70,10 @@ final class FaultActions {
 
   private void killReplicas(List<LocalReplica> replicas, Action.Disk disk, double endSeconds)
       throws IOException, InterruptedException {
-    replicas.forEach(LocalReplica::kill);
+    // Each kill waits for an exit, which can outlast the margin that StateTracker gives a fault.
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      replicas.forEach(replica -> executor.execute(replica::kill));
+    }
     for (LocalReplica replica : replicas) {
       replica.replaceDisk(disk);
     }
