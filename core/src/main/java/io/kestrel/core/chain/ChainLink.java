@@ -3,6 +3,7 @@ package io.kestrel.core.chain;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,16 +11,21 @@ import org.jspecify.annotations.Nullable;
  * ChainStore} reads it from the log after that.
  */
 public final class ChainLink {
+  private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+
   private final ChainTip tip;
   private final LogLocation location;
   private final long arrivalNanos;
+  private final boolean restored;
   private final long lastLedgerHeight;
   @Nullable Payload cachedPayload;
 
-  ChainLink(ChainTip tip, LogLocation location, long arrivalNanos, long lastLedgerHeight) {
+  ChainLink(
+      ChainTip tip, LogLocation location, long nowNanos, boolean restored, long lastLedgerHeight) {
     this.tip = tip;
     this.location = location;
-    this.arrivalNanos = arrivalNanos;
+    this.arrivalNanos = restored ? nowNanos - RESTORED_AGE_NANOS : nowNanos;
+    this.restored = restored;
     this.lastLedgerHeight = lastLedgerHeight;
   }
 
@@ -39,6 +45,11 @@ public final class ChainLink {
   /** Returns when the batch was appended; long ago if it came from the log or a snapshot. */
   public long getArrivalNanos() {
     return arrivalNanos;
+  }
+
+  /** Returns whether the batch came from the log or a snapshot, so that its arrival is unknown. */
+  public boolean isRestored() {
+    return restored;
   }
 
   /** Returns the highest height, up to this one, whose batch has ledger records. */

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class ChainStore {
   /** Payloads beyond this total are not cached, and are read from the log when they execute. */
   private static final long MAX_CACHED_BYTES = 48 << 20;
-
-  private static final long LONG_AGO_NANOS = TimeUnit.DAYS.toNanos(1);
 
   /** In the log, stands for the certificate of a proposal that a snapshot has proved. */
   private static final Certificate NO_CERTIFICATE =
@@ -142,7 +139,7 @@ public final class ChainStore {
           "certified %s does not extend %s"
               .formatted(certified.getHeader(), chain.getTip().header()));
     }
-    appendLink(chain, certified, log.storeCertified(certified), scheduler.getMonotonicNanos());
+    appendLink(chain, certified, log.storeCertified(certified), /* restored= */ false);
   }
 
   /**
@@ -174,7 +171,7 @@ public final class ChainStore {
   public void appendReplayed(CertifiedBatch certified, LogLocation location) {
     Chain chain = chains.get(certified.getHeader().clusterId());
     if (chain != null && chain.isExtendedBy(certified.getHeader())) {
-      appendLink(chain, certified, location, scheduler.getMonotonicNanos() - LONG_AGO_NANOS);
+      appendLink(chain, certified, location, /* restored= */ true);
     } else if ((chain == null || certified.getHeader().height() <= chain.getBaseHeight())
         && findCertificate(certified) != null) {
       coveredBatches
@@ -197,10 +194,11 @@ public final class ChainStore {
       chain.removeBelow(Long.MAX_VALUE).forEach(this::releasePayload);
     }
     ChainTip tip = new ChainTip(header, header.computeHash(), null, nextConfiguration);
-    long arrivalNanos = scheduler.getMonotonicNanos() - LONG_AGO_NANOS;
+    long nowNanos = scheduler.getMonotonicNanos();
     chains.put(
         header.clusterId(),
-        new Chain(new ChainLink(tip, LogLocation.NONE, arrivalNanos, header.height())));
+        new Chain(
+            new ChainLink(tip, LogLocation.NONE, nowNanos, /* restored= */ true, header.height())));
   }
 
   /** Returns the payload of a batch above its chain's base, reading the log if it is not cached. */
@@ -247,7 +245,7 @@ public final class ChainStore {
   }
 
   private void appendLink(
-      Chain chain, CertifiedBatch certified, LogLocation location, long arrivalNanos) {
+      Chain chain, CertifiedBatch certified, LogLocation location, boolean restored) {
     Batch batch = certified.batch();
     BatchHeader header = batch.getHeader();
     Payload payload = batch.decodePayload();
@@ -258,7 +256,8 @@ public final class ChainStore {
             new ChainTip(
                 header, batch.getHeaderHash(), findCertificate(certified), nextConfiguration),
             location,
-            arrivalNanos,
+            scheduler.getMonotonicNanos(),
+            restored,
             payload.hasLedgerRecords()
                 ? header.height()
                 : chain.getLastLink().getLastLedgerHeight());

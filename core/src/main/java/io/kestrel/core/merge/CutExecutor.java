@@ -272,7 +272,9 @@ public final class CutExecutor implements ChainListener {
     if (payload.startsTermHistory() && termHistory.isEmpty()) {
       termHistory = TermHistory.startAt(executedCut);
     }
-    if (header.clusterId() == chains.getOwnClusterId() && !payload.requests().isEmpty()) {
+    if (header.clusterId() == chains.getOwnClusterId()
+        && !payload.requests().isEmpty()
+        && !link.isRestored()) {
       Stage.GLOBAL_ORDER.recordDuration(
           diagnostics, scheduler.getMonotonicNanos() - link.getArrivalNanos());
     }

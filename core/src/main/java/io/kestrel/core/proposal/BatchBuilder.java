@@ -203,7 +203,8 @@ public final class BatchBuilder {
       long height = parent.imports().getHeight(clusterId) + 1;
       if ((coordinatorId == parent.clusterId() || coordinatorId == clusterId)
           && height <= plan.imports().getHeight(clusterId)
-          && chain.holdsHeight(height)) {
+          && chain.holdsHeight(height)
+          && !chain.getLink(height).isRestored()) {
         Stage.IMPORT_WAIT.recordDuration(
             diagnostics, nowNanos - chain.getLink(height).getArrivalNanos());
       }

@@ -1,6 +1,7 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.protocol.runtime.Diagnostics;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ public final class SimulationLog {
 
   private final EventQueue events;
   private final Map<String, Long> countByName = new HashMap<>();
+  private final Map<String, Long> maxNanosByName = new HashMap<>();
   private final Deque<Supplier<String>> recentLines = new ArrayDeque<>();
 
   public SimulationLog(EventQueue events) {
@@ -35,6 +37,10 @@ public final class SimulationLog {
     return new TreeMap<>(countByName);
   }
 
+  public Duration getMaxDuration(String name) {
+    return Duration.ofNanos(maxNanosByName.getOrDefault(name, 0L));
+  }
+
   public String formatRecentLines() {
     return String.join("\n", recentLines.stream().map(Supplier::get).toList());
   }
@@ -44,6 +50,11 @@ public final class SimulationLog {
       @Override
       public void countEvent(String name) {
         countByName.merge(name, 1L, Long::sum);
+      }
+
+      @Override
+      public void recordDuration(String name, long durationNanos) {
+        maxNanosByName.merge(name, durationNanos, Math::max);
       }
 
       @Override
