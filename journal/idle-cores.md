@@ -53,8 +53,14 @@ Other machines, with datagrams and 0.1% loss, without [compact proposals](compac
 ## The signal
 
 These changes triple the signature checks of a large cluster, so they must end when cores are short. Each replica decides alone, since a vote or a check more harms no peer.
-It reads how long its replica thread waited in the run queue. The machine's load would miss an affinity mask. On separate machines at peak the median share was 2 to 15% of the time,
-and its p99 at most 31%, so the limit is 30%. Redundant checks also end above about one core's worth.
+Redundant checks also end above about one core's worth.
+
+**The first signal was wrong.** It was the replica thread's wait in the run queue alone: contended above 30% of the time, and idle again below 15%. On separate machines Frankfurt's leader
+waits 10 to 26% of the time although its machine is half idle, probably behind the processes that carry its packets. One second at 36%, as it took over, left it contended for the rest of a run, and
+the pacer then stretched its interval to about 17 ms. That run had a p99 of 414 ms.
+
+A replica is now contended in a second in which other processes use over half of the machine, or in which its thread waits over 45% of the time. Neither needs hysteresis: the first does not depend on
+the replica's own choice, and the second was not reached on separate machines.
 
 ## Not built
 

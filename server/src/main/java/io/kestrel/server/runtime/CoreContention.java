@@ -1,42 +1,47 @@
 package io.kestrel.server.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
- * Determines whether the calling thread gets a core without waiting, from the kernel's scheduler
- * statistics. Unlike the machine's load, these reflect a CPU affinity mask. Used on one thread.
+ * Determines whether the calling thread is short of cores: other processes load the machine, or the
+ * thread waits in the run queue, which also shows a narrow CPU affinity mask. Used on one thread.
+ * journal/idle-cores.md has the measurements behind both limits.
  */
 final class CoreContention {
-  static final Path THREAD_STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
-
-  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** The share of wall time in the run queue; journal/idle-cores.md has the measurements. */
-  private static final double MAX_WAIT_SHARE = 0.3;
-
-  /** Long, because the work that idle cores permit may be what caused the contention. */
-  private static final long BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double MAX_WAIT_SHARE = 0.45;
+  private static final double MAX_OTHER_PROCESS_LOAD = 0.5;
 
   private final Path statisticsFile;
+  private final DoubleSupplier otherProcessLoad;
   private long sampleNanos;
   private long totalWaitNanos;
-  private long contentionEndNanos;
+  private boolean contended = true;
 
-  CoreContention(Path statisticsFile, long nowNanos) {
+  CoreContention(Path statisticsFile, DoubleSupplier otherProcessLoad, long nowNanos) {
     this.statisticsFile = statisticsFile;
+    this.otherProcessLoad = otherProcessLoad;
     this.sampleNanos = nowNanos;
-    this.contentionEndNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+  }
+
+  static CoreContention createForThisMachine() {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return new CoreContention(
+        Path.of("/proc/thread-self/schedstat"),
+        () -> system.getCpuLoad() - system.getProcessCpuLoad(),
+        System.nanoTime());
   }
 
   boolean isContended(long nowNanos) {
-    boolean contended = nowNanos - contentionEndNanos < 0;
-    if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS
-        && sampleWaitShare(nowNanos) > (contended ? MAX_WAIT_SHARE / 2 : MAX_WAIT_SHARE)) {
-      contentionEndNanos = nowNanos + BACKOFF_NANOS;
-      return true;
+    if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
+      double load = otherProcessLoad.getAsDouble();
+      contended = sampleWaitShare(nowNanos) > MAX_WAIT_SHARE || load > MAX_OTHER_PROCESS_LOAD;
     }
     return contended;
   }

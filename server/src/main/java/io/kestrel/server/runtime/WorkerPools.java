@@ -23,8 +23,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
 
   private final ReplicaThread replicaThread;
   private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
-  private final CoreContention contention =
-      new CoreContention(CoreContention.THREAD_STATISTICS_FILE, System.nanoTime());
+  private final CoreContention contention = CoreContention.createForThisMachine();
   private volatile long lastWakeupNanos = System.nanoTime();
 
   public WorkerPools(ReplicaThread replicaThread, int verificationThreadCount) {
