@@ -82,6 +82,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The audit runs the replicas' state machine](audit.md)
 - [What a backup holds](backup.md)
 - [Where the web page runs](dashboard.md)
+- [Diagnosing gray failures](gray-failure-diagnosis.md)
 - [The workload runner](workload-runner.md)
 
 ## Speed and scale
@@ -111,9 +112,3 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
-- [A replica that distrusts its own state](divergence.md)
-- [Labels on data directories](data-labels.md)
-- [Accidents of the host](host-accidents.md)
-- [Saved data across jumps to snapshots](saved-data.md)
-- [Judging the sources of a state transfer](sync-sources.md)
-- [Diagnosing gray failures](gray-failure-diagnosis.md)

@@ -25,8 +25,8 @@ import java.util.TreeMap;
  *       durable as with cuts.
  * </ol>
  *
- * No cluster waits for another to make its batches. Clock-RSM's reconfiguration, which would seal
- * the chain of a lost cluster, is not implemented.
+ * No cluster waits for another to make its batches. This baseline omits Clock-RSM's
+ * reconfiguration, which seals the chain of a lost cluster, so such a loss stops every region.
  */
 final class TimestampMerge extends LeaderlessMerge {
   private static final long SLOT_MILLIS = 10;
