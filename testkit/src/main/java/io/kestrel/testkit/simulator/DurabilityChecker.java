@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +39,12 @@ final class DurabilityChecker {
     static final SnapshotPoint GENESIS = new SnapshotPoint(0, 0, Map.of());
   }
 
+  /** A diverged replica's snapshot may have another size than its peers' of that sequence. */
+  private record SnapshotKey(long sequence, long checksum) {}
+
   private final OrderChecker orderChecker;
   private final NavigableMap<Integer, ExecutedCut> cutByLedgerSize = new TreeMap<>();
-  private final Map<Long, SnapshotPoint> snapshotBySequence = new HashMap<>();
+  private final Map<SnapshotKey, SnapshotPoint> snapshotByKey = new HashMap<>();
 
   /** By cluster ID and identity key. Twins share an identity, and count once. */
   private final Map<Integer, Map<PublicKey, List<DurableState>>> states = new HashMap<>();
@@ -115,8 +119,10 @@ final class DurabilityChecker {
   }
 
   SnapshotPoint decodeSnapshot(long sequence, byte[] buffer, int length) {
-    return snapshotBySequence.computeIfAbsent(
-        sequence,
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer, 0, length);
+    return snapshotByKey.computeIfAbsent(
+        new SnapshotKey(sequence, checksum.getValue()),
         _ -> {
           Snapshot snapshot = Snapshot.fromBytes(Arrays.copyOf(buffer, length));
           return new SnapshotPoint(
