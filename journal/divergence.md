@@ -50,3 +50,6 @@ that nobody accepts, and still confirmed that it stores the history.
 
 A refuted node costs the last file under it. That gap is a durable marker, and its backfill compares the next nodes, so the search needs no state and survives a restart.
 Bytes that change in memory after they were hashed and before their checksum is computed are still found only by an audit.
+
+That repair first left the ID index alone, because no test corrupted the ledger's size. One surplus entry shifts every later position. Each refuted node now discards the index's
+coverage, durably and before the node is replaced. The rebuild covers the whole history: the first wrong position is known only after the last backfill, and a restart would forget it.

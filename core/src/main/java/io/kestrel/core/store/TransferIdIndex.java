@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The position of every transfer ID of the banks whose home is this cluster. Thread-safe. Inserting
- * the same mapping again is harmless.
+ * the same mapping again is harmless. An insert replaces a position from before the last flush.
  */
 public interface TransferIdIndex {
   long ABSENT = -1;

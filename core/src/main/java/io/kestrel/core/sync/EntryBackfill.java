@@ -30,6 +30,7 @@ final class EntryBackfill {
   private record StoredRange(PositionRange range, boolean hasConflict) {}
 
   private final EntryStore entries;
+  private final HistoryIndexer indexer;
   private final BackfillSources sources;
   private final PeerSelector peers;
   private final Diagnostics diagnostics;
@@ -49,8 +50,13 @@ final class EntryBackfill {
   private TreeHead trustedTree = new MerkleFrontier().getTreeHead();
 
   EntryBackfill(
-      EntryStore entries, BackfillSources sources, PeerSelector peers, Diagnostics diagnostics) {
+      EntryStore entries,
+      HistoryIndexer indexer,
+      BackfillSources sources,
+      PeerSelector peers,
+      Diagnostics diagnostics) {
     this.entries = entries;
+    this.indexer = indexer;
     this.sources = sources;
     this.peers = peers;
     this.diagnostics = diagnostics;
@@ -148,7 +154,7 @@ final class EntryBackfill {
     }
     // A replica that diverged and then jumped has never compared the entries before its gap.
     boolean hasConflict =
-        entries.quarantineConflicts(
+        indexer.quarantineConflicts(
             received.proof().extractPrefix(tree.size(), range.start(), received.entries().size()),
             () -> received.proof().verifyRange(tree, range.start(), received.entries()));
     entries.fillMissingRange(

@@ -6,6 +6,7 @@ import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -13,6 +14,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +42,12 @@ final class HistoryIndexer implements IndexCoverage {
   private IndexGaps gaps = new IndexGaps();
   private int taskCount;
 
+  /** Whether the index may hold positions of a diverged execution. Workers set it. */
+  private volatile boolean isInvalid;
+
+  /** Guarded by this object's monitor, as are the changes of {@link #isInvalid}. */
+  private int runningQuarantineCount;
+
   HistoryIndexer(
       ReplicaStorage storage,
       Ledger ledger,
@@ -55,7 +63,7 @@ final class HistoryIndexer implements IndexCoverage {
 
   @Override
   public boolean isOwnClusterComplete() {
-    return gaps.isComplete(chains.getOwnClusterId());
+    return !isInvalid && gaps.isComplete(chains.getOwnClusterId());
   }
 
   /** A bank that moved here may have IDs in the entries of any retired predecessor. */
@@ -64,7 +72,7 @@ final class HistoryIndexer implements IndexCoverage {
     Bank bank = ledger.findBank(bankId);
     return (bank == null || bank.movedPosition() == Entry.NO_POSITION)
         ? isOwnClusterComplete()
-        : listSources().stream().allMatch(gaps::isComplete);
+        : !isInvalid && listSources().stream().allMatch(gaps::isComplete);
   }
 
   /**
@@ -82,7 +90,47 @@ final class HistoryIndexer implements IndexCoverage {
   }
 
   long countUnindexedEntries() {
-    return gaps.computeUnion().countPositions();
+    return isInvalid ? storage.entries().getSize() : gaps.computeUnion().countPositions();
+  }
+
+  /**
+   * Calls {@link EntryStore#quarantineConflicts} on a worker. A diverged execution may have indexed
+   * other positions, so the coverage is durably discarded before the conflict disappears.
+   */
+  boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier) {
+    Runnable invalidateIndex =
+        () -> {
+          verifier.run();
+          startQuarantine();
+          storage.idIndex().replaceCoverage(new IndexGaps().encode(0));
+        };
+    boolean hasConflict = storage.entries().quarantineConflicts(frontier, invalidateIndex);
+    if (hasConflict) {
+      finishQuarantine();
+    }
+    return hasConflict;
+  }
+
+  private synchronized void startQuarantine() {
+    isInvalid = true;
+    runningQuarantineCount++;
+  }
+
+  private synchronized void finishQuarantine() {
+    runningQuarantineCount--;
+  }
+
+  /** Waits for the last backfill, since each can refute the entries before it. */
+  private synchronized void startRebuildIfReady() {
+    if (runningQuarantineCount == 0
+        && taskCount == 0
+        && storage.entries().getMissingRanges().isEmpty()) {
+      gaps = new IndexGaps();
+      updateSources();
+      isInvalid = false;
+      // Only an insert after a flush replaces a position.
+      flush(() -> {});
+    }
   }
 
   /** Reads the stored coverage, and returns the ledger size up to which it describes the index. */
@@ -107,8 +155,9 @@ final class HistoryIndexer implements IndexCoverage {
   }
 
   /** Makes the index and its coverage durable. Not valid while a cut is executing. */
-  void flush(Runnable onDurable) {
-    storage.idIndex().flush(gaps.encode(storage.entries().getSize()), onDurable);
+  synchronized void flush(Runnable onDurable) {
+    IndexGaps coverage = isInvalid ? new IndexGaps() : gaps;
+    storage.idIndex().flush(coverage.encode(storage.entries().getSize()), onDurable);
   }
 
   /**
@@ -116,7 +165,10 @@ final class HistoryIndexer implements IndexCoverage {
    * missing}.
    */
   void indexStoredEntries(RangeSet missing) {
-    while (taskCount < MAX_TASK_COUNT) {
+    if (isInvalid && missing.isEmpty()) {
+      startRebuildIfReady();
+    }
+    while (!isInvalid && taskCount < MAX_TASK_COUNT) {
       RangeSet indexable = gaps.computeUnion();
       indexable.removeAll(missing);
       indexable.removeAll(runningPositions);

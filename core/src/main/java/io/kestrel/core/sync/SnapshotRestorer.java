@@ -107,7 +107,7 @@ final class SnapshotRestorer {
 
   /** Once restored, the nodes of {@code certified} would hide what a diverged execution stored. */
   private void quarantineConflicts(MerkleFrontier certified) {
-    if (storage.entries().quarantineConflicts(certified, () -> {})) {
+    if (indexer.quarantineConflicts(certified, () -> {})) {
       EntryBackfill.recordConflict(environment.diagnostics(), certified.getSize());
     }
   }

@@ -142,7 +142,7 @@ public final class StateSync implements ExecutionListener {
             this::continueBackfill);
     entryBackfill =
         new EntryBackfill(
-            storage.entries(), sources, selectorFactory.get(), environment.diagnostics());
+            storage.entries(), indexer, sources, selectorFactory.get(), environment.diagnostics());
     scrubber =
         new EntryScrubber(storage.entries(), entryBackfill.getMissingPositions(), environment);
     proofBackfill = new ProofBackfill(ledger, importer, sources, selectorFactory.get(), workers);

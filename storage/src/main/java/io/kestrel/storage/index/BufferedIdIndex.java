@@ -142,7 +142,7 @@ public final class BufferedIdIndex implements TransferIdIndex, AutoCloseable {
   private synchronized void findInTables(
       List<TransferKey> keys, long[] keyHashes, int start, long[] positions) {
     int end = Math.min(keys.size(), start + MAX_KEYS_PER_LOCK);
-    for (IdTable table : tables) {
+    for (IdTable table : tables.reversed()) {
       table.prefetchSlots(keyHashes, start, end);
       for (int index = start; index < end; index++) {
         if (positions[index] == ABSENT) {

@@ -8,6 +8,7 @@ import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.divergence.ReportMessage;
 import io.kestrel.core.divergence.StateDigest;
 import io.kestrel.core.divergence.StateReport;
+import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
@@ -20,11 +21,15 @@ import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.EntryKind;
+import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.fixture.StateCorruption;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -172,6 +177,54 @@ class DivergenceTest {
     SimulatedReplica replica = startTraffic(simulation).getReplicas(0).getLast();
     replica.corruptState(StateCorruption.MERKLE_FRONTIER);
     simulation.runFor(Duration.ofSeconds(15));
+    jumpAfterOutage(simulation, replica, callsPerSecond, /* losesPower= */ seed % 2 == 0);
+    areReportsSent.set(true);
+
+    checkRecovery(simulation, replica);
+    assertThat(replica.getRepairCount()).isZero();
+    assertThat(simulation.getLog().getCount("stored_entries_diverged")).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,0", "3,1", "4,1", "5,20", "6,20"})
+  void replicaThatJumpsWithADivergedSizeRebuildsItsIdIndex(long seed, int callsPerSecond)
+      throws ReflectiveOperationException {
+    Simulation simulation = new Simulation(SimulationSettings.create(seed, 4));
+    for (SimulatedReplica voter : simulation.getReplicas(0)) {
+      voter.setHooks(createSendFilter(topic -> topic != Topic.STATE_REPORTS));
+    }
+    SimulatedReplica replica = startTraffic(simulation).getReplicas(0).getLast();
+    duplicateLastEntry(replica);
+    simulation.runFor(Duration.ofSeconds(15));
+    jumpAfterOutage(simulation, replica, callsPerSecond, /* losesPower= */ seed % 2 == 0);
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(replica.getReplica().getStatus().sync().historyComplete()).isTrue();
+    for (int position = 0; position < replica.getStorage().entries().getSize(); position++) {
+      byte[] entry = simulation.getOrderChecker().getEntries().get(position).toBytes();
+      if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
+        List<TransferKey> keys = List.of(EntryLayout.getTransferKey(entry));
+        assertThat(replica.getStorage().idIndex().findPositions(keys)).containsExactly(position);
+      }
+    }
+    checkRecovery(simulation, replica);
+  }
+
+  private static void duplicateLastEntry(SimulatedReplica replica)
+      throws ReflectiveOperationException {
+    replica.corruptState(StateCorruption.BALANCE);
+    EntryStore entries = replica.getStorage().entries();
+    long size = entries.getSize();
+    byte[] entry = entries.readEntries(new PositionRange(size - 1, size), 1).getFirst();
+    entries.append(entry, 0, entry.length);
+    Field sizeField = Ledger.class.getDeclaredField("size");
+    sizeField.setAccessible(true);
+    sizeField.setLong(replica.getReplica().getLedger(), size + 1);
+  }
+
+  private static void jumpAfterOutage(
+      Simulation simulation, SimulatedReplica replica, int callsPerSecond, boolean losesPower) {
     simulation.getBanks().stopTraffic();
     simulation.runFor(Duration.ofSeconds(5));
     replica.kill();
@@ -183,15 +236,10 @@ class DivergenceTest {
     replica.start();
     simulation.runUntil(
         "the jump", () -> simulation.getLog().getCount("snapshot_installed") > 0, TIMEOUT);
-    if (seed % 2 == 0) {
+    if (losesPower) {
       replica.losePower();
       replica.start();
     }
-    areReportsSent.set(true);
-
-    checkRecovery(simulation, replica);
-    assertThat(replica.getRepairCount()).isZero();
-    assertThat(simulation.getLog().getCount("stored_entries_diverged")).isPositive();
   }
 
   @Test
