@@ -38,3 +38,9 @@ The simulator's checker observes the calls to the stores, and computes what each
 early fails 40 of the first 46 seeds of `outages`. The original fault, a jump without the execution, failed 1 of the first 19.
 
 The tests of the original fault pass without the list of terms and without the locked proposal. `SavedDataTest` needs both.
+
+## More than eight retiring members
+
+The ledger drops the oldest, and both that replica and `member replace` took its absence for a finished handover. Refusing a ninth removal would let dead machines block a repair.
+So the dropped replica goes on asking. It is an unknown peer by then, and names an epoch, since answers about sizes would reveal the ledger's size to anyone.
+The command waits while the list is full: any later member's handover shortens the list, and covers the earlier history.

@@ -94,7 +94,14 @@ final class ChangeAssessor {
     }
     Optional<MemberStatus> retiring = MembershipViews.findMember(cluster, name);
     if (retiring.isEmpty()) {
-      return new ChangeProgress(State.COMPLETED, name + " has left and can be switched off.");
+      // The handover of a later member shortens the list, and covers a dropped member's history.
+      return countRetiringMembers(cluster) < Configuration.MAX_RETIRING_COUNT
+          ? new ChangeProgress(State.COMPLETED, name + " has left and can be switched off.")
+          : new ChangeProgress(
+              State.WAITING,
+              name
+                  + " has left, but its history may be needed until one of the retiring members has"
+                  + " handed over its own.");
     }
     return retiring.get().getResponsive()
         ? new ChangeProgress(
@@ -103,6 +110,12 @@ final class ChangeAssessor {
         : new ChangeProgress(
             State.COMPLETED,
             name + " has left, but does not respond and may still hold keys: wipe its disk.");
+  }
+
+  private static long countRetiringMembers(ClusterMembership cluster) {
+    return cluster.getMembersList().stream()
+        .filter(member -> member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING)
+        .count();
   }
 
   private ChangeProgress assessRegionAddition(String name) {

@@ -25,13 +25,13 @@ public final class ClusterState {
   public static final int NO_SUCCESSOR = -1;
 
   static final int MAX_PENDING_CHANGE_COUNT = 64;
-  static final int MAX_RETIRING_COUNT = 8;
 
   /** The change that rules version 1 decided last can return to a full queue. */
   private static final int MAX_STORED_CHANGE_COUNT = MAX_PENDING_CHANGE_COUNT + 1;
 
   /** Voters, learners and retiring members together. */
-  static final int MAX_MEMBER_COUNT = Configuration.MAX_VOTER_COUNT + MAX_RETIRING_COUNT + 1;
+  static final int MAX_MEMBER_COUNT =
+      Configuration.MAX_VOTER_COUNT + Configuration.MAX_RETIRING_COUNT + 1;
 
   private final int clusterId;
   private final String name;

@@ -207,7 +207,7 @@ final class ConfigurationRules {
     cluster.members.add(member);
     List<MemberState> retiring =
         cluster.members.stream().filter(state -> state.role == MemberRole.RETIRING).toList();
-    if (retiring.size() > ClusterState.MAX_RETIRING_COUNT) {
+    if (retiring.size() > Configuration.MAX_RETIRING_COUNT) {
       cluster.members.remove(retiring.getFirst());
     }
   }

@@ -34,6 +34,7 @@ final class HistoryHandover {
   /** The ledger size that must be confirmed; 0 until this replica has left. */
   private long requiredSize;
 
+  private boolean wasVoter;
   private boolean complete;
 
   HistoryHandover(int ownClusterId, PublicKey identityKey, Ledger ledger, SyncClient client) {
@@ -46,6 +47,14 @@ final class HistoryHandover {
   /** Returns whether this replica has left, and its successors have yet to confirm its history. */
   boolean isPending() {
     return !complete && !listSuccessorIds().isEmpty();
+  }
+
+  /** Called after each change of the ledger, which may drop this replica before its handover. */
+  void recordRole() {
+    if (!wasVoter) {
+      MemberState member = ledger.findMember(ownClusterId, identityKey);
+      wasVoter = member != null && member.getRole() != MemberRole.LEARNER;
+    }
   }
 
   void requestConfirmations() {
@@ -67,7 +76,9 @@ final class HistoryHandover {
     client.sendRequest(
         voter,
         Topic.SYNC,
-        new SyncRequest.ConfirmStored(requiredSize),
+        isDropped()
+            ? new SyncRequest.ConfirmEpochStored(ledger.getConfiguration(ownClusterId).epoch())
+            : new SyncRequest.ConfirmStored(requiredSize),
         REQUEST_TIMEOUT_NANOS,
         response -> response.requireType(SyncResponse.Stored.class),
         outcome -> {
@@ -81,7 +92,17 @@ final class HistoryHandover {
         });
   }
 
+  /** A former voter that its cluster no longer lists is an unknown peer to its successors. */
+  private boolean isDropped() {
+    return wasVoter
+        && ledger.findMember(ownClusterId, identityKey) == null
+        && ledger.getClusters().get(ownClusterId).isListed();
+  }
+
   private List<Integer> listSuccessorIds() {
+    if (isDropped()) {
+      return List.of(ownClusterId);
+    }
     MemberState member = ledger.findMember(ownClusterId, identityKey);
     if (member != null) {
       return member.getRole() == MemberRole.RETIRING ? List.of(ownClusterId) : List.of();

@@ -97,6 +97,7 @@ public final class StateSync implements ExecutionListener {
     OfferSigner offerSigner = new OfferSigner(signing, settings.clusterId(), ledger, epochKeys);
     storedHistory =
         new StoredHistory(
+            settings.clusterId(),
             storage,
             ledger,
             () -> isCompleteVoter(ledger.findMember(settings.clusterId(), identityKey)),
@@ -222,6 +223,7 @@ public final class StateSync implements ExecutionListener {
   @Override
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     catchUp.onProgress();
+    handover.recordRole();
     if (ledger.getSize() != previousCutLedgerSize) {
       previousCutLedgerSize = ledger.getSize();
       throttle.recordCutDelay(scheduler.getWallClockMillis() - cut.timestampMillis());
@@ -235,6 +237,7 @@ public final class StateSync implements ExecutionListener {
   @Override
   public void onRestored() {
     catchUp.onProgress();
+    handover.recordRole();
     throttle.restart();
     entryBackfill.reloadMissingRanges();
     proofBackfill.onRestored();

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
  * a flush, so that its repetition succeeds. Used on the replica thread.
  */
 final class StoredHistory {
+  private final int ownClusterId;
   private final ReplicaStorage storage;
   private final Ledger ledger;
   private final BooleanSupplier isCompleteVoter;
@@ -26,7 +27,12 @@ final class StoredHistory {
    *     own handover then covers all that it confirms.
    */
   StoredHistory(
-      ReplicaStorage storage, Ledger ledger, BooleanSupplier isCompleteVoter, Workers workers) {
+      int ownClusterId,
+      ReplicaStorage storage,
+      Ledger ledger,
+      BooleanSupplier isCompleteVoter,
+      Workers workers) {
+    this.ownClusterId = ownClusterId;
     this.storage = storage;
     this.ledger = ledger;
     this.isCompleteVoter = isCompleteVoter;
@@ -43,6 +49,12 @@ final class StoredHistory {
             cluster ->
                 cluster.getStatus() == ClusterStatus.RETIRED
                     && cluster.getRetirementPosition() + 1 == ledgerSize);
+  }
+
+  SyncResponse confirmEpoch(long epoch) {
+    return isCompleteVoter.getAsBoolean() && epoch <= ledger.getConfiguration(ownClusterId).epoch()
+        ? confirmSize(ledger.getClusters().get(ownClusterId).getEpochStartPosition() + 1)
+        : new SyncResponse.Unavailable();
   }
 
   SyncResponse confirmSize(long ledgerSize) {

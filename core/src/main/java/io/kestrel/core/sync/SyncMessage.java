@@ -12,6 +12,7 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     GET_CHUNK,
     GET_ENTRIES,
     CONFIRM_STORED,
+    CONFIRM_EPOCH_STORED,
     PROOFS,
     OFFER,
     CHUNK,

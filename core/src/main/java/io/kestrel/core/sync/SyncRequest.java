@@ -84,6 +84,26 @@ public sealed interface SyncRequest extends SyncMessage {
     }
   }
 
+  /**
+   * Asks a voter to confirm that it durably stores the history up to the start of its cluster's
+   * {@code epoch}. Anyone may ask, since the answer reveals no ledger size.
+   */
+  record ConfirmEpochStored(long epoch) implements SyncRequest {
+    static ConfirmEpochStored decode(ByteReader reader) {
+      return new ConfirmEpochStored(reader.readNonNegativeLong("epoch"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.CONFIRM_EPOCH_STORED;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(epoch);
+    }
+  }
+
   /** Asks a voter to confirm that it durably stores the first {@code ledgerSize} entries. */
   record ConfirmStored(long ledgerSize) implements SyncRequest {
     static ConfirmStored decode(ByteReader reader) {

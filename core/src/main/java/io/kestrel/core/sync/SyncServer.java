@@ -70,6 +70,7 @@ final class SyncServer {
     if (directory.findPeer(recipient.peer()) != null && (makesClaims || isVerifiable)) {
       memberResponses.submit(recipient, prepareResponse(request));
     } else if (request instanceof SyncRequest.GetProofs
+        || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
             && storedHistory.isRetirementSize(ledgerSize))) {
       unknownPeerResponses.submit(recipient, prepareResponse(request));
@@ -94,6 +95,10 @@ final class SyncServer {
           treeSize > storage.entries().getSize()
               ? SyncResponse.Unavailable::new
               : () -> readEntries(range, treeSize);
+      case SyncRequest.ConfirmEpochStored(long epoch) -> {
+        SyncResponse response = storedHistory.confirmEpoch(epoch);
+        yield () -> response;
+      }
       case SyncRequest.ConfirmStored(long ledgerSize) -> {
         SyncResponse response = storedHistory.confirmSize(ledgerSize);
         yield () -> response;

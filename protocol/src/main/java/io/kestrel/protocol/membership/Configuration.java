@@ -23,6 +23,9 @@ public record Configuration(int clusterId, long epoch, List<Voter> voters, int f
   public static final int MIN_VOTER_COUNT = 4;
   public static final int MAX_VOTER_COUNT = 256;
 
+  /** The ledger lists this many removed voters of a cluster, and then drops the oldest. */
+  public static final int MAX_RETIRING_COUNT = 8;
+
   public Configuration {
     voters = List.copyOf(voters);
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.core.membership.MembershipStatus;
+import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
@@ -195,6 +197,45 @@ class SavedDataTest extends MembershipScenario {
     waitUntilVoting(replaceMember(leaving));
 
     assertSwitchOffWaitsForTheBackfill(leaving);
+  }
+
+  @Test
+  void voterThatIsDroppedFromTheRetiringMembersStillHandsOverItsHistory() {
+    startNetwork(4);
+    simulation.getBanks().startTraffic(2);
+    SimulatedReplica oldest = listFollowers(FRANKFURT).getFirst();
+    AtomicBoolean isHandoverBlocked = new AtomicBoolean();
+    liars.put(
+        oldest,
+        (environment, _) ->
+            new InterceptedNetwork(
+                environment.network(),
+                (peer, topic, message) -> {
+                  if (topic != Topic.SYNC || !isHandoverBlocked.get()) {
+                    environment.network().send(peer, topic, message);
+                  }
+                }));
+    restartReplica(oldest);
+    waitUntilVoting(oldest);
+    isHandoverBlocked.set(true);
+
+    SimulatedReplica leaving = oldest;
+    for (int count = 0; count < 9; count++) {
+      SimulatedReplica successor = replaceMember(leaving);
+      waitUntilVoting(successor);
+      waitUntilComplete(successor);
+      simulation.runFor(Duration.ofSeconds(3));
+      if (count < 8) {
+        successor.destroy();
+      }
+      leaving = successor;
+    }
+
+    MembershipStatus status = oldest.getReplica().getStatus().membership();
+    assertThat(status.role()).isNull();
+    assertThat(status.canBeSwitchedOff()).as("canBeSwitchedOff").isFalse();
+    isHandoverBlocked.set(false);
+    switchOff(oldest);
   }
 
   @Test
