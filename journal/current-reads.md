@@ -40,4 +40,11 @@ We first added the size as a field of a version 3. Release 0.1.0 then rejected a
 largest answer, so the format is unchanged. The first read after a restart is proved against that head, which may be a receipt's, instead of against the last read's.
 
 An outcome and a feed page now wait for a save, which they share. A save takes 1.0 ms at the median and 2.6 ms at p99 on ext4 on a virtual disk, and only clients with a state file pay it.
-If it fails after a receipt, the outcome is still saved: an error would invite a second payment. The SDK logs a warning, and reads fail until a save succeeds.
+
+A save that failed after a receipt at first only logged a warning, so a restart during an outage could read behind that receipt.
+
+| option | result |
+| --- | --- |
+| Fail stale reads if IDs were sent after the last save | Such a log also follows a crash with requests in flight, or belongs to a running process. Both are usual in an outage, and neither returned a receipt. |
+| Always report unknown | Right, but withholds receipts because of one damaged or locked file. |
+| **Append the size to the log of sent IDs, and report unknown only if that fails too** | Exact. Only stale reads consult the log, so a start costs no more. |

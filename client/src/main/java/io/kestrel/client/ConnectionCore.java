@@ -91,11 +91,8 @@ final class ConnectionCore {
             seedAddresses,
             runtime.workerExecutor(),
             this::execute);
-    OutcomeReporter reporter =
-        new OutcomeReporter(
-            trustedState,
-            stateStore == null ? SentIds.createInMemory() : stateStore.getSentIds(),
-            runtime.diagnostics());
+    SentIds sentIds = stateStore == null ? SentIds.createInMemory() : stateStore.getSentIds();
+    OutcomeReporter reporter = new OutcomeReporter(trustedState, sentIds, runtime.diagnostics());
     RefusalCheck refusals = new RefusalCheck(scheduler, router, trustedState, reporter);
     RequestResolver resolver = new RequestResolver(scheduler, trustedState, reporter, refusals);
     RequestTracker tracker =
@@ -103,7 +100,12 @@ final class ConnectionCore {
             scheduler, signing, router, reporter, resolver, statistics, settings.requestLifetime());
     submitter =
         new Submitter(scheduler, this::execute, router, tracker, reporter, refusals, settings);
-    reads = new LedgerReads(environment, router, trustedState);
+    reads =
+        new LedgerReads(
+            new FreshnessCheck(environment, router, trustedState, sentIds),
+            environment,
+            router,
+            trustedState);
     exporter = new ProofExporter(scheduler, signing, genesis, router, trustedState);
   }
 

@@ -2,13 +2,17 @@ package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Router;
 import io.kestrel.client.session.SessionEnvironment;
+import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -37,16 +41,19 @@ final class FreshnessCheck {
   private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
+  private final SentIds sentIds;
   private List<Reader> waitingReaders = new ArrayList<>();
   private @Nullable Checkpoint lastHead;
   private long nextRoundNanos;
   private int openRoundCount;
 
-  FreshnessCheck(SessionEnvironment environment, Router router, TrustedState trustedState) {
+  FreshnessCheck(
+      SessionEnvironment environment, Router router, TrustedState trustedState, SentIds sentIds) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.router = router;
     this.trustedState = trustedState;
+    this.sentIds = sentIds;
     this.nextRoundNanos = scheduler.getMonotonicNanos();
   }
 
@@ -120,7 +127,7 @@ final class FreshnessCheck {
                   if (cause != null) {
                     fail(cause);
                   } else {
-                    head.ifPresent(this::complete);
+                    head.filter(this::coversUnsavedReceipts).ifPresent(this::complete);
                   }
                 });
       }
@@ -159,6 +166,23 @@ final class FreshnessCheck {
       if (!home.lacksLiveQuorum()) {
         complete(new Verified<>(head, head, Freshness.CURRENT));
       }
+    }
+
+    /** A current answer covers them anyway, so only a stale one reads the log of sent IDs. */
+    private boolean coversUnsavedReceipts(Verified<Checkpoint> head) {
+      try {
+        long minSize = sentIds.findUnsavedSize();
+        if (head.value().size() >= minSize) {
+          return true;
+        }
+        callContext.recordFailure(
+            LongestPrefixPoll.createBehindFailure(head.value().size(), minSize));
+      } catch (IOException exception) {
+        callContext.recordFailure(
+            Failures.create(
+                ErrorCode.STATE_NOT_SAVED, "the client state could not be read: " + exception));
+      }
+      return false;
     }
 
     private void complete(Verified<Checkpoint> head) {

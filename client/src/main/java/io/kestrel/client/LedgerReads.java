@@ -62,12 +62,16 @@ final class LedgerReads {
   private final ReadWindow window = new ReadWindow();
   private int spreadReadCount;
 
-  LedgerReads(SessionEnvironment environment, Router router, TrustedState trustedState) {
+  LedgerReads(
+      FreshnessCheck freshnessCheck,
+      SessionEnvironment environment,
+      Router router,
+      TrustedState trustedState) {
     this.scheduler = environment.scheduler();
     this.router = router;
     this.balances = new BalanceReads(scheduler, router, retryBudget);
     this.trustedState = trustedState;
-    this.freshnessCheck = new FreshnessCheck(environment, router, trustedState);
+    this.freshnessCheck = freshnessCheck;
   }
 
   /**

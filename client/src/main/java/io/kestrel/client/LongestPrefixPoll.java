@@ -8,6 +8,7 @@ import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.ReplicaLink;
 import io.kestrel.client.session.VoterPoll;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -58,11 +59,7 @@ final class LongestPrefixPoll implements VoterPoll.Counter {
             .toList();
     if (voters.isEmpty()) {
       if (!claims.isEmpty()) {
-        callContext.recordFailure(
-            Failures.create(
-                ErrorCode.BEHIND,
-                "the reachable replicas have ledgerSize=%d, expected at least ledgerSize=%d, which this client has verified"
-                    .formatted(claims.get(0).getSize(), basis.getMinSize())));
+        callContext.recordFailure(createBehindFailure(claims.get(0).getSize(), basis.getMinSize()));
       }
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -72,6 +69,13 @@ final class LongestPrefixPoll implements VoterPoll.Counter {
             isDecided ->
                 Optional.ofNullable(head)
                     .map(longest -> labelStale(longest, scheduler.getWallClockMillis())));
+  }
+
+  static Failure createBehindFailure(long ledgerSize, long minSize) {
+    return Failures.create(
+        ErrorCode.BEHIND,
+        "the reachable replicas have ledgerSize=%d, expected at least ledgerSize=%d, which this client has verified"
+            .formatted(ledgerSize, minSize));
   }
 
   @Override

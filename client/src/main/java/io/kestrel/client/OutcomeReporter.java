@@ -97,12 +97,29 @@ final class OutcomeReporter {
         .save()
         .whenComplete(
             (ignored, failure) -> {
-              // The outcome is true all the same. Reads fail until a save succeeds.
-              if (failure != null) {
-                logSaveFailure(failure);
-              }
-              completeFuture(submission, outcome);
+              completeFuture(
+                  submission, failure == null ? outcome : handleSaveFailure(outcome, failure));
             });
+  }
+
+  /** A receipt is released only if the log of sent IDs keeps its size instead. */
+  private Outcome handleSaveFailure(Outcome outcome, Throwable failure) {
+    logSaveFailure(failure);
+    try {
+      if (outcome instanceof Outcome.Unknown
+          || sentIds.recordUnsavedSize(trustedState.getVerifiedSize())) {
+        return outcome;
+      }
+    } catch (IOException exception) {
+      return createWithheldOutcome(exception);
+    }
+    return createWithheldOutcome(failure);
+  }
+
+  private static Outcome createWithheldOutcome(Throwable failure) {
+    return createUnknown(
+        "the ID is recorded, but its receipt is withheld until the client state can be saved: "
+            + failure);
   }
 
   private Outcome checkRefusal(Submission submission, Outcome.Refused refused) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.client.state.ClientState;
+import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.client.state.StateFile;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
@@ -12,6 +14,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProgressStatement;
+import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,6 +184,57 @@ class FreshnessTest extends ScriptedTestBase {
     assertThat(wasSaved).isTrue();
     assertThat(requireNonNull(new StateFile(path).load()).readHead().size())
         .isEqualTo(network.getLedger().getSize());
+  }
+
+  @Test
+  void readsNothingBehindAReceiptWhoseSaveFailed(@TempDir Path directory) throws IOException {
+    network = createNetwork(4);
+    Path path = directory.resolve("client.state");
+    Path conflictingDirectory = Files.createDirectory(directory.resolve("client.state.tmp"));
+    Transfer transfer = createTransfer(1);
+    try (RegionConnection connection = openConnection(createBuilder().stateFile(path))) {
+      assertSaved(openBank(connection, BANK_ID).submit(transfer), Duration.ofSeconds(1));
+    }
+    scheduler.advance(Duration.ofSeconds(1));
+    Files.delete(conflictingDirectory);
+
+    // The same voters, before they have executed the transfer.
+    network = createNetwork(4);
+    getHome().loseQuorum();
+    BankClient restarted = openBank(createBuilder().stateFile(path));
+    assertFails(restarted.getLedgerHead(), ErrorCode.DEADLINE_EXCEEDED);
+    assertFails(restarted.getCheckpoint(), ErrorCode.DEADLINE_EXCEEDED);
+    assertFails(restarted.findTransfers(List.of(transfer.id())), ErrorCode.DEADLINE_EXCEEDED);
+
+    network.recordTransfer(BANK_ID, transfer);
+    assertThat(await(restarted.getLedgerHead()).value().size()).isEqualTo(1);
+  }
+
+  @Test
+  void withholdsAReceiptWhoseSizeNoFileAccepts(@TempDir Path directory) throws IOException {
+    Transfer transfer = createTransfer(1);
+    StateFile file = new StateFile(directory.resolve("client.state"));
+    ClientStateStore storeWithoutLog =
+        new ClientStateStore() {
+          @Override
+          public @Nullable ClientState load() throws IOException {
+            return file.load();
+          }
+
+          @Override
+          public void save(ClientState state) throws IOException {
+            file.save(state);
+          }
+        };
+    BankClient bank = openBank(createBuilder().stateStore(storeWithoutLog));
+    Path conflictingDirectory = Files.createDirectory(directory.resolve("client.state.tmp"));
+
+    assertThat(await(bank.submit(transfer)))
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class, unknown -> assertThat(unknown.detail()).contains("is recorded"));
+
+    Files.delete(conflictingDirectory);
+    assertThat(assertSaved(bank.submit(transfer), Duration.ofSeconds(1)).getPosition()).isZero();
   }
 
   @Test

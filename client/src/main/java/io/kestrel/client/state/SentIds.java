@@ -20,6 +20,9 @@ public final class SentIds {
 
   private static final long HASH_SEED = 0x4b65737472656cL;
 
+  /** The key of a bank ID that cannot exist. Its value is a ledger size. */
+  private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
+
   private final IdMap sentIds;
   private final IdMap unknownIds;
 
@@ -51,6 +54,24 @@ public final class SentIds {
     long key = computeKey(bankId, id);
     long value = Math.max(sentIds.getValue(key), unknownIds.getValue(key));
     return value % 2 == 0 ? value / 2 : 0;
+  }
+
+  /**
+   * Keeps a verified size that the state's own store did not accept. Blocks.
+   *
+   * @return false if these IDs do not survive a restart
+   */
+  public boolean recordUnsavedSize(long ledgerSize) throws IOException {
+    if (ledgerSize > findUnsavedSize()) {
+      sentIds.putAll(new long[] {UNSAVED_SIZE_KEY}, ledgerSize);
+    }
+    sentIds.sync();
+    return sentIds instanceof IdLog;
+  }
+
+  /** Returns the largest size that {@link #recordUnsavedSize} has kept, or 0. */
+  public long findUnsavedSize() throws IOException {
+    return sentIds.getValue(UNSAVED_SIZE_KEY);
   }
 
   void sync() throws IOException {
