@@ -13,7 +13,8 @@ The IDs cannot change, or old files would be paid again, and a later run has onl
 
 A `ledger_reference` is the bank's value, so it gets no tag, and two such rows that differed only in a note counted as one payment. A claim for each row would
 double the feed of the banks that reconcile by reference. One claim for the file binds its IDs to the details instead, and an entry after the claim counts as the file's.
-That is wrong only if a file with another set of IDs pays the same ID, reference and amount after the claim and before this file's row.
+That alone was wrong if a file with another set of IDs paid the same row after the claim: both files exited with 0. The entry is the same whichever file sent it,
+so each such row now has its own claim after all, at the cost of a second entry and a second commit.
 Where one side has no details, nothing can decide, and the exit code is 1.
 
 The first normalization dropped all punctuation, accented Latin letters, combining marks and undecodable bytes, and sorted the values. So 1/11 equalled 11/1, Müller equalled
@@ -45,7 +46,11 @@ That look-up missed a run in flight (3,000 of 3,000 rows were paid twice), and a
 | **One form claims the other's ID first** | Exact. A second entry and a second commit for each such payment. |
 
 The search remains for UETRs that 0.1.0 paid. Its entries do not hold the `TxId`, so a match of accounts, amount and `EndToEndId` stops the run.
-It does not find a resend that also has a later settlement date.
+It first skipped earlier dates, and IDs that are not version 4. But 0.1.0 accepted any UUID, so the hash of a `TxId` cannot be told from a UETR, and any ID now matches.
+The search therefore reads the whole feed, and also stops a new payment that repeats the `EndToEndId`, accounts and amount of one of 0.1.0.
+
+One case cannot be decided: `NOTPROVIDED`, a dropped UETR and a later date. Let 0.1.0 pay UETR U with `TxId` T1 in one history, and with T2 in another. The two ledgers are
+identical. A later file with T2 alone is a new payment in the first and a resend in the second. Stopping would block every recurring amount between two banks for ever, so it is paid.
 
 ## Misread rows
 

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 /** Searches the bank's feed for payments of version 0.1.0, which recorded no claims. */
 final class HistorySearch {
   private static final int ENTRIES_PER_PROGRESS_LINE = 250_000;
+  private static final String NO_END_TO_END_ID = "NOTPROVIDED";
   private static final int FIRST_PROBE_DISTANCE = 1024;
 
   private final BankClient bank;
@@ -58,7 +59,7 @@ final class HistorySearch {
         if (!recorded.containsKey(row.transfer().id())) {
           openKeys.putValue(row.transfer().id(), row.line());
           openKeys.putValue(computeContentKey(row.transfer()), row.line());
-          earliestMillis = Math.min(earliestMillis, row.earliestMillis());
+          earliestMillis = Math.min(earliestMillis, getSearchStartMillis(row));
         }
       }
     }
@@ -70,8 +71,8 @@ final class HistorySearch {
         earliestMillis,
         receipt -> {
           Transfer transfer = receipt.getTransfer();
+          // Version 0.1.0 accepted any UUID as a UETR, so the form of the ID excludes no entry.
           if (receipt.getResult() == ResultCode.OK
-              && TransferIds.isUetr(transfer.id())
               && transfer.reference().length == 2 * TransferIds.REFERENCE_HASH_BYTES
               && !spool.hasId(transfer.id())
               && openKeys.getValue(computeContentKey(transfer)) != TransferIdMap.ABSENT) {
@@ -91,16 +92,21 @@ final class HistorySearch {
     }
   }
 
+  /** A resend may have a later date. Without an EndToEndId, that is a recurring payment. */
+  private static long getSearchStartMillis(Instruction row) {
+    return row.getEndToEndId().equalsIgnoreCase(NO_END_TO_END_ID) ? row.earliestMillis() : 0;
+  }
+
   private static UUID computeContentKey(Transfer transfer) {
     return TransferIds.deriveFromBatch("", transfer, 0);
   }
 
   private static void requireOtherPayment(Instruction row, TransferReceipt receipt) {
     Transfer recorded = receipt.getTransfer();
-    if (InstructionResult.getChainTime(receipt).toEpochMilli() >= row.earliestMillis()
+    if (InstructionResult.getChainTime(receipt).toEpochMilli() >= getSearchStartMillis(row)
         && recorded.equals(row.withAlias(recorded.id()).alias())) {
       throw new CommandFailure(
-          "nothing was sent by this run: line %d has no UETR, and has the accounts, amount and EndToEndId of UETR=%s, which version 0.1.0 paid at position=%d; add that UETR if it is the same payment, or else a new one"
+          "nothing was sent by this run: line %d has no UETR, and has the accounts, amount and EndToEndId of id=%s, which version 0.1.0 paid at position=%d; remove the transaction if it is the same payment, or else give it a new UETR"
               .formatted(row.line(), recorded.id(), receipt.getPosition()));
     }
   }

@@ -50,6 +50,11 @@ record Instruction(
     return identifiers.size() != PACS_IDENTIFIER_COUNT;
   }
 
+  /** Not valid for a CSV row. */
+  String getEndToEndId() {
+    return identifiers.get(1);
+  }
+
   boolean lacksUetr() {
     return !isCsvRow() && identifiers.getLast().isEmpty();
   }
@@ -66,7 +71,7 @@ record Instruction(
 
   Instruction withAlias(UUID id) {
     byte[] reference =
-        isCsvRow() ? transfer.reference() : TransferIds.deriveReference(id, identifiers.get(1));
+        isCsvRow() ? transfer.reference() : TransferIds.deriveReference(id, getEndToEndId());
     return new Instruction(
         line,
         transfer,

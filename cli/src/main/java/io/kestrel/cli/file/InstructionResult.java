@@ -47,6 +47,13 @@ record InstructionResult(
       TransferReceipt receipt,
       PaymentMatcher.Match match,
       boolean isEarlier) {
+    if (match == PaymentMatcher.Match.OTHER_PAYMENT
+        && receipt.getTransfer().id().equals(PaymentMatcher.deriveRowClaimId(instruction))) {
+      return createClaimConflict(
+          instruction,
+          "not sent: another file has submitted this ID; run that file again, and give this row a"
+              + " new ID only if it is another payment");
+    }
     if (match == PaymentMatcher.Match.OTHER_PAYMENT) {
       UUID claimantId = RowSubmitter.findClaimantId(receipt);
       return new InstructionResult(

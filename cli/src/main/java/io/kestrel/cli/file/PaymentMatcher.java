@@ -2,6 +2,7 @@ package io.kestrel.cli.file;
 
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.UUID;
 
 /** Tags a file's transfers, and decides whether a recorded transfer is one of its payments. */
 final class PaymentMatcher {
@@ -30,6 +31,15 @@ final class PaymentMatcher {
     return instruction.acceptsTag()
         ? new FileTag(instruction.detailsHash(), fileHash).appendTo(instruction.transfer())
         : instruction.transfer();
+  }
+
+  static UUID deriveRowClaimId(Instruction instruction) {
+    return TransferIds.deriveId("row", instruction.transfer().id().toString());
+  }
+
+  Transfer createRowClaim(Instruction instruction) {
+    return new FileTag(instruction.detailsHash(), fileHash)
+        .appendTo(BankLedger.createClaim(deriveRowClaimId(instruction), "row"));
   }
 
   Match matchReceipt(Instruction instruction, TransferReceipt receipt) {

@@ -2,13 +2,16 @@ package io.kestrel.cli.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.cli.common.Amounts;
+import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Feed;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.TransferReceipt;
@@ -19,6 +22,8 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -44,7 +49,7 @@ class RepeatedFileTest {
   /** Files that version 0.1.0 paid, with the transfers that it recorded for them. */
   private static final Path RELEASED_DIRECTORY = Path.of("src/test/payment-files/0.1.0");
 
-  private static final int BANK_COUNT = 20;
+  private static final int BANK_COUNT = 24;
   private static final long PAYEE_ACCOUNT = 100 * BANK_COUNT;
   private static final String HEADER = "id,from,to,amount,currency,note\n";
   private static final String BATCH_HEADER = "from,to,amount,currency,name\n";
@@ -220,6 +225,73 @@ class RepeatedFileTest {
     assertBalance("-12.50");
     assertThat(submitFile(readMessage(), "--skip-history")).isEqualTo("0 ACSC ACSC");
     assertThat(submitFile(readMessage())).isEqualTo("0" + " ACSC already_settled".repeat(2));
+  }
+
+  @Test
+  void stopsAtResendWithoutAUetrOfAnotherVersion() throws IOException {
+    UUID uetr = new UUID(0, 1);
+    submitTransfers(
+        List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, "NOTPROVIDED"))));
+
+    assertThat(submitFile(readMessage())).isEqualTo("1");
+    assertBalance("-12.50");
+  }
+
+  @Test
+  void stopsAtLaterDateOnlyIfTheEndToEndIdIdentifiesAPayment() throws IOException {
+    for (String endToEndId : List.of("INVOICE-1", "NOTPROVIDED")) {
+      UUID uetr = UUID.randomUUID();
+      submitTransfers(
+          List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, endToEndId))));
+    }
+
+    searchHistoryAtLaterDate("INVOICE-2");
+    searchHistoryAtLaterDate("NOTPROVIDED");
+    assertThatThrownBy(() -> searchHistoryAtLaterDate("INVOICE-1"))
+        .hasMessageContaining("which version 0.1.0 paid");
+  }
+
+  /** Calls the search directly, since the command accepts no date after today. */
+  private void searchHistoryAtLaterDate(String endToEndId) throws IOException {
+    UUID id = TransferIds.deriveFromTransactionId("TX-1");
+    Instruction row =
+        new Instruction(
+            1,
+            createTransfer(id, 12_50, TransferIds.deriveReference(id, endToEndId)),
+            List.of("", endToEndId, "TX-1", ""),
+            FileTag.NO_DETAILS,
+            Instant.now().plus(Duration.ofDays(30)).toEpochMilli(),
+            null);
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
+        InstructionSpool spool = new InstructionSpool()) {
+      spool.addInstruction(1, () -> row);
+      BankClient bank = connection.openBank(bankId, 0, profile.readSigner());
+      new HistorySearch(bank, new OutputOptions(), /* isSkipped= */ false)
+          .requireNoDroppedUetr(new BankLedger(bank), spool);
+    }
+  }
+
+  @Test
+  void neverPassesReferencedRowThatAnInterleavedFilePaid() throws IOException {
+    String sharedRow = HEADER.replace("note", "ledger_reference") + "1,FROM,TO,7.00,EUR,RENT\n";
+    String first = sharedRow + "2,FROM,TO,1.00,EUR,FEE\n";
+    String second = sharedRow + "3,FROM,TO,2.00,EUR,FEE\n";
+    // Another bank's run yields the claim of a run that stopped before its first row.
+    assertThat(submitFile(first)).isEqualTo("0 settled settled");
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
+        Feed feed = connection.openBank(bankId, 0, profile.readSigner()).openFeed(0)) {
+      Transfer fileClaim = feed.readNext().join().getFirst().getTransfer();
+      selectNextBank();
+      submitTransfers(List.of(fileClaim));
+    }
+
+    assertThat(submitFile(second)).isEqualTo("0 settled settled");
+    assertThat(submitFile(first)).isEqualTo("1 conflict settled");
+    assertThat(submitFile(first)).isEqualTo("1 conflict already_settled");
+    assertThat(submitFile(second)).isEqualTo("0 already_settled already_settled");
+    assertBalance("-10.00");
   }
 
   @Test
