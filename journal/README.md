@@ -90,6 +90,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Baseline](baseline.md)
 - [Making 38 replicas fast on one machine](shared-machine-speed.md)
 - [Capacity](capacity.md)
+- [Back-pressure](back-pressure.md)
 - [Separate machines](separate-machines.md)
 - [From 38 replicas to 1,000](many-replicas.md)
 - [What an idle replica costs](idle-cost.md)

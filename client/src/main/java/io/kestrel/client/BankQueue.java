@@ -36,6 +36,7 @@ final class BankQueue {
 
   private final int bankId;
   private final Deque<Submission> submissions = new ArrayDeque<>();
+  private final BankWindow window = new BankWindow();
 
   /** Replaced by a key rotation, on any thread. */
   private volatile Principal principal;
@@ -60,6 +61,10 @@ final class BankQueue {
 
   int getBankId() {
     return bankId;
+  }
+
+  BankWindow getWindow() {
+    return window;
   }
 
   Principal getPrincipal() {
@@ -122,7 +127,7 @@ final class BankQueue {
     return taken;
   }
 
-  /** Refuses the transfers that have waited too long for the {@link RequestWindow}. */
+  /** Refuses the transfers that have waited too long for a window. */
   void shedBacklog(long nowNanos, Consumer<Submission> refuse) {
     while (!submissions.isEmpty()
         && submissions.element().getAgeNanos(nowNanos)

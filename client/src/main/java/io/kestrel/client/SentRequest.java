@@ -77,6 +77,7 @@ final class SentRequest {
     this.submissions = submissions;
     this.signedNanos = scheduler.getMonotonicNanos();
     this.nextDeadlineNanos = signedNanos;
+    bank.getWindow().recordSent(request.getTransferCount());
   }
 
   BankQueue getBank() {
@@ -215,6 +216,7 @@ final class SentRequest {
   private void markFinished() {
     if (!isFinished) {
       isFinished = true;
+      bank.getWindow().recordFinished(request.getTransferCount());
       finishListener.accept(this);
     }
   }
@@ -278,6 +280,10 @@ final class SentRequest {
         bank.resetAdmission();
       }
     }
+    if (failure.getCode() == ErrorCode.QUOTA_EXCEEDED
+        && failures.countFailure(session, attempt.getLink(), failure)) {
+      bank.getWindow().onQuotaExceeded();
+    }
     if (!attempt.equals(attempts.get(attempts.size() - 1))) {
       return;
     }
@@ -309,6 +315,7 @@ final class SentRequest {
       if (isComplete()) {
         closeAnswered();
         closeOthers(attempts);
+        bank.getWindow().recordReceipt(request.getTransferCount(), scheduler.getMonotonicNanos());
         markFinished();
       }
     }

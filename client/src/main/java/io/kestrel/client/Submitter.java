@@ -63,6 +63,9 @@ final class Submitter {
   /** Banks that wait for the {@link RequestWindow}. They take turns, one request each. */
   private final Set<BankQueue> readyBanks = new LinkedHashSet<>();
 
+  /** Banks that wait for their own {@link BankWindow}. */
+  private final Set<BankQueue> limitedBanks = new LinkedHashSet<>();
+
   private boolean isSendScheduled;
 
   Submitter(
@@ -166,7 +169,15 @@ final class Submitter {
     sendReadyBanks();
   }
 
+  private void requeueLimitedBanks() {
+    if (!limitedBanks.isEmpty()) {
+      readyBanks.addAll(limitedBanks);
+      limitedBanks.clear();
+    }
+  }
+
   private void scheduleSend() {
+    requeueLimitedBanks();
     if (!readyBanks.isEmpty() && !isSendScheduled) {
       isSendScheduled = true;
       scheduler.schedule(
@@ -211,7 +222,14 @@ final class Submitter {
       blockedBanks.add(bank);
       return;
     }
-    List<Submission> submissions = bank.takeSubmissions(settings.maxTransfersPerRequest());
+    int allowedCount =
+        bank.getWindow().computeAllowedCount(bank.getSize(), scheduler.getMonotonicNanos());
+    if (allowedCount == 0) {
+      limitedBanks.add(bank);
+      return;
+    }
+    List<Submission> submissions =
+        bank.takeSubmissions(Math.min(allowedCount, settings.maxTransfersPerRequest()));
     try {
       tracker.sendRequest(session, link, submissions);
     } catch (CallFailedException exception) {
@@ -237,6 +255,7 @@ final class Submitter {
   void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
     blockedBanks.forEach(bank -> bank.refuseOverdue(nowNanos, router::describeProblem));
+    requeueLimitedBanks();
     for (BankQueue bank : readyBanks) {
       bank.shedBacklog(nowNanos, submission -> refusals.refuseSubmission(submission, OVERLOAD));
       bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
@@ -259,6 +278,7 @@ final class Submitter {
 
   /** Ends every submission that has left the inbox. */
   void close() {
+    requeueLimitedBanks();
     lingeringBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     blockedBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     readyBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));

@@ -17,7 +17,7 @@ public final class FailureTally {
   }
 
   /** Does the same for a failure of any kind. */
-  boolean countFailure(ClusterSession session, ReplicaLink link, Failure failure) {
+  public boolean countFailure(ClusterSession session, ReplicaLink link, Failure failure) {
     Set<ReplicaLink> links =
         linksByCode.computeIfAbsent(failure.getCode(), code -> new HashSet<>());
     links.add(link);

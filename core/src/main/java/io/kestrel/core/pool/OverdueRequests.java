@@ -1,9 +1,9 @@
 package io.kestrel.core.pool;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -18,24 +18,32 @@ final class OverdueRequests {
 
   private final PendingRequestTable table;
   private final RequestRouter router;
+  private final BankThrottle throttle;
   private final Predicate<PendingRequest> isAwaitingBatch;
-  private final Set<FairQuota.Owner> overdueOwners = new HashSet<>();
+  private final Map<FairQuota.Owner, Long> overdueNanosByOwner = new HashMap<>();
 
   OverdueRequests(
-      PendingRequestTable table, RequestRouter router, Predicate<PendingRequest> isAwaitingBatch) {
+      PendingRequestTable table,
+      RequestRouter router,
+      BankThrottle throttle,
+      Predicate<PendingRequest> isAwaitingBatch) {
     this.table = table;
     this.router = router;
+    this.throttle = throttle;
     this.isAwaitingBatch = isAwaitingBatch;
   }
 
-  /** Returns whether {@code owner} had an overdue request at the last {@link #resendRequests}. */
-  boolean isOverdue(FairQuota.Owner owner) {
-    return overdueOwners.contains(owner);
+  /**
+   * Returns the age of the owner's oldest overdue request at the last {@link #resendRequests}, or
+   * 0.
+   */
+  long getOverdueNanos(FairQuota.Owner owner) {
+    return overdueNanosByOwner.getOrDefault(owner, 0L);
   }
 
   void resendRequests(long nowNanos) {
     List<PendingRequest> overdue = new ArrayList<>();
-    overdueOwners.clear();
+    overdueNanosByOwner.clear();
     long overdueAgeNanos = OVERDUE_AGE_NANOS + router.getWaitToleranceNanos();
     for (PendingRequest pending : table.getAll()) {
       if (nowNanos - pending.arrivalNanos < overdueAgeNanos) {
@@ -44,8 +52,11 @@ final class OverdueRequests {
       if (pending.prefetched) {
         continue;
       }
-      overdueOwners.add(pending.owner);
-      if (overdue.size() < MAX_ESCALATION_COUNT && isAwaitingBatch.test(pending)) {
+      overdueNanosByOwner.putIfAbsent(pending.owner, nowNanos - pending.arrivalNanos);
+      // A throttled bank's requests would displace those that the leader censors.
+      if (overdue.size() < MAX_ESCALATION_COUNT
+          && !throttle.isRecentlyThrottled(pending.getBankId())
+          && isAwaitingBatch.test(pending)) {
         overdue.add(pending);
       }
     }

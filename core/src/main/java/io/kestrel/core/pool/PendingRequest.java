@@ -90,6 +90,10 @@ public final class PendingRequest {
     }
   }
 
+  int getBankId() {
+    return request.getHeader().bankId();
+  }
+
   public State getState() {
     return state;
   }

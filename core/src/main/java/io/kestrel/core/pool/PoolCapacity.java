@@ -1,6 +1,7 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.protocol.transfer.Request;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the pool has room for a request. */
@@ -10,15 +11,23 @@ final class PoolCapacity {
   /** Equals the SDK's smallest window, so a small overload is absorbed without refusals. */
   private static final int MAX_BACKLOG_REQUEST_COUNT = 256;
 
+  /** Longer than a change of coordinator throttles a bank, so only lasting overload is refused. */
+  private static final long MAX_THROTTLED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final PendingRequestTable table;
   private final RecentTransferIds recentIds;
   private final OverdueRequests overdueRequests;
+  private final BankThrottle throttle;
 
   PoolCapacity(
-      PendingRequestTable table, RecentTransferIds recentIds, OverdueRequests overdueRequests) {
+      PendingRequestTable table,
+      RecentTransferIds recentIds,
+      OverdueRequests overdueRequests,
+      BankThrottle throttle) {
     this.table = table;
     this.recentIds = recentIds;
     this.overdueRequests = overdueRequests;
+    this.throttle = throttle;
   }
 
   boolean admitsFromPeer(FairQuota.PeerOwner peer, Request request) {
@@ -48,6 +57,17 @@ final class PoolCapacity {
           table.transferQuota.getUsage(bank),
           table.requestQuota.getUsage(bank));
     }
+    if (overdueRequests.getOverdueNanos(bank) > MAX_THROTTLED_NANOS
+        && throttle.isRecentlyThrottled(bank.bankId())
+        && table.find(request) == null) {
+      return Refusal.create(
+          RefusalCode.QUOTA_EXCEEDED,
+          "bankId=%d submits more than the network orders, with unorderedBytes=%d"
+              + " waitingTransferCount=%d; retry later",
+          bank.bankId(),
+          throttle.getUnorderedBytes(bank.bankId()),
+          table.transferQuota.getUsage(bank));
+    }
     return null;
   }
 
@@ -57,7 +77,7 @@ final class PoolCapacity {
    */
   private boolean hasBacklog(FairQuota.BankOwner bank) {
     return table.requestQuota.getUsage(bank) >= MAX_BACKLOG_REQUEST_COUNT
-        && overdueRequests.isOverdue(bank);
+        && overdueRequests.getOverdueNanos(bank) > 0;
   }
 
   private boolean isOverloaded() {

@@ -6,6 +6,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -58,6 +59,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private final RelayBudgets relayBudgets;
   private final PendingRequestTable table = new PendingRequestTable();
   private final OverdueRequests overdueRequests;
+  private final BankThrottle throttle;
   private final PoolCapacity capacity;
   private Runnable changeListener = () -> {};
   private long nextPurgeNanos = Long.MIN_VALUE;
@@ -72,6 +74,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       TransferIdIndex index,
       IndexCoverage coverage,
       RequestRouter router,
+      ReplicaSettings settings,
       Environment environment) {
     this.identityKey = identityKey;
     this.chains = chains;
@@ -87,8 +90,12 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.recentIds = new RecentTransferIds(index, environment.random().nextLong());
     this.deferredChecks = new DeferredChecks(checker, scheduler);
     this.relayBudgets = new RelayBudgets(scheduler);
-    this.overdueRequests = new OverdueRequests(table, router, this::isAwaitingBatch);
-    this.capacity = new PoolCapacity(table, recentIds, overdueRequests);
+    this.throttle =
+        new BankThrottle(
+            new OrderingWindow(settings.orderingTimeoutNanos() / 2, scheduler.getMonotonicNanos()),
+            scheduler);
+    this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
+    this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
   }
 
   /** Returns the length of each of the pool's queues, by name. */
@@ -104,7 +111,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         recentIds.getUnexecutedCount());
   }
 
-  /** Sets the task that runs whenever requests have been checked. */
+  /** Sets the task that runs whenever requests have been checked, or released by the throttle. */
   public void setChangeListener(Runnable listener) {
     changeListener = listener;
   }
@@ -242,6 +249,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   /**
    * Returns the oldest requests that fit {@code maxBytes}, for a batch at {@code timestampMillis}.
+   * It skips a bank that is throttled, or that has filled three quarters of the batch.
    *
    * @param relayedOnly whether a large batch leaves out what the checkers may not have checked yet
    */
@@ -251,15 +259,18 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     long lastArrivalNanos = relayedOnly ? nowNanos - router.getCheckDelayNanos() : Long.MAX_VALUE;
     List<MarkedRequest> selected = new ArrayList<>();
     Set<TransferKey> batchKeys = new HashSet<>();
-    int sizeBytes = 0;
+    BankThrottle.Usage usage = new BankThrottle.Usage();
     for (PendingRequest pending : table.getAll()) {
-      if (sizeBytes >= maxBytes
+      if (usage.getTotalBytes() >= maxBytes
           || selected.size() == Payload.MAX_REQUEST_COUNT
           || (selected.size() >= LARGE_BATCH_REQUEST_COUNT
               && pending.arrivalNanos > lastArrivalNanos)) {
         return selected;
       }
+      int bankId = pending.getBankId();
       if (isProposable(pending)
+          && usage.getBankBytes(bankId) < maxBytes * 3L / 4
+          && throttle.admitsBank(bankId, usage)
           && !isSignerBarred(pending)
           && pending.request.getHeader().expiryMillis() >= timestampMillis) {
         MarkedRequest marked =
@@ -267,7 +278,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         if (marked.getEntryCount() > 0) {
           selected.add(marked);
           Stage.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
-          sizeBytes += pending.request.getSizeBytes();
+          usage.addRequest(pending.request);
         }
       }
     }
@@ -276,15 +287,26 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   /**
-   * Returns when the oldest request that a batch should hold arrived, or {@link Long#MAX_VALUE}.
+   * Returns when the oldest request that a batch should hold arrived, or {@link Long#MAX_VALUE}. A
+   * follower counts a request from the time at which its bank was last throttled.
    */
   public long getOldestArrivalNanos() {
+    boolean following = router.isFollowing();
+    long oldestNanos = Long.MAX_VALUE;
     for (PendingRequest pending : table.getAll()) {
-      if (!pending.prefetched && isAwaitingBatch(pending) && !isExpired(pending)) {
-        return pending.arrivalNanos;
+      if (pending.arrivalNanos >= oldestNanos) {
+        break;
+      }
+      if (!pending.prefetched) {
+        long dueNanos =
+            Math.max(
+                pending.arrivalNanos, throttle.getReleaseNanos(pending.getBankId(), following));
+        if (dueNanos < oldestNanos && isAwaitingBatch(pending) && !isExpired(pending)) {
+          oldestNanos = dueNanos;
+        }
       }
     }
-    return Long.MAX_VALUE;
+    return oldestNanos;
   }
 
   /** Hands the requests that clients gave to this replica to a new leader. */
@@ -314,6 +336,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         deferredChecks.suspendDeferral();
       }
       recentIds.addCertified(chain.getHeight(), payload);
+      throttle.addCertified(chain.getHeight(), payload);
       for (MarkedRequest marked : payload.requests()) {
         PendingRequest certified = table.remove(marked.request());
         if (certified != null && certified.submittedHere) {
@@ -335,8 +358,16 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     }
     if (header.clusterId() == chains.getOwnClusterId()) {
       recentIds.indexExecuted(header.height(), firstPosition);
+      throttle.removeExecuted(header.height());
       Iterator<PendingRequest> oldest = table.getAll().iterator();
       recentIds.forgetThrough(oldest.hasNext() ? oldest.next().lookupHeight : header.height());
+    }
+  }
+
+  @Override
+  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
+    if (throttle.recordCut(cut)) {
+      changeListener.run();
     }
   }
 
@@ -345,12 +376,15 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onRestored() {
     table.removeIf(_ -> true);
     recentIds.clear();
+    throttle.clearBatches();
     Chain chain = chains.findOwnChain();
     if (chain != null) {
       long firstHeight =
           Math.max(executor.getExecutedHeight(chain.getClusterId()), chain.getBaseHeight()) + 1;
       for (long height = firstHeight; height <= chain.getHeight(); height++) {
-        recentIds.addCertified(height, chains.loadPayload(chain.getLink(height)));
+        Payload payload = chains.loadPayload(chain.getLink(height));
+        recentIds.addCertified(height, payload);
+        throttle.addCertified(height, payload);
       }
     }
   }

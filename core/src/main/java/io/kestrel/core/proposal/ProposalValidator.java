@@ -44,10 +44,12 @@ public final class ProposalValidator {
   private final EpochChangeRules epochChanges;
   private final ClusterClock clock;
   private final PaddingRules padding;
+  private final BatchRateLimit rateLimit;
 
   public ProposalValidator(
       SigningContext signing,
       PaddingRules padding,
+      BatchRateLimit rateLimit,
       ImportRules importRules,
       CutExecutor executor,
       Ledger ledger,
@@ -59,6 +61,7 @@ public final class ProposalValidator {
       ClusterClock clock) {
     this.signing = signing;
     this.padding = padding;
+    this.rateLimit = rateLimit;
     this.importRules = importRules;
     this.executor = executor;
     this.ledger = ledger;
@@ -124,7 +127,8 @@ public final class ProposalValidator {
                         controlRecords.meetsPreconditions(command, header.timestampMillis())),
         () -> payload.startsTermHistory() || executor.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload.importHashes()),
-        () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload));
+        () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
+        rateLimit::tryAcquire);
   }
 
   /** Returns a check that resumes at the first of {@code checks} that has not passed. */

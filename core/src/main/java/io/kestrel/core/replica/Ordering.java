@@ -19,6 +19,7 @@ import io.kestrel.core.pool.RequestRouter;
 import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.proposal.BatchBuilder;
 import io.kestrel.core.proposal.BatchPacer;
+import io.kestrel.core.proposal.BatchRateLimit;
 import io.kestrel.core.proposal.CoordinatorMonitor;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EpochKeys;
@@ -158,6 +159,7 @@ final class Ordering {
         idIndex,
         coverage,
         router,
+        settings,
         environment);
   }
 
@@ -179,6 +181,7 @@ final class Ordering {
             signing,
             new PaddingRules(
                 state.ledger, controlRecords.getCommandSlots(), environment.scheduler()),
+            new BatchRateLimit(pacer, environment.scheduler()),
             new ImportRules(state.chains),
             state.executor,
             state.ledger,

@@ -44,6 +44,7 @@ public final class SimulatedReplica {
   private final DurableState durableState;
   private SimulatedDisk disk = new SimulatedDisk();
   private @Nullable PinnedConfiguration pinnedConfiguration;
+  private @Nullable Duration batchInterval;
   private ServerHooks hooks = ServerHooks.NONE;
   private long clockOffsetMillis;
   private int diskDelayFactor = 1;
@@ -108,6 +109,11 @@ public final class SimulatedReplica {
   /** Sets the decorators of the next start, which is how a replica is made to lie. */
   public void setHooks(ServerHooks hooks) {
     this.hooks = hooks;
+  }
+
+  /** Replaces the simulation's batch interval from this replica's next start on. */
+  public void setBatchInterval(Duration interval) {
+    batchInterval = interval;
   }
 
   public boolean isApiReachable() {
@@ -318,7 +324,7 @@ public final class SimulatedReplica {
         new Replica(
             simulation.getGenesis(),
             simulation.getKeys().getIdentityKey(member.name()),
-            simulation.createReplicaSettings(clusterId, pinnedConfiguration),
+            simulation.createReplicaSettings(clusterId, pinnedConfiguration, batchInterval),
             hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage),
             storage,
             new SimulatedAddressProber(simulation, host, process),

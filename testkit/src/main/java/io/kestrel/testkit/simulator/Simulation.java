@@ -326,7 +326,8 @@ public final class Simulation {
   }
 
   /** An operator would list the current members' addresses as seeds. */
-  ReplicaSettings createReplicaSettings(int clusterId, @Nullable PinnedConfiguration pin) {
+  ReplicaSettings createReplicaSettings(
+      int clusterId, @Nullable PinnedConfiguration pin, @Nullable Duration batchInterval) {
     List<String> seeds =
         replicas.stream()
             .filter(replica -> replica.getClusterId() == clusterId || replica.getClusterId() == 0)
@@ -339,7 +340,7 @@ public final class Simulation {
         seeds,
         List.of(),
         pin,
-        settings.batchInterval().toNanos(),
+        (batchInterval == null ? settings.batchInterval() : batchInterval).toNanos(),
         defaults.heartbeatIntervalNanos(),
         failoverTimeout == null ? defaults.leaderTimeoutNanos() : failoverTimeout.toNanos(),
         failoverTimeout == null ? defaults.orderingTimeoutNanos() : failoverTimeout.toNanos(),

@@ -126,6 +126,42 @@ class RequestPoolTest {
   }
 
   @Test
+  void boundsTheUnorderedBytesOfManyBanksButAdmitsAnIdleBank() {
+    int certifiedBytes = 0;
+    for (int index = 0; certifiedBytes < 2 << 20; index++) {
+      Request request = createRequest(1 + index % (BANK_COUNT - 1), 512);
+      certifyRequest(request);
+      certifiedBytes += request.getSizeBytes();
+    }
+    Request throttled = createRequest(OTHER_BANK, 1);
+    Request admitted = createRequest(BANK, 1);
+    submit(throttled);
+    finishChecks();
+    assertThat(pool.getOldestArrivalNanos()).isEqualTo(Long.MAX_VALUE);
+    submit(admitted);
+    finishChecks();
+
+    assertThat(selectRequests()).map(MarkedRequest::request).containsExactly(admitted);
+
+    harness.executor.executeAll();
+
+    assertThat(selectRequests()).map(MarkedRequest::request).containsExactly(throttled, admitted);
+  }
+
+  @Test
+  void backlogOfOneBankLeavesCapacityForOthersInEachBatch() {
+    List<Request> backlog = Stream.generate(() -> createRequest(BANK, 100)).limit(20).toList();
+    backlog.forEach(this::submit);
+    Request last = createRequest(OTHER_BANK, 1);
+    submit(last);
+    finishChecks();
+
+    assertThat(pool.selectRequests(0, 8 * backlog.getFirst().getSizeBytes(), false))
+        .map(MarkedRequest::request)
+        .contains(last);
+  }
+
+  @Test
   void proposesAnIdOnceAcrossUnexecutedBatchesAndItsOwnRecords() {
     Transfer certified = createTransfer();
     Transfer repeated = createTransfer();
@@ -186,11 +222,11 @@ class RequestPoolTest {
   void certifiedRequestsReturnTheirQuota() {
     floodUntilRefused(BANK, RequestHeader.MAX_TRANSFER_COUNT);
     finishChecks();
-    assertThat(selectRequests()).hasSize(32);
 
     certifyRequest(selectRequests().getFirst().request());
 
     assertThat(submit(createRequest(BANK, 1)).code).isNull();
+    assertThat(drainCheckedRequests()).hasSize(32 - 1);
   }
 
   @ParameterizedTest
@@ -213,8 +249,8 @@ class RequestPoolTest {
       finishChecks();
     }
 
-    assertThat(selectRequests()).hasSize(32);
     assertThat(submit(createRequest(BANK, 1)).code).isEqualTo(RefusalCode.QUOTA_EXCEEDED);
+    assertThat(drainCheckedRequests()).hasSize(32);
   }
 
   @Test
@@ -315,6 +351,17 @@ class RequestPoolTest {
 
   private void receiveFromPeer(Request request) {
     pool.onMessage(peer, new RequestBundle(List.of(request), true).toBytes());
+  }
+
+  /** Certifies and executes the checked requests, which may exceed one ordering window. */
+  private List<MarkedRequest> drainCheckedRequests() {
+    List<MarkedRequest> drained = new ArrayList<>();
+    for (var selected = selectRequests(); !selected.isEmpty(); selected = selectRequests()) {
+      drained.addAll(selected);
+      selected.forEach(marked -> certifyRequest(marked.request()));
+      harness.executor.executeAll();
+    }
+    return drained;
   }
 
   private List<MarkedRequest> selectRequests() {
@@ -430,6 +477,7 @@ class RequestPoolTest {
                 settings,
                 new RecordingNetwork(),
                 scheduler),
+            settings,
             environment);
     harness.chains.addListener(created);
     harness.executor.addListener(created);

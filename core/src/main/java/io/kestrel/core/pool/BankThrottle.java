@@ -1,0 +1,180 @@
+package io.kestrel.core.pool;
+
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.MarkedRequest;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Request;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Shares the {@link OrderingWindow} among the cluster's banks, by their bytes in certified batches
+ * that have not executed. A bank with no such bytes is never throttled. Every voter keeps this
+ * account, so that it does not mistake its leader's back-pressure for censorship.
+ */
+final class BankThrottle {
+  /** A full congestion window throttles a bank with a third of the unordered bytes or more. */
+  private static final int DOMINANT_SHARE_DIVISOR = 3;
+
+  /** A whole congestion window in one batch would be late by its transmission time alone. */
+  private static final int MIN_BATCHES_PER_WINDOW = 8;
+
+  /** A follower allows for a leader whose windows are smaller than its own by this factor. */
+  private static final double FOLLOWER_TOLERANCE = 1.5;
+
+  /** Exceeds the time for which the pool keeps a request. */
+  private static final long THROTTLE_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final OrderingWindow window;
+  private final Scheduler scheduler;
+  private final Deque<UnorderedBatch> batches = new ArrayDeque<>();
+  private final Map<Integer, Long> throttledNanosByBankId = new HashMap<>();
+  private Usage unordered = new Usage();
+  private int coordinatorId = -1;
+
+  // The own requests in the cut that is executing, and when the newest of them were certified.
+  private long cutBytes;
+  private long cutCertifiedNanos;
+
+  private record UnorderedBatch(long height, long certifiedNanos, Usage usage) {}
+
+  /** Bytes of requests, in total and by bank. */
+  static final class Usage {
+    private final Map<Integer, Long> bytesByBankId = new HashMap<>();
+    private long totalBytes;
+
+    long getTotalBytes() {
+      return totalBytes;
+    }
+
+    long getBankBytes(int bankId) {
+      return bytesByBankId.getOrDefault(bankId, 0L);
+    }
+
+    void addRequest(Request request) {
+      addBytes(request.getHeader().bankId(), request.getSizeBytes());
+    }
+
+    private void addBytes(int bankId, long sizeBytes) {
+      totalBytes += sizeBytes;
+      bytesByBankId.merge(bankId, sizeBytes, (sum, added) -> sum + added == 0 ? null : sum + added);
+    }
+  }
+
+  BankThrottle(OrderingWindow window, Scheduler scheduler) {
+    this.window = window;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns whether a leader may add a request of the bank to a batch with {@code selected}. */
+  boolean admitsBank(int bankId, Usage selected) {
+    long bankBytes = unordered.getBankBytes(bankId) + selected.getBankBytes(bankId);
+    long totalBytes = unordered.totalBytes + selected.totalBytes;
+    long windowBytes = computeCongestionWindowBytes();
+    if (isDominant(bankBytes, totalBytes)
+        && selected.getBankBytes(bankId) >= windowBytes / MIN_BATCHES_PER_WINDOW) {
+      return false;
+    }
+    int bankCount = Math.max(unordered.bytesByBankId.size(), selected.bytesByBankId.size());
+    return !exceedsShare(bankBytes, totalBytes, bankCount, windowBytes);
+  }
+
+  /**
+   * Returns since when the bank's requests are due in a batch, or {@link Long#MAX_VALUE} while it
+   * is throttled. With {@code following}, that includes whenever a correct leader may throttle it.
+   */
+  long getReleaseNanos(int bankId, boolean following) {
+    if (following ? mayBeThrottled(bankId) : !admitsBank(bankId, new Usage())) {
+      return Long.MAX_VALUE;
+    }
+    return throttledNanosByBankId.getOrDefault(bankId, Long.MIN_VALUE);
+  }
+
+  /** Returns whether a correct leader may have throttled the bank within the last tick. */
+  boolean isRecentlyThrottled(int bankId) {
+    return getReleaseNanos(bankId, /* following= */ true)
+        > scheduler.getMonotonicNanos() - Scheduler.TICK_NANOS;
+  }
+
+  long getUnorderedBytes(int bankId) {
+    return unordered.getBankBytes(bankId);
+  }
+
+  void addCertified(long height, Payload payload) {
+    if (payload.requests().isEmpty()) {
+      return;
+    }
+    Usage usage = new Usage();
+    for (MarkedRequest marked : payload.requests()) {
+      usage.addRequest(marked.request());
+    }
+    batches.addLast(new UnorderedBatch(height, scheduler.getMonotonicNanos(), usage));
+    usage.bytesByBankId.forEach(unordered::addBytes);
+  }
+
+  void removeExecuted(long height) {
+    while (!batches.isEmpty() && batches.getFirst().height() <= height) {
+      UnorderedBatch batch = batches.removeFirst();
+      for (int bankId : batch.usage().bytesByBankId.keySet()) {
+        if (mayBeThrottled(bankId)) {
+          throttledNanosByBankId.put(bankId, scheduler.getMonotonicNanos());
+        }
+      }
+      batch.usage().bytesByBankId.forEach((bankId, size) -> unordered.addBytes(bankId, -size));
+      cutBytes += batch.usage().totalBytes;
+      cutCertifiedNanos = batch.certifiedNanos();
+    }
+  }
+
+  /** Ends a cut, and returns whether it may have released a throttled bank. */
+  boolean recordCut(BatchHeader cut) {
+    if (cut.clusterId() != coordinatorId) {
+      coordinatorId = cut.clusterId();
+      window.resetBaseDelay();
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (cutBytes > 0) {
+      window.recordCut(cutBytes, nowNanos - cutCertifiedNanos, nowNanos);
+    }
+    cutBytes = 0;
+    throttledNanosByBankId.values().removeIf(nanos -> nowNanos - nanos > THROTTLE_RETENTION_NANOS);
+    return !throttledNanosByBankId.isEmpty();
+  }
+
+  void clearBatches() {
+    batches.clear();
+    unordered = new Usage();
+  }
+
+  private long computeCongestionWindowBytes() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    long ageNanos = batches.isEmpty() ? 0 : nowNanos - batches.getFirst().certifiedNanos();
+    return Math.max(
+        window.getCongestionWindowBytes(nowNanos), window.computeExemptBytes(ageNanos, nowNanos));
+  }
+
+  private boolean mayBeThrottled(int bankId) {
+    return exceedsShare(
+        (long) (FOLLOWER_TOLERANCE * unordered.getBankBytes(bankId)),
+        (long) (FOLLOWER_TOLERANCE * unordered.totalBytes),
+        unordered.bytesByBankId.size(),
+        window.estimateLeaderWindowBytes(scheduler.getMonotonicNanos()));
+  }
+
+  private boolean exceedsShare(
+      long bankBytes, long totalBytes, int bankCount, long congestionWindowBytes) {
+    long chainWindowBytes = window.getChainWindowBytes();
+    return (totalBytes >= chainWindowBytes && bankBytes * bankCount >= chainWindowBytes)
+        || (totalBytes >= congestionWindowBytes
+            && bankBytes >= OrderingWindow.MIN_CONGESTION_WINDOW_BYTES
+            && isDominant(bankBytes, totalBytes));
+  }
+
+  private static boolean isDominant(long bankBytes, long totalBytes) {
+    return bankBytes >= totalBytes / DOMINANT_SHARE_DIVISOR;
+  }
+}
