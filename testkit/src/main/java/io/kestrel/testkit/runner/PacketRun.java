@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -27,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 public final class PacketRun {
   private static final int BASE_SETUP_SECONDS = 25;
+  private static final int SETUP_CORE_SECONDS_PER_REPLICA = 16;
   private static final int PRELOADED_ENTRIES_PER_SECOND = 20_000;
 
   private final Workload workload;
@@ -58,7 +60,7 @@ public final class PacketRun {
       Path hostsFile = writeHostsFile();
       SplitRun run = new SplitRun(workload, HostLayout.read(hostsFile, workload), options);
       startHosts(router, hostsFile);
-      waitForHosts();
+      waitForHosts(hosts, regions);
       Report report = run.mergeRecords(regions.stream().map(directory::resolve).toList());
       reportCopies(report, router.getSentBytes());
       return report;
@@ -81,8 +83,12 @@ public final class PacketRun {
     int replicaCount =
         workload.topology().replicaCounts().values().stream().reduce(0, Integer::sum);
     long preloadSeconds = workload.topology().preloadedEntryCount() / PRELOADED_ENTRIES_PER_SECOND;
+    int secondsPerReplica =
+        Math.ceilDiv(SETUP_CORE_SECONDS_PER_REPLICA, Runtime.getRuntime().availableProcessors());
     Instant warmupStart =
-        Instant.now().plusSeconds(preloadSeconds + BASE_SETUP_SECONDS + replicaCount);
+        Instant.now()
+            .plusSeconds(
+                preloadSeconds + BASE_SETUP_SECONDS + (long) replicaCount * secondsPerReplica);
     Path logDirectory =
         Files.createDirectories(options.outputDirectory().resolve("logs")).toAbsolutePath();
     for (int index = 0; index < regions.size(); index++) {
@@ -108,14 +114,19 @@ public final class PacketRun {
     }
   }
 
-  private void waitForHosts() {
-    for (int index = 0; index < hosts.size(); index++) {
-      int exitCode = hosts.get(index).onExit().join().exitValue();
-      if (exitCode != 0) {
+  /** Throws as soon as any host has failed, because the others would wait for it for minutes. */
+  static void waitForHosts(List<Process> hosts, List<String> regions) {
+    List<Process> runningHosts = new ArrayList<>(hosts);
+    while (!runningHosts.isEmpty()) {
+      CompletableFuture<?>[] exits =
+          runningHosts.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new);
+      Process host = (Process) CompletableFuture.anyOf(exits).join();
+      if (host.exitValue() != 0) {
         throw new RunFailure(
             "the runner of region=%s ended with exitCode=%d; see its error above"
-                .formatted(regions.get(index), exitCode));
+                .formatted(regions.get(hosts.indexOf(host)), host.exitValue()));
       }
+      runningHosts.remove(host);
     }
   }
 
