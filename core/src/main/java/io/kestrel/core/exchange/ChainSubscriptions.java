@@ -57,6 +57,7 @@ final class ChainSubscriptions {
   private @Nullable PublicKey failedLeader;
   private boolean senderLeads;
   private boolean chainStalled;
+  private boolean chainBehind;
   private boolean backupFromCoordinator;
   private int senderAttempt;
   private int coordinatorAttempt;
@@ -111,6 +112,14 @@ final class ChainSubscriptions {
   boolean isRouteOverloaded() {
     return scheduler.getMonotonicNanos() < recoveryEndNanos
         || (sender != null && roundTrips.isCongested(sender));
+  }
+
+  /** A new sender's minimum round trip includes the queue, so the cluster's history counts too. */
+  private boolean isLinkFull(PublicKey peer) {
+    return roundTrips.isCongested(peer)
+        || (chainBehind
+            && directory.isResponsive(peer)
+            && roundTrips.wasRecentlyCongested(clusterId));
   }
 
   /** Scores a copy of a batch that arrived no later, or barely later, than the first copy. */
@@ -195,7 +204,8 @@ final class ChainSubscriptions {
 
   /** Selects the routes that give {@code newContent}, and renews their leases. */
   void updateRoutes(Chain chain, int rank, Content newContent, ExchangeTiming timing) {
-    if (timing.isRecent(chain.getTip().header())) {
+    chainBehind = !timing.isRecent(chain.getTip().header());
+    if (!chainBehind) {
       recoveryEndNanos =
           Math.min(recoveryEndNanos, scheduler.getMonotonicNanos() + POLICY.leaseNanos());
     }
@@ -276,7 +286,7 @@ final class ChainSubscriptions {
             && (!leader.equals(failedLeader) || leaderBackoff.isRetryDue(nowNanos));
     if (sender == null
         || !relays.contains(sender)
-        || (sender.equals(leader) != senderLeads && !roundTrips.isCongested(sender))) {
+        || (sender.equals(leader) != senderLeads && !isLinkFull(sender))) {
       keepSenderAsBackup(chain.getHeight());
       List<PublicKey> followers = relays.stream().filter(relay -> !relay.equals(leader)).toList();
       sender = senderLeads ? leader : roles.selectSender(followers, senderAttempt);
@@ -287,7 +297,7 @@ final class ChainSubscriptions {
 
   private void evaluateSender(long batchCount) {
     // On a full link another sender would be as late.
-    if (sender == null || !isSetUp(senderStartNanos) || roundTrips.isCongested(sender)) {
+    if (sender == null || !isSetUp(senderStartNanos) || isLinkFull(sender)) {
       return;
     }
     if (content == Content.BATCHES
@@ -374,7 +384,7 @@ final class ChainSubscriptions {
 
   /** A new sender's backlog would duplicate what the backup sends. A local one is fetched. */
   private boolean needsBacklog(PublicKey peer) {
-    return !directory.isLocalPeer(peer) && (backup == null || peer.equals(backup));
+    return !directory.isLocalPeer(peer) && (backup == null || peer.equals(backup) || chainBehind);
   }
 
   /** Sends a change at once, and again a tick later, since a subscription is one datagram. */
