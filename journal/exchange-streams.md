@@ -26,7 +26,10 @@ A silent relay cannot cost less than a round trip with one copy. `redundant_copi
 | A window of about a second, no fetch while the chain grows, and no backup while the link is full. | It caught up, and then collapsed again: resumed parity made one chain late, and backups through the coordinator filled the other links. |
 | Little parity after congestion, and the coordinator relays only a chain that is slightly late or falls ever further behind. | 50 of 50 seeds have normal latency after 16 to 38 s. |
 
-With UDP blocked, 17 of 18 seeds recovered, in 6 to 36 s. One had not after two minutes, and its cause was not found. The test's first limit of 40 s was a guess, which TCP missed in 2 of 6 seeds.
+With UDP blocked, 17 of 18 seeds recovered, in 6 to 36 s. One had not after two minutes. The test's first limit of 40 s was a guess, which TCP missed in 2 of 6 seeds.
+
+A later failure showed one cause: a change of relay during the catch-up started its stream with the newest batch, and then replaced each sender as slow. With that fixed, 7 of 7 seeds recover on datagrams and 6 of 7 on TCP.
+In the remaining one the ranks keep changing, probably with the leaders, and each new relay repeats what the previous one had received but not spread.
 
 ## What remains
 
