@@ -42,6 +42,21 @@ One run of the workload on real processes, before that exemption (12 replicas an
 | Singapore | 0 of 8,166 | 451 ms | 568 ms | 396 ms or less |
 
 The Lagos bank had 4,500 to 11,300 receipts a second, of about 12,000 that the links carry. The overload moved no leader and no coordinator.
+A second run, with the exemption, also had no refusal outside Lagos. Frankfurt and Singapore had 558 and 923 ms at the onset, and then at most 314 and 374 ms.
+
+With the exemption, a simulated bank with 3 MB/s waits 421 ms in a change of leader and 1,211 ms in a change of coordinator. Without any window it waits 421 and 1,212 ms.
+
+### When the cores are the limit
+
+Real processes, three regions of four on 8 shared cores, 180,000 transfers/s offered, nine tenths of them in Frankfurt. Each row is one run of 15 s, and the machine's other load varied.
+
+| design | saved per second | the two small regions |
+| --- | --- | --- |
+| no window | 118,000 | no refusal; p99 1.2 and 1.4 s |
+| both windows | 150,000 | 66 and 71% refused: each throttled its only bank for Frankfurt's overload |
+| no congestion window for a chain with under a fifth of the network's bytes | 133,000 | no refusal; p99 1.0 and 1.1 s |
+
+No simulated test had a small region with a busy bank beside a large overloaded one.
 
 ## What still limits it
 
@@ -50,6 +65,7 @@ The Lagos bank had 4,500 to 11,300 receipts a second, of about 12,000 that the l
   The deadline test's first limits, 1.5 s for 2.5 s, were fitted to runs that missed this case.
 - **An overload that grows slowly,** or a link that becomes too thin, meets only the wide window until the exempt rate has fallen below the capacity. For the first, that is about 25 s by calculation.
 - **Three or more equally heavy banks** in one region meet only the wide window: about 700 ms of ordering delay, or 1 MiB if that takes longer. Only a unit test covers this case.
+- **A healthy network at 250,000 transfers/s or more** was not run. A unit test shows a window of over 12 MB for a chain with 6 MB unordered.
 - **A request is indivisible.** A client without the SDK can keep sending 200 kB requests, each of which occupies a 20 Mbit/s link for 80 ms.
 - **Voters do not enforce the windows.** A lying leader can propose all that a bank has signed. While delays vary by over 40 ms, it can also delay single requests of a bank that
   has a third of the unordered bytes, as long as it keeps ordering that bank's others. The same holds for a bank above its equal share while the wide window is two thirds full.

@@ -33,6 +33,7 @@ final class BankThrottle {
   private final Scheduler scheduler;
   private final Deque<UnorderedBatch> batches = new ArrayDeque<>();
   private final Map<Integer, Long> throttledNanosByBankId = new HashMap<>();
+  private final TrafficShare trafficShare = new TrafficShare();
   private Usage unordered = new Usage();
   private int coordinatorId = -1;
 
@@ -116,8 +117,14 @@ final class BankThrottle {
     usage.bytesByBankId.forEach(unordered::addBytes);
   }
 
-  void removeExecuted(long height) {
-    while (!batches.isEmpty() && batches.getFirst().height() <= height) {
+  /** Records an executed batch of any chain. */
+  void recordExecuted(long height, Payload payload, boolean isOwn) {
+    long sizeBytes = 0;
+    for (MarkedRequest marked : payload.requests()) {
+      sizeBytes += marked.request().getSizeBytes();
+    }
+    trafficShare.recordBatch(sizeBytes, isOwn, scheduler.getMonotonicNanos());
+    while (isOwn && !batches.isEmpty() && batches.getFirst().height() <= height) {
       UnorderedBatch batch = batches.removeFirst();
       for (int bankId : batch.usage().bytesByBankId.keySet()) {
         if (mayBeThrottled(bankId)) {
@@ -151,6 +158,9 @@ final class BankThrottle {
   }
 
   private long computeCongestionWindowBytes() {
+    if (!trafficShare.isMajor()) {
+      return Long.MAX_VALUE;
+    }
     long nowNanos = scheduler.getMonotonicNanos();
     long ageNanos = batches.isEmpty() ? 0 : nowNanos - batches.getFirst().certifiedNanos();
     return Math.max(

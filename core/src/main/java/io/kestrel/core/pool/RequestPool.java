@@ -356,9 +356,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     if (!payload.commands().isEmpty()) {
       admission.updateSuspensions();
     }
-    if (header.clusterId() == chains.getOwnClusterId()) {
+    boolean isOwn = header.clusterId() == chains.getOwnClusterId();
+    throttle.recordExecuted(header.height(), payload, isOwn);
+    if (isOwn) {
       recentIds.indexExecuted(header.height(), firstPosition);
-      throttle.removeExecuted(header.height());
       Iterator<PendingRequest> oldest = table.getAll().iterator();
       recentIds.forgetThrough(oldest.hasNext() ? oldest.next().lookupHeight : header.height());
     }
