@@ -107,7 +107,7 @@ class OpenFileLimitTest {
       assertThat(
               Polling.waitUntil(
                   () ->
-                      Stream.of("api_connection_refused", "peer_handshake_evicted")
+                      Stream.of("api_connection_evicted", "peer_handshake_evicted")
                           .allMatch(readMetrics()::contains),
                   Duration.ofMinutes(1)))
           .isTrue();
