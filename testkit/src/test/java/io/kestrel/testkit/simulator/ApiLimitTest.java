@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -168,6 +169,7 @@ final class ApiLimitTest extends ApiScenario {
             case LONG -> number;
             case BOOLEAN -> random.nextBoolean();
             case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown((int) number);
+            case STRING -> new String(bytes, StandardCharsets.ISO_8859_1);
             default -> ByteString.copyFrom(bytes);
           };
       if (random.nextInt(4) > 0) {
