@@ -220,6 +220,7 @@ final class BatchPublisher implements ChainListener {
                 standbys.add(peer);
                 if (ownLeader != null && !leader.equals(ownLeader)) {
                   lease.pushUntil(nowNanos + timing.getPolicy().getRouteSetupNanos());
+                  sendParentBatch(peer, ownChain);
                 }
               }
             });
@@ -227,6 +228,17 @@ final class BatchPublisher implements ChainListener {
     if (nowNanos >= standbyStatusNanos && !timing.isIdle()) {
       standbyStatusNanos = nowNanos + timing.getPolicy().jitterNanos();
       sendStatus(standbys);
+    }
+  }
+
+  /** Followers that exchange votes can certify a last batch that their leader never sends. */
+  private void sendParentBatch(PublicKey peer, Chain chain) {
+    LoggedBatch parent = chains.findLoggedBatch(chain.getClusterId(), chain.getHeight() - 1);
+    if (parent != null) {
+      workers.submit(
+          Workers.Pool.READS,
+          () -> readMessages(List.of(parent), ExchangeMessage.Delivery.SUBSCRIPTION),
+          messages -> messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message)));
     }
   }
 
