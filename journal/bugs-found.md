@@ -59,6 +59,10 @@ per corrupted key file. Exempting every replica with a corrupted disk would have
 certificate and its first execution. Their own disks held the cut and came back, but the check saw only the empty ones. It now counts what was synced to such a disk until it returns,
 and then checks every cut again. A disk that is lost counts as before. `SavedDataTest` has both cases.
 
+**The simulated network had no bootstrap address.** In seeds 64523 and 97078 a client's region was retired, and the client was cut off while every voter of the other genesis regions
+was replaced and destroyed. No address that it could know led to a voter. That is what bootstrap addresses are for, and the outage scenario now has them. They answer only after the faults, and only once
+no voter has an address of the genesis: addresses that always answer would hide faults in the client's other ways to find the voters. `BootstrapSimulationTest` has the case.
+
 **A repaired replica reported a whole history too early.** `DivergenceProcessTest` found this one on a loaded machine. Entries that were executed again were compared with the disk only at the next flush, up to a
 snapshot interval later. If that flush was the shutdown's, it quarantined the file and left a gap. A start now flushes after the replay, and the history is complete only after that.
 The simulator's blocks have 4 entries and its tests waited for several snapshots, which hid the delay.

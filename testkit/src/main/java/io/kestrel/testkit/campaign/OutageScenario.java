@@ -111,6 +111,7 @@ public final class OutageScenario implements Scenario {
     backfillFault.cancel();
     outage.endFaults();
     faults.endFaults();
+    simulation.getBootstrap().enableForwarding();
     recoverWithout(destroyedIds);
     faults.checkCompletion();
   }

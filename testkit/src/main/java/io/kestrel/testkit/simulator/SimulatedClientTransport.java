@@ -42,6 +42,10 @@ final class SimulatedClientTransport implements FrameTransport {
                 replica -> replica.isRunning() && replica.getMember().apiAddress().equals(address))
             .filter(SimulatedReplica::isApiReachable)
             .toList();
+    List<SimulatedReplica> targets = simulation.getBootstrap().listTargets(address);
+    if (identityKey == null && !targets.isEmpty()) {
+      candidates = targets;
+    }
     SimulatedReplica replica =
         candidates.isEmpty()
             ? null

@@ -44,6 +44,7 @@ public final class Simulation {
   private final List<String> regions = new ArrayList<>();
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private final ActivationChecker activationChecker = new ActivationChecker(this);
+  private final SimulatedBootstrap bootstrap = new SimulatedBootstrap(this);
   private final LinkModel links;
   private final SimulatedNetwork network;
   private final SeededNetwork keys;
@@ -291,6 +292,10 @@ public final class Simulation {
 
   public BackfillFaults getBackfillFaults() {
     return network.getBackfillFaults();
+  }
+
+  public SimulatedBootstrap getBootstrap() {
+    return bootstrap;
   }
 
   public SeededNetwork getKeys() {
