@@ -100,3 +100,51 @@ The commit "Fix two storage tests, and cut the power before proving above a gap"
 
 No assertion, seed or count was relaxed. The reset's interval only grew, and the group commit test only drains the start-up tasks before it counts.
 The new tests are at least as strict.
+
+## Version 0.2.0
+
+The list of promises is that of [testing.md](../docs/testing.md#the-independent-checker), with the freshness of [reads](../docs/outcomes.md#a-read).
+The runs used real processes on 8 cores of a shared machine, at a load average of 30 to 170, so the times are upper bounds. The runner and `bin/check-run` checked each.
+"On TCP" means the file with `block_udp = true` and `loss_percent = 0.1`, and without `jitter_ms`. No run had a wrong answer, a lost transfer or an unknown outcome.
+
+| commit | workloads | result |
+| --- | --- | --- |
+| fc9a3d2e | `burst-loss-and-liars` | The runner reported P6, by its own error; the independent checker found nothing. |
+| fc9a3d2e | `changes-in-outages` | **P6 missed**: three stalls of 15 s |
+| fc9a3d2e | `blocked-udp-and-disks`, `failovers-on-narrow-links` | not started, because the set-up was late |
+| fc9a3d2e | `region-moves` | no violation |
+| a9cedcc9 | `changes-in-outages`, `blocked-udp-and-disks`, `failovers-on-narrow-links`, `lost-disks`, `shrinking-network`, `liars-in-new-epochs`; `withholding-relays` and `crash-loop` on TCP | no violation |
+| 11e1a5fb | `liars-in-new-epochs`, `hot-accounts`, `full-turnover` | no violation |
+| 58cc8c9e | `burst-loss-and-liars`; `withholding-relays` on TCP | no violation |
+
+Nine files were not run: `blackout`, `clock-steps`, `corrupted-memory`, `late-return`, `liars-and-crashes`, `one-region`, `rolling-disks`, `split-network` and `wide-cluster`.
+
+Seven scripted accidents ran on fc9a3d2e and on 58cc8c9e. Six passed on both: a blocked log pipe, a DNS change, a mistyped API address, a rotated seed list, an unmounted volume and a wrong genesis.
+The seventh reads from a region that lacks the client's receipt. It ends with exit code 1 and `BEHIND`, which is the documented answer.
+
+One real record was altered in eight ways, one for each of P1 to P8. The checker rejected each, and named that promise.
+
+### Findings
+
+**P6 is missed without enough CPU. Open.** `changes-in-outages` shared its cores with two other networks and a build. A mean agreement took 340 to 480 ms, and leaders changed every few seconds.
+With less contention, on a9cedcc9, it took 9 to 10 ms, and the connected regions stalled for 0.8 s. That fits starvation, but the commits differ, so it is no proof.
+
+**Withholding voters cost several seconds on TCP. Open.** `withholding-relays` has one in each of four regions. In both runs the regions went 3 to 5 s without a receipt just after the lies began,
+and on a9cedcc9 a healthy region stalled for 8.1 s when the coordinator was cut off. The simulator, with the same voter counts and liars, resumed within 4.2 s of such a cut in 60 seeds, half of them
+with UDP blocked. It had shorter round trips and less load. The cause was not found: cold JVMs and TCP's slow start on new routes are candidates.
+
+**The runner killed replicas one after another. Fixed.** It waited for each exit, so a region kept its quorum for longer than the 250 ms that the check allows. It then reported three saved writes.
+The kills are now concurrent, and the margin is unchanged.
+
+**A restart added a day to the stage times. Fixed.** A batch from the log is dated one day back, so the mean of `global_order` was 4,872,051 ms. No test had read the stages after a restart. Test: `StageDurationTest`.
+
+**A failed run on emulated packets took five minutes to end. Fixed.** The runner waited for its hosts in order. Test: `PacketRunTest`.
+
+**The checker could not read three operations of rules version 2. Fixed.** It now decodes `activate_rules`, `withdraw_command` and `set_member_addresses`, and rejects a withdrawn command.
+
+### Changed tests
+
+`LyingPeerTest`, in fc9a3d2e, keeps its 500 ms for a bank that uses a correct voter, and allows one failover more if the bank may use the forger. All six cases fail if forgeries stay in the bank's quota.
+The old test depended on its seed: on 0.1.0 it fails in 2 of 12 seeds. The change was accepted.
+
+The changes to `DurabilityChecker` (8ad78ac3, 9dd50bbd) and `ReconfigurationSimulationTest` (a0139a9c) were checked by reading, and accepted.
