@@ -52,6 +52,7 @@ final class RequestTracker {
   private final RequestWindow window;
   private Runnable capacityListener = () -> {};
   private long backlogLingerNanos;
+  private boolean clusterHasIdleCores;
 
   /** When the newest request that has an outcome was signed. */
   private long newestFinishedNanos = Long.MIN_VALUE;
@@ -89,6 +90,11 @@ final class RequestTracker {
    */
   long getBacklogLingerNanos() {
     return backlogLingerNanos;
+  }
+
+  /** Returns whether a correct voter of the home cluster reports idle cores. */
+  boolean hasClusterIdleCores() {
+    return clusterHasIdleCores;
   }
 
   /** Returns the voter that should get the bank's next request, or null if nothing may be sent. */
@@ -132,6 +138,8 @@ final class RequestTracker {
     window.resizeIfDue(scheduler.getMonotonicNanos(), requests.size());
     ClusterSession home = router.findHomeSession();
     backlogLingerNanos = 0;
+    clusterHasIdleCores =
+        home != null && home.computeLowerBound(state -> state.getIdleCores() ? 1 : 0) > 0;
     if (home == null || requests.isEmpty()) {
       return;
     }

@@ -32,6 +32,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Submitter {
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** With idle cores, larger requests gain nothing (journal/idle-cores.md). */
+  private static final double IDLE_LINGER_SHARE = 0.4;
+
   /** Keeps a fast producer from starving the sockets. */
   private static final int MAX_TRANSFERS_PER_POLL = 4096;
 
@@ -117,7 +120,9 @@ final class Submitter {
   private void pollInbox(boolean isFirstPoll) {
     long nowNanos = scheduler.getMonotonicNanos();
     long backlogLingerNanos = tracker.getBacklogLingerNanos();
-    long lingerNanos = Math.max(settings.linger().toNanos(), backlogLingerNanos);
+    double lingerShare = tracker.hasClusterIdleCores() ? IDLE_LINGER_SHARE : 1;
+    long lingerNanos =
+        Math.max((long) (settings.linger().toNanos() * lingerShare), backlogLingerNanos);
     long intervalNanos = Math.min(lingerNanos / 2, MAX_POLL_INTERVAL_NANOS);
     int takenCount = drainInbox(nowNanos);
     // A transfer has spent up to one interval in the inbox.

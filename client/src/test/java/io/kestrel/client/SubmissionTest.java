@@ -73,6 +73,35 @@ class SubmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  void sendsSmallerRequestsWhileTheClusterHasIdleCores() {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection);
+    long contendedCount = countRequestsOfOneSecond(connection, bank);
+
+    for (var voter : getHome().getVoters()) {
+      voter.filterOutput(
+          frame ->
+              frame.hasState()
+                  ? frame.toBuilder()
+                      .setState(frame.getState().toBuilder().setIdleCores(true))
+                      .build()
+                  : frame);
+    }
+    scheduler.advance(Duration.ofSeconds(1));
+
+    assertThat(countRequestsOfOneSecond(connection, bank)).isGreaterThan(2 * contendedCount);
+  }
+
+  private long countRequestsOfOneSecond(RegionConnection connection, BankClient bank) {
+    long firstCount = connection.getStatistics().requestCount();
+    for (int index = 0; index < 1000; index++) {
+      assertThat(bank.submit(createTransfer(1))).isNotDone();
+      scheduler.advance(Duration.ofMillis(1));
+    }
+    return connection.getStatistics().requestCount() - firstCount;
+  }
+
+  @Test
   void sendsIsolatedTransferAtOnceWhileOthersAreOpen() {
     RegionConnection connection = openConnection(createBuilder());
     BankClient bank = openActiveBank(connection);
@@ -89,15 +118,7 @@ class SubmissionTest extends ScriptedTestBase {
     RegionConnection connection =
         openConnection(createBuilder().settings(ClientSettings.DEFAULT.withLinger(Duration.ZERO)));
     BankClient bank = openActiveBank(connection);
-    LongSupplier countRequestsOfOneSecond =
-        () -> {
-          long firstCount = connection.getStatistics().requestCount();
-          for (int index = 0; index < 1000; index++) {
-            assertThat(bank.submit(createTransfer(1))).isNotDone();
-            scheduler.advance(Duration.ofMillis(1));
-          }
-          return connection.getStatistics().requestCount() - firstCount;
-        };
+    LongSupplier countRequestsOfOneSecond = () -> countRequestsOfOneSecond(connection, bank);
 
     getHome().getVoters().forEach(voter -> voter.delayReceipts(Duration.ofSeconds(3)));
     assertThat(countRequestsOfOneSecond.getAsLong()).isGreaterThan(600);

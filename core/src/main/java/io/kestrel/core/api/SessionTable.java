@@ -63,8 +63,7 @@ final class SessionTable {
     this.store = store;
     this.environment = environment;
     this.anonymousUselessCallBudget = createUselessCallBudget(environment.scheduler());
-    this.statePusher =
-        new StatePusher(router.state(), environment.scheduler(), sessions, this::removeSession);
+    this.statePusher = new StatePusher(router.state(), environment, sessions, this::removeSession);
   }
 
   static TokenBucket createUselessCallBudget(Scheduler scheduler) {

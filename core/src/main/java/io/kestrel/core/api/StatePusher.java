@@ -1,5 +1,7 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -29,6 +31,7 @@ final class StatePusher {
 
   private final ExecutedState state;
   private final Scheduler scheduler;
+  private final Workers workers;
 
   /** A view of the open sessions. */
   private final Collection<ClientSession> sessions;
@@ -43,12 +46,13 @@ final class StatePusher {
 
   StatePusher(
       ExecutedState state,
-      Scheduler scheduler,
+      Environment environment,
       Collection<ClientSession> sessions,
       Consumer<ClientSession> closeListener) {
     this.closeListener = closeListener;
     this.state = state;
-    this.scheduler = scheduler;
+    this.scheduler = environment.scheduler();
+    this.workers = environment.workers();
     this.sessions = Collections.unmodifiableCollection(sessions);
   }
 
@@ -121,10 +125,13 @@ final class StatePusher {
     return Math.clamp(Math.ceilDiv(sessions.size(), TARGET_PUSHES_PER_TICK), 1, MAX_INTERVAL_TICKS);
   }
 
-  private static void sendState(ClientSession session, ReplicaState current) {
+  private void sendState(ClientSession session, ReplicaState current) {
     int intervalMillis = session.getIntervalTicks() * ClientService.TICK_MILLIS;
     session.outbox.send(
         ServerFrame.newBuilder()
-            .setState(current.toBuilder().setPushIntervalMillis(intervalMillis)));
+            .setState(
+                current.toBuilder()
+                    .setPushIntervalMillis(intervalMillis)
+                    .setIdleCores(workers.hasIdleCores())));
   }
 }

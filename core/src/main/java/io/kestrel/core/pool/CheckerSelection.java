@@ -94,7 +94,11 @@ public final class CheckerSelection implements ChainListener {
 
   /** Returns whether this replica checks requests although attestations would follow. */
   public boolean isCheckingRedundantly() {
-    return meanCheckMicros <= MAX_REDUNDANT_CHECK_MICROS && workers.hasIdleCores();
+    return meanCheckMicros <= MAX_REDUNDANT_CHECK_MICROS && hasIdleCores();
+  }
+
+  boolean hasIdleCores() {
+    return workers.hasIdleCores();
   }
 
   @Override

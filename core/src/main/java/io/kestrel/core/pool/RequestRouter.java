@@ -26,6 +26,9 @@ public final class RequestRouter {
   /** Below this, a message to each voter costs more than the bytes that it saves the leader. */
   private static final int MIN_SPREAD_BYTES = 384;
 
+  /** The same limit while cores are short, when only the checkers have a use for an early copy. */
+  private static final int MIN_CONTENDED_SPREAD_BYTES = 8 << 10;
+
   /** A request's wait for a batch in a small network whose replicas are short of cores. */
   private static final long BASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -149,7 +152,8 @@ public final class RequestRouter {
     if (leader == null) {
       return;
     }
-    boolean spread = requests.stream().mapToInt(Request::getSizeBytes).sum() >= MIN_SPREAD_BYTES;
+    int minSpreadBytes = checkers.hasIdleCores() ? MIN_SPREAD_BYTES : MIN_CONTENDED_SPREAD_BYTES;
+    boolean spread = requests.stream().mapToInt(Request::getSizeBytes).sum() >= minSpreadBytes;
     List<PublicKey> receivers = new ArrayList<>();
     if (spread) {
       receivers.addAll(directory.getVoters(clusterId));
