@@ -65,3 +65,10 @@ coordinator. A profile in windows of 1 s showed the optimizing compiler at 7.3 c
 | a check every 128 calls in tiers 2 and 3 (chosen) | It is gone, in three runs. |
 
 `AlwaysPreTouch` also gives each replica a private copy of the 67 MB start-up cache, so `ArchiveRelocationMode=0` shared nothing.
+
+## Collectors on separate machines
+
+On the reference set-up at peak, one run each, the worst region's p99 was 386 ms with the parallel collector, 386 ms with G1 and about 600 ms with Shenandoah. The parallel collector stays.
+
+Its full collection took 125 to 155 ms, about every two minutes, with an old generation of 192 MiB. The limit is now 320 MiB. **That makes the pause rarer and does not remove it:** it now falls after the end of
+`peak.toml`, so only longer runs show it.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.consensus.message.Proposal;
+import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
@@ -19,15 +20,13 @@ class IdleCoresTest {
   private static final long DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
   private long proposalCount;
+  private long spreadCount;
 
   /** Without idle cores: proposal, attestation, prepare vote, certificate, commit vote. */
   @ParameterizedTest
   @CsvSource({"false, 5", "true, 3"})
   void idleCoresSaveTheAttestationAndThePrepareCertificate(boolean idle, int expectedDelayCount) {
-    Simulation simulation =
-        new Simulation(SimulationSettings.create(1, 10)).setIdleCores(_ -> idle);
-    simulation.getReplicas().forEach(replica -> replica.setHooks(createDelayingHooks()));
-    simulation.start().getBanks().awaitReceipts(List.of(0), Duration.ofSeconds(20));
+    Simulation simulation = startSimulation(idle);
 
     proposalCount = 0;
     for (int step = 0; step < 200; step++) {
@@ -38,6 +37,30 @@ class IdleCoresTest {
     }
 
     assertThat(200 / proposalCount).isEqualTo(expectedDelayCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void smallBundlesAreSpreadOnlyWithIdleCores(boolean idle) {
+    Simulation simulation = startSimulation(idle);
+
+    spreadCount = 0;
+    for (int step = 0; step < 50; step++) {
+      for (int count = 0; count < 20; count++) {
+        var _ = simulation.getBanks().submitNew(count % SimulatedBanks.BANKS_PER_REGION);
+      }
+      simulation.runFor(Duration.ofNanos(DELAY_NANOS));
+    }
+
+    assertThat(spreadCount > 0).isEqualTo(idle);
+  }
+
+  private Simulation startSimulation(boolean idle) {
+    Simulation simulation =
+        new Simulation(SimulationSettings.create(1, 10)).setIdleCores(_ -> idle);
+    simulation.getReplicas().forEach(replica -> replica.setHooks(createDelayingHooks()));
+    simulation.start().getBanks().awaitReceipts(List.of(0), Duration.ofSeconds(20));
+    return simulation;
   }
 
   private ServerHooks createDelayingHooks() {
@@ -56,6 +79,10 @@ class IdleCoresTest {
                       && proposal.round().height() > proposedHeight) {
                     proposedHeight = proposal.round().height();
                     proposalCount++;
+                  }
+                  if (topic == Topic.REQUESTS
+                      && ByteReader.decode(message, RequestBundle::decode).spread()) {
+                    spreadCount++;
                   }
                   environment
                       .scheduler()

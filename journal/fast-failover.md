@@ -1,0 +1,44 @@
+# Failover in hundreds of milliseconds
+
+**Problem.** At 40,000 transfers/s, one silent machine in Frankfurt delayed every region by 1.8 s, and the loss of Frankfurt by 2.6 s. Fixed timeouts ran in series: the leader's,
+then the sender's, then the client's. A coordinator that was slow but alive kept its role.
+
+## Design
+
+[Timers](../docs/timers.md) has the values.
+
+- **A silent leader.** [Suspicions do not bind](non-binding-suspicions.md), so a wrong one is cheap. A voter that holds work waits a quarter of the leader timeout plus three measured rounds. It also queries the leader,
+  which tells a busy leader from a silent one, and it does not count time in which it waits for its own check or sync.
+- **A silent coordinator** gets half of the leader timeout. That is longer than a change of its leader, so the loss of one machine does not move the role.
+- **A late coordinator.** The shortest lag of a cut in a term is the distance to the coordinator, and only the excess counts. Only a cluster that is busy and fast itself judges. The preferred coordinator
+  returns after 8 s of health, doubled for each time that it soon failed again.
+- **When everything is slow, nothing moves.** One of f + 1 slow leaders in a row is correct, so further changes become 40 times rarer. The same holds for a second late coordinator.
+
+Shortening the leader timeout itself was rejected: it also bounds large batches, view changes and slow disks.
+
+## Measurements
+
+The [reference set-up](../docs/performance.md) at 40,000 transfers/s, one run per row, at about commit `846a4264`, before [back-pressure](back-pressure.md). A figure is the healthy regions' p99 in their worst second, from the
+per-second histograms of an instrumented build; the promise checker did not run. No healthy region refused a transfer.
+
+| event | before, without loss | measured, ms | target |
+| --- | --- | --- | --- |
+| a silent machine: Frankfurt's leader, Singapore's leader, a follower | 1,800 | 842, 812, 635 | 700 |
+| a planned restart of a leader, and a replacement | 810 | 383, about 420 | 380 |
+| the coordinating region is lost | 2,600 | 1,322 | 1,300 |
+| f slow disks per cluster | | 400 to 630 | 350 |
+| f voters per cluster pause periodically | | 1,209 at first, then 400 to 500; São Paulo about 750 in each pause | 350 |
+| f hung disks per cluster | | up to 1,333 | 350 |
+| every sync takes 100 ms | about 1,200 | 1,000 to over 2,000 | 650 |
+| São Paulo returns after 25 s | receipts after 14 s | receipts after 12 s | 5 s |
+
+**São Paulo's return also stalled the other regions for about 2 s, and moved the coordinator.** The cause was not found.
+
+The run with a degraded coordinator is void: an earlier event had already moved the role away from the degraded region.
+
+## What still limits it
+
+- A silent leader costs the usual 340 ms, about 220 ms of detection, and the view change. Followers that exchange votes can also certify a last batch that the leader never sends, which cost
+  a wide-area fetch: 1.2 s instead of 0.6 s in two of seven simulated runs. The standbys now get that batch unasked. The figures above precede that change.
+- With slow disks everywhere, three agreements lie in series. Each has a sync, and each waits for the previous height, whose sync is as slow. Only two heights at once would remove those waits.
+- A returning region executes everything that it missed before its own transfers. Nothing was built to shorten that.
