@@ -5,25 +5,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DevCommandTest {
   @TempDir private Path directory;
+  private final List<DatagramSocket> portLocks = new ArrayList<>();
 
   @AfterEach
   void stopSandbox() {
     runCommand("dev", "down", "--directory", directory);
+    portLocks.forEach(DatagramSocket::close);
   }
 
   @Test
-  void restartsTheSameNetworkWithItsData() {
+  void restartsTheSameNetworkWithItsData() throws IOException {
     Path payer = directory.resolve("clients/bank-1.toml");
     Path payee = directory.resolve("clients/bank-2.toml");
     runSuccessfully("dev", "up", "--directory", directory, "--replicas", "lagos=4");
+    lockPorts();
     runSuccessfully(
         "transfer",
         "submit",
@@ -68,6 +77,19 @@ class DevCommandTest {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.errorOutput()).contains("lagos=3, expected an integer from 4");
+  }
+
+  /** Holds the locks of PortReservations, so that no other test takes a stopped replica's port. */
+  private void lockPorts() throws IOException {
+    Matcher address =
+        Pattern.compile("(?:peer|api)_address = .127.0.0.1:(\\d+)")
+            .matcher(Files.readString(directory.resolve("genesis.toml")));
+    while (address.find()) {
+      portLocks.add(
+          new DatagramSocket(
+              Integer.parseInt(address.group(1)) + 1, InetAddress.ofLiteral("127.0.0.1")));
+    }
+    assertThat(portLocks).hasSize(8);
   }
 
   private static String runSuccessfully(Object... arguments) {
