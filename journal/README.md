@@ -93,6 +93,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Capacity](capacity.md)
 - [Back-pressure](back-pressure.md)
 - [Separate machines](separate-machines.md)
+- [The figures of release 0.1.0](figures-0.1.0.md)
+- [Runs on lossy links, and what they cost on one machine](lossy-link-runs.md)
 - [From 38 replicas to 1,000](many-replicas.md)
 - [What an idle replica costs](idle-cost.md)
 - [142 replicas on one machine](many-processes.md)

@@ -26,7 +26,7 @@ violation, and every transfer was saved.
 
 ## Later commits against it
 
-[docs/performance.md](../docs/performance.md#against-the-baseline) has the alternating runs. One more set, of `peak.toml` cut to 60 s on `d68dd6b`, had p99s of 654, 524 and
+[Another entry](figures-0.1.0.md#against-the-baseline) has the alternating runs. One more set, of `peak.toml` cut to 60 s on `d68dd6b`, had p99s of 654, 524 and
 464 ms against 1,548, 706 and 5,192 ms. A single full run on `5b4a099` had 566 ms, on an otherwise idle machine whose host was busy.
 
 We had tuned on runs of 30 s, whose p99 had fallen to about 410 ms. The full runs then had slow seconds that only come after several snapshots;

@@ -32,7 +32,7 @@ per-second histograms of an instrumented build; the promise checker did not run.
 | every sync takes 100 ms | about 1,200 | 1,000 to over 2,000 | 650 |
 | São Paulo returns after 25 s | receipts after 14 s | receipts after 12 s | 5 s |
 
-**São Paulo's return also stalled the other regions for about 2 s, and moved the coordinator.** The cause was not found.
+**São Paulo's return also stalled the other regions for about 2 s, and moved the coordinator.** The cause was not found. [Later runs](lossy-link-runs.md#failures) repeat three of the rows.
 
 The run with a degraded coordinator is void: an earlier event had already moved the role away from the degraded region.
 

@@ -62,6 +62,9 @@ the pacer then stretched its interval to about 17 ms. That run had a p99 of 414 
 A replica is now contended in a second in which other processes use over half of the machine, or in which its thread waits over 45% of the time. Neither needs hysteresis: the first does not depend on
 the replica's own choice, and the second was not reached on separate machines.
 
+**Two changes ignored the signal at first:** the shorter linger, and spreading small bundles to every voter. On one machine for 38 replicas the worst p99 was then 913 to 1,500 ms. Replicas now report the signal to
+their clients, and both follow it: 695 to 1,027 ms ([the runs](lossy-link-runs.md#one-machine)). They were measured together, and the limit of 8 KiB for a contended replica's bundles was not varied.
+
 ## Not built
 
 Each gain is an estimate from the stages above.

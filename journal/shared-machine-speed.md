@@ -1,7 +1,7 @@
 # Making 38 replicas fast on one machine
 
 All runs had signatures, TLS and client verification on, on 32 virtual cores of an AMD EPYC. Builds and tests shared the machine and
-took 2 to 12 cores, so most figures here are single runs that show a direction. [docs/performance.md](../docs/performance.md) has
+took 2 to 12 cores, so most figures here are single runs that show a direction. [Another entry](figures-0.1.0.md) has
 the current ones.
 
 **Roofline.** Sydney's floor is 250 ms. A transfer also waits for its bank's request (7 to 10 ms), for two batches (half an interval

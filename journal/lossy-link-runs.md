@@ -1,0 +1,51 @@
+# Runs on lossy links, and what they cost on one machine
+
+[docs/performance.md](../docs/performance.md) has the figures of `b75bb298`. Its runs used three sets of machines at the same time, which may share hosts.
+
+## Peak
+
+Release 0.1.0 had a p99 of 2.3 to 2.9 s on the reference set-up, and refused transfers. Builds on the way had 386, 386, 414 and 360 ms. Without replacements, on a fast set of machines, one had 330 to 338 ms.
+
+The median is now the miss: it is 80 to 90 ms above the floor, and the p99 only 45 to 57 ms above the median. Three agreements of 8 to 14 ms lie in series, and each first waits for the previous height.
+[Two heights at once, an acceptance in one phase, and sending before the certificate](idle-cores.md#not-built) were estimated at 20 ms together, so they would not reach 320 ms alone.
+
+With UDP blocked, no second had a p99 under 480 ms. Each lost packet holds up its stream for a round trip or more, and there is one copy by default.
+
+The run of `peak-reads.toml` lost its ledger while the records were collected. Its latencies were computed by a merge with another run's ledger, whose checks are therefore void. All 38 members reported one root.
+
+`bin/check-run` checked the second run of `peak.toml`, 5.6 million entries, and found no violation.
+
+@TENJ
+
+Not run: `peak-history.toml`, 1% loss in bursts, links without loss, and BFT-SMaRt.
+
+## Failures
+
+When São Paulo returned, the other regions' p99 rose for 4 s, to 1.3 s in Sydney. The coordinator did not change this time. The rise ends long before São Paulo accepts writes,
+so the suspects are the first fetches of the missed batches. That was not traced.
+
+## Capacity
+
+**It did not rise, and may have fallen.** Release 0.1.0 passed 75,000 single signatures a second in one of two runs, and 250,000 transfers in large requests, both without loss and with larger packets.
+It was not run on the reference set-up, so the cost of the links cannot be told from that of the code. At 75,000/s, Frankfurt refused and Singapore had a p99 of 3 s.
+
+A build before back-pressure had a p99 of 504 ms at 200,000/s in large requests, and up to 1,758 ms at 250,000/s. [Proposals by digest](compact-proposals.md) were built. Hashing off the replica thread, and
+spreading the signature checks over all voters, were not.
+
+## One machine
+
+`peak.toml` cut to 60 s, on 32 cores, in alternating runs. Nothing was refused.
+
+| build | worst p50, ms | worst p99, ms | median CPU time, s |
+| --- | --- | --- | --- |
+| 0.1.0 | 315, 366, 323 | 378, 1,367, 612 | 2,440 |
+| a linger of 4 ms, and small bundles spread | 383, 437, 365 | 1,500, 913, 1,213 | 2,793 |
+| 0.1.0, on another machine | 311, 348, 321 | 446, 593, 638 | 2,398 |
+| `b75bb298`: both only with idle cores | 437, 383, 455 | 1,027, 695, 761 | 2,708 |
+
+**This is a regression, and it remains.** We blamed the smaller requests, but restoring their size left the extra CPU time at 13% instead of 14%. It was not profiled.
+
+## Campaign
+
+On `58cc8c9e`, 99,198 seeds passed and 2 failed, for [lack of a bootstrap address](bugs-found.md) in the simulator. The last 800 had not finished when the run was ended.
+@CAMPAIGN
