@@ -15,7 +15,7 @@ The run of `peak-reads.toml` lost its ledger while the records were collected. I
 
 `bin/check-run` checked the second run of `peak.toml`, 5.6 million entries, and found no violation.
 
-@TENJ
+Ten minutes at peak without events had no change of coordinator or leader, by the log of one replica in each region.
 
 Not run: `peak-history.toml`, 1% loss in bursts, links without loss, and BFT-SMaRt.
 
@@ -48,4 +48,3 @@ spreading the signature checks over all voters, were not.
 ## Campaign
 
 On `58cc8c9e`, 99,198 seeds passed and 2 failed, for [lack of a bootstrap address](bugs-found.md) in the simulator. The last 800 had not finished when the run was ended.
-@CAMPAIGN
