@@ -48,3 +48,4 @@ spreading the signature checks over all voters, were not.
 ## Campaign
 
 On `58cc8c9e`, 99,198 seeds passed and 2 failed, for [lack of a bootstrap address](bugs-found.md) in the simulator. The last 800 had not finished when the run was ended.
+On `fa4ae6b6`, seeds 1 to 100,000 passed.
