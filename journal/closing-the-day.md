@@ -50,6 +50,9 @@ Without the AOT cache, and at a load average of 50 to 85, the CLI took 1.6 to 3.
 | 207: every 50th entry of its feed | 22/653, 23/700, 20/440 | 14/88, 15/89, 14/96 | 13/101, 13/80, 12/88 |
 | 300: its whole feed, every 100th entry of the ledger | 14/9, 11/8, 14/9 | 8/4, 10/6, 11/6 | 6/4, 8/6, 8/5 |
 
+Account 101 was repeated on `dee5b62b`, on 32 idle cores. A past balance took 5 to 636 ms. The statement's rate was 0.44, 0.55 and 0.64 of the feed's in the SDK,
+0.72 to 0.89 in the gateway, and 0.98 to 1.15 in the CLI. Only the SDK's first run, with cold JVMs, is below half.
+
 **Wrong guess.** One proof per run of consecutive entries seemed enough. Account 200 then got 25 to 63 thousand entries/s in the SDK, a sixth of its feed, in a ledger of a million entries.
 A range now spans gaps of up to six transfers that the bank may read anyway.
 
