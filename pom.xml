@@ -269,6 +269,14 @@
             <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
+          <properties>
+            <!-- A class with @Execution(CONCURRENT) runs one test per eight cores, and at least one. -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.125
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
     </plugins>

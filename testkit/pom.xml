@@ -14,8 +14,8 @@
   <description>The simulator, fault injection, local networks and the load generator.</description>
 
   <properties>
-    <!-- One test JVM per ten cores, and at least one. -->
-    <forkCount>0.1C</forkCount>
+    <!-- One test JVM per five cores, and at least one. -->
+    <forkCount>0.2C</forkCount>
   </properties>
 
   <dependencies>

@@ -11,8 +11,11 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Follows each guide as a new user would. */
+@Execution(ExecutionMode.CONCURRENT)
 class GuideTest {
   @TempDir private Path directory;
 

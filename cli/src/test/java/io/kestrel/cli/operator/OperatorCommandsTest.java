@@ -44,10 +44,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the procedures of docs/operations.md against replicas on real sockets and disks. */
 @Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
 class OperatorCommandsTest {
   private EmbeddedNetwork network;
 

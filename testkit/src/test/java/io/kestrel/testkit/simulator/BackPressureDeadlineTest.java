@@ -8,10 +8,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The latency of the other banks while one bank submits far more than they do. */
+@Execution(ExecutionMode.CONCURRENT)
 class BackPressureDeadlineTest {
   private static final int FRANKFURT = 0;
   private static final int SINGAPORE = 1;

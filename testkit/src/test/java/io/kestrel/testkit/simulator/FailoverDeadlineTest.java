@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The highest latency of the healthy regions while a machine or a region fails under load. */
+@Execution(ExecutionMode.CONCURRENT)
 class FailoverDeadlineTest {
   private static final int FRANKFURT = 0;
   private static final int SINGAPORE = 1;

@@ -6,10 +6,13 @@ import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Outages long enough for {@code BatchBuilder.isIsolated}, or for a rotation of all voters. */
+@Execution(ExecutionMode.CONCURRENT)
 class LongStallTest extends ReviewScenario {
   private static final Duration ISOLATION_DURATION = Duration.ofMinutes(25);
 
