@@ -7,6 +7,7 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.client.BankClient;
+import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.server.config.InputException;
 import java.io.BufferedWriter;
@@ -17,7 +18,6 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.Map;
@@ -154,7 +154,7 @@ public final class PaymentFile implements Closeable {
                 .formatted(resultFile));
       }
       Files.deleteIfExists(Path.of(resultFile + ".pending"));
-      Files.move(partialFile, writtenFile, StandardCopyOption.ATOMIC_MOVE);
+      AtomicFiles.replaceFile(partialFile, writtenFile);
     } catch (IOException exception) {
       throw new CommandFailure(
           "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"

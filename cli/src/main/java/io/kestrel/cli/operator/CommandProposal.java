@@ -10,12 +10,12 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.TomlValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -94,7 +94,7 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
   void replace(Path file) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.writeString(temporaryFile, format());
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    AtomicFiles.replaceFile(temporaryFile, file);
   }
 
   Summary summarize() {

@@ -7,6 +7,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Sha256;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.ConfigurationResolver;
 import java.io.ByteArrayInputStream;
@@ -19,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -145,14 +145,8 @@ public final class MembershipArchive implements ConfigurationResolver {
     try (OutputStream output = new GZIPOutputStream(bytes)) {
       output.write(new ByteWriter().writeList(segment).toByteArray());
     }
-    Files.write(
-        temporaryFile,
-        bytes.toByteArray(),
-        StandardOpenOption.CREATE_NEW,
-        StandardOpenOption.DSYNC);
-    Files.move(
-        temporaryFile,
-        clusterDirectory.resolve(Long.toString(segment.get(0).epoch())),
-        StandardCopyOption.ATOMIC_MOVE);
+    Files.write(temporaryFile, bytes.toByteArray(), StandardOpenOption.CREATE_NEW);
+    AtomicFiles.replaceFile(
+        temporaryFile, clusterDirectory.resolve(Long.toString(segment.get(0).epoch())));
   }
 }

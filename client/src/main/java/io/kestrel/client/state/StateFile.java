@@ -6,6 +6,7 @@ import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.file.DurableDirectories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,7 +15,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -84,9 +84,8 @@ public final class StateFile implements ClientStateStore {
       while (buffer.hasRemaining()) {
         channel.write(buffer);
       }
-      channel.force(true);
     }
-    Files.move(getSibling(".tmp"), path, StandardCopyOption.ATOMIC_MOVE);
+    AtomicFiles.replaceFile(getSibling(".tmp"), path);
   }
 
   private FileChannel openSibling(String suffix) throws IOException {
