@@ -22,6 +22,18 @@ The memory is a 64-bit hash and the latest expiry for each ID: 140 ns a transfer
 Beside a state file it is an append-only log, written before the request leaves (32 µs a request) and synced with the state. A killed process therefore loses nothing. A power loss can lose
 IDs that had no outcome yet, for which the caller has `resubmit`. Putting the IDs into the state file would have rewritten megabytes for each receipt.
 
+## Old IDs
+
+The memory at first kept two generations of 262,144 IDs, so in an outage an older ID that had settled was refused. No test sent more than the bound and then retried the first ID.
+
+| option for older IDs | result |
+| --- | --- |
+| Unknown for every ID once one is forgotten | Breaks P6 after a minute at peak. |
+| A Bloom filter of fixed size | Never a false refusal, but it saturates: at 1,000 transfers a second, 128 MB last about a day. The TypeScript client, which keeps no files, does this. |
+| **Sorted runs on disk, merged in the background** | Exact, at 16 bytes a transfer. A look-up is a binary search in each run, and happens only for a transfer that cannot be sent. |
+
+The separate log of IDs with an unknown outcome only protected those from eviction, and is gone.
+
 ## Retries of reads
 
 A quota refusal went to every voter and back without end. A read now fails after f + 1 of them, since one voter may lie, and the principal's next reads fail locally for 100 ms:

@@ -140,7 +140,7 @@ final class OutcomeReporter {
       expiryMillis = SentIds.UNKNOWN_EXPIRY_MILLIS;
     }
     try {
-      sentIds.recordUnknown(submission.getBankId(), List.of(submission.getId()), expiryMillis);
+      sentIds.recordSent(submission.getBankId(), List.of(submission.getId()), expiryMillis);
     } catch (IOException exception) {
       logSaveFailure(exception);
     }

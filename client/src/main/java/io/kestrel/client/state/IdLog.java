@@ -1,5 +1,9 @@
 package io.kestrel.client.state;
 
+import static io.kestrel.client.state.IdRun.RECORD_BYTES;
+import java.util.Collection;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.file.DurableDirectories;
@@ -18,22 +22,26 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * An {@link IdMap} that processes share: a file of 16-byte records, each a key and a value, to
- * which they append without a lock. A full file replaces the one with the suffix {@code .old}. Only
- * a look-up reads the files, and only what is new in them.
+ * which they append without a lock. A full file replaces the one with the suffix {@code .old}, whose records move to an {@link IdArchive} first. A look-up reads only what is new in the files.
  */
 final class IdLog implements IdMap {
-  private static final int RECORD_BYTES = 2 * Long.BYTES;
-
   private final Path path;
   private final Path oldPath;
-  private final List<LogReader> readers;
+  private final LogReader currentReader;
+  private final LogReader oldReader;
+  private final IdArchive archive;
   private final AtomicBoolean hasUnsyncedRecords = new AtomicBoolean();
 
-  IdLog(Path path) {
+  // The archive's runs, mapped after oldReader had opened the file that archivedBefore holds.
+  private Collection<IdRun> archivedRuns = List.of();
+  private @Nullable IdTable archivedBefore;
+
+  IdLog(Path path, Executor mergeExecutor) {
     this.path = path;
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
-    // In this order a concurrent rename hides no record.
-    this.readers = List.of(new LogReader(path), new LogReader(oldPath));
+    this.currentReader = new LogReader(path);
+    this.oldReader = new LogReader(oldPath);
+    this.archive = new IdArchive(path.resolveSibling(path.getFileName() + ".archive"), mergeExecutor);
   }
 
   @Override
@@ -52,12 +60,16 @@ final class IdLog implements IdMap {
 
   @Override
   public synchronized long getValue(long key) throws IOException {
-    long value = 0;
-    for (LogReader reader : readers) {
-      reader.readNewRecords();
-      value = Math.max(value, reader.table.getValue(key));
+    // In this order a concurrent rotation hides no record.
+    currentReader.readNewRecords();
+    oldReader.readNewRecords();
+    if (!oldReader.table.equals(archivedBefore)) {
+      archivedRuns = archive.mapRuns().keySet();
+      archivedBefore = oldReader.table;
     }
-    return value;
+    return Math.max(
+        Math.max(currentReader.table.getValue(key), oldReader.table.getValue(key)),
+        IdRun.findMaxValue(archivedRuns, key));
   }
 
   @Override
@@ -68,9 +80,18 @@ final class IdLog implements IdMap {
     }
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
       if (channel.size() >= (long) GENERATION_ENTRY_COUNT * RECORD_BYTES) {
+        archiveOldFile();
         Files.move(path, oldPath, StandardCopyOption.ATOMIC_MOVE);
       }
       channel.force(false);
+    }
+  }
+
+  private void archiveOldFile() throws IOException {
+    LogReader reader = new LogReader(oldPath);
+    reader.readNewRecords();
+    if (reader.table.getEntryCount() > 0) {
+      archive.addRun(reader.table.toRun());
     }
   }
 

@@ -1,44 +1,58 @@
 package io.kestrel.client.state;
 
-/** An {@link IdMap} in memory: two generations of a hash table with linear probing, 8 MB each. */
-final class IdTable implements IdMap {
-  private static final int INITIAL_LENGTH = 64;
+import java.util.Arrays;
+
+/** One generation of an {@link IdMap}: a hash table with linear probing. Not thread-safe. */
+final class IdTable {
+  private static final int DEFAULT_CAPACITY = 16;
 
   // A key and then its value; the value 0 marks a free slot. At most half of the slots are in use.
-  private long[] current = new long[INITIAL_LENGTH];
-  private long[] previous = new long[INITIAL_LENGTH];
+  private long[] slots;
   private int entryCount;
 
-  @Override
-  public synchronized void putAll(long[] keys, long value) {
-    for (long key : keys) {
-      putValue(key, value);
-    }
+  IdTable() {
+    this(DEFAULT_CAPACITY);
   }
 
-  synchronized void putValue(long key, long value) {
-    if (entryCount == GENERATION_ENTRY_COUNT) {
-      previous = current;
-      current = new long[previous.length];
-      entryCount = 0;
-    } else if (entryCount == current.length / 4) {
-      long[] full = current;
-      current = new long[2 * full.length];
+  /** {@code initialCapacity} is a power of 2. */
+  IdTable(int initialCapacity) {
+    slots = new long[4 * initialCapacity];
+  }
+
+  void putValue(long key, long value) {
+    if (entryCount == slots.length / 4) {
+      long[] full = slots;
+      slots = new long[2 * full.length];
       for (int index = 0; index < full.length; index += 2) {
         if (full[index + 1] != 0) {
-          System.arraycopy(full, index, current, findIndex(current, full[index]), 2);
+          System.arraycopy(full, index, slots, findIndex(slots, full[index]), 2);
         }
       }
     }
-    int index = findIndex(current, key);
-    entryCount += current[index + 1] == 0 ? 1 : 0;
-    current[index] = key;
-    current[index + 1] = Math.max(current[index + 1], value);
+    int index = findIndex(slots, key);
+    entryCount += slots[index + 1] == 0 ? 1 : 0;
+    slots[index] = key;
+    slots[index + 1] = Math.max(slots[index + 1], value);
   }
 
-  @Override
-  public synchronized long getValue(long key) {
-    return Math.max(current[findIndex(current, key) + 1], previous[findIndex(previous, key) + 1]);
+  long getValue(long key) {
+    return slots[findIndex(slots, key) + 1];
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  IdRun toRun() {
+    long[] keys = new long[entryCount];
+    int keyCount = 0;
+    for (int index = 0; index < slots.length; index += 2) {
+      if (slots[index + 1] != 0) {
+        keys[keyCount++] = slots[index];
+      }
+    }
+    Arrays.sort(keys);
+    return IdRun.createOnHeap(keys, this::getValue);
   }
 
   /** Returns the index of {@code key}, or that of the free slot where it belongs. */

@@ -1,5 +1,6 @@
 package io.kestrel.client.state;
 
+import java.nio.file.Path;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.util.Arrays;
@@ -7,8 +8,7 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * The transfer IDs that a client has sent, so that it refuses none that may be recorded. Those
- * whose outcome was unknown are kept apart, where ordinary traffic does not displace them.
+ * The transfer IDs that a client has sent, so that it refuses none that may be recorded.
  * Thread-safe.
  *
  * <p>An ID's value is twice the latest expiry of its requests, plus 1 once it is proved absent
@@ -24,15 +24,13 @@ public final class SentIds {
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
 
   private final IdMap sentIds;
-  private final IdMap unknownIds;
 
-  SentIds(IdMap sentIds, IdMap unknownIds) {
+  SentIds(IdMap sentIds) {
     this.sentIds = sentIds;
-    this.unknownIds = unknownIds;
   }
 
   public static SentIds createInMemory() {
-    return new SentIds(new IdTable(), new IdTable());
+    return new SentIds(new TemporaryIdMap(Path.of(System.getProperty("java.io.tmpdir")), IdMap.MERGE_EXECUTOR));
   }
 
   /** Must return before the request leaves the process. */
@@ -40,19 +38,15 @@ public final class SentIds {
     sentIds.putAll(computeKeys(bankId, ids), 2 * expiryMillis);
   }
 
-  public void recordUnknown(int bankId, List<UUID> ids, long expiryMillis) throws IOException {
-    unknownIds.putAll(computeKeys(bankId, ids), 2 * expiryMillis);
-  }
-
   /** Records that no request with an expiry before {@code beforeMillis} can record the IDs. */
   public void recordAbsent(int bankId, List<UUID> ids, long beforeMillis) throws IOException {
-    unknownIds.putAll(computeKeys(bankId, ids), 2 * beforeMillis - 1);
+    sentIds.putAll(computeKeys(bankId, ids), 2 * beforeMillis - 1);
   }
 
   /** Returns the ID's latest expiry, or 0 if it was not sent or has been proved absent since. */
   public long findOpenExpiryMillis(int bankId, UUID id) throws IOException {
     long key = computeKey(bankId, id);
-    long value = Math.max(sentIds.getValue(key), unknownIds.getValue(key));
+    long value = sentIds.getValue(key);
     return value % 2 == 0 ? value / 2 : 0;
   }
 
@@ -76,7 +70,6 @@ public final class SentIds {
 
   void sync() throws IOException {
     sentIds.sync();
-    unknownIds.sync();
   }
 
   private static long[] computeKeys(int bankId, List<UUID> ids) {

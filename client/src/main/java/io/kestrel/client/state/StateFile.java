@@ -34,7 +34,7 @@ public final class StateFile implements ClientStateStore {
 
   public StateFile(Path path) {
     this.path = path.toAbsolutePath();
-    this.sentIds = new SentIds(new IdLog(getSibling(".sent")), new IdLog(getSibling(".unknown")));
+    this.sentIds = new SentIds(new IdLog(getSibling(".sent"), IdMap.MERGE_EXECUTOR));
   }
 
   @Override
