@@ -50,7 +50,12 @@ It first skipped earlier dates, and IDs that are not version 4. But 0.1.0 accept
 The search therefore reads the whole feed, and also stops a new payment that repeats the `EndToEndId`, accounts and amount of one of 0.1.0.
 
 One case cannot be decided: `NOTPROVIDED`, a dropped UETR and a later date. Let 0.1.0 pay UETR U with `TxId` T1 in one history, and with T2 in another. The two ledgers are
-identical. A later file with T2 alone is a new payment in the first and a resend in the second. Stopping would block every recurring amount between two banks for ever, so it is paid.
+identical. A later file with T2 alone is a new payment in the first and a resend in the second. It was first paid, so that recurring amounts would not be blocked. That paid the resend twice.
+It is now a conflict of that row alone, whatever its date. A new UETR makes it a new payment, and only amounts that 0.1.0 paid are affected.
+
+A payment of 0.1.0 can be in flight across the upgrade: the stop empties the pools, but keeps certified batches that await the global order. A current read need not include those, since they have no receipt.
+A claim as a barrier would add an entry to the feed for each run. The run instead starts from n − f drained statements (`getDrainedLedgerHead`), which cover every certified batch and record nothing.
+A 0.1.0 process that submits the other form *after* that is a valid transfer under a new ID, which no later client can prevent. The changelog therefore requires upgrading all machines that run a bank's files.
 
 ## Misread rows
 

@@ -64,6 +64,14 @@ final class FreshnessCheck {
     return reader.result();
   }
 
+  /** Like {@link #readHead}, in a round of its own that waits for the home's certified batches. */
+  CompletableFuture<Verified<Checkpoint>> readDrainedHead(CallContext callContext) {
+    Reader reader = new Reader(callContext, new CompletableFuture<>());
+    openRoundCount++;
+    new Round(List.of(reader), /* requiresDrained= */ true).runStep();
+    return reader.result();
+  }
+
   private void addReader(Reader reader) {
     if (waitingReaders.isEmpty()) {
       scheduler.schedule(
@@ -73,7 +81,7 @@ final class FreshnessCheck {
   }
 
   private void startRound() {
-    Round round = new Round(waitingReaders);
+    Round round = new Round(waitingReaders, /* requiresDrained= */ false);
     waitingReaders = new ArrayList<>();
     ClusterSession home = router.findHomeSession();
     int voterCount = home == null ? 1 : home.getLinks().size();
@@ -85,13 +93,15 @@ final class FreshnessCheck {
   private final class Round {
     final long startNanos = scheduler.getMonotonicNanos();
     private final List<Reader> readers;
+    private final boolean requiresDrained;
     private final ReadBasis basis = new ReadBasis(trustedState);
     private final CallContext callContext;
     private @Nullable ProgressPoll poll;
     private Cancellable timer = () -> {};
     private boolean isPollingPrefix;
 
-    Round(List<Reader> readers) {
+    Round(List<Reader> readers, boolean requiresDrained) {
+ this.requiresDrained = requiresDrained;
       this.readers = readers;
       this.callContext = new CallContext(readers.get(0).callContext()::getPrincipal);
     }
@@ -141,7 +151,7 @@ final class FreshnessCheck {
         closePoll();
       }
       if (home != null && poll == null) {
-        poll = new ProgressPoll(environment, home, basis, callContext, lastHead);
+        poll = new ProgressPoll(environment, home, basis, callContext, lastHead, requiresDrained);
         poll.getResult()
             .whenComplete(
                 (head, cause) -> {

@@ -96,6 +96,10 @@ final class LedgerReads {
             });
   }
 
+  CompletableFuture<Verified<Checkpoint>> readDrainedHead(CallContext callContext) {
+    return freshnessCheck.readDrainedHead(callContext);
+  }
+
   private static <T> CompletableFuture<Verified<T>> readAtHead(
       Verified<Checkpoint> head, Function<Checkpoint, CompletableFuture<Verified<T>>> read) {
     return read.apply(head.value())

@@ -40,6 +40,16 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
         (callContext, head) -> CompletableFuture.completedFuture(new Verified<>(head, head)));
   }
 
+  /**
+   * Like {@link #getLedgerHead}, but a current answer also includes every transfer that the home
+   * cluster had committed to a batch, even without a receipt. It takes up to a transfer's latency.
+   */
+  public final CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead() {
+    return runCall(
+        callContext ->
+            core.getReads().readDrainedHead(callContext).thenCompose(core::saveStateBefore));
+  }
+
   /** Returns the value of {@link #getLedgerHead}, for a caller that needs any certified prefix. */
   public final CompletableFuture<Checkpoint> getCheckpoint() {
     return getLedgerHead().thenApply(Verified::value);

@@ -52,6 +52,7 @@ final class ProgressPoll {
   private final Configuration configuration;
   private final ReadBasis basis;
   private final CallContext callContext;
+  private final boolean requiresDrained;
   private final Hash nonce;
   private final long startNanos;
   private final List<VoterProgress> voters;
@@ -61,13 +62,19 @@ final class ProgressPoll {
   private @Nullable Checkpoint head;
   private int fetchCount;
 
-  /** Prepares a poll; {@code knownHead} is an earlier result, which may still be current. */
+  /**
+   * Prepares a poll.
+   *
+   * @param knownHead an earlier result, which may still be current
+   * @param requiresDrained whether the result must also cover the certified batches without receipts
+   */
   ProgressPoll(
       SessionEnvironment environment,
       ClusterSession session,
       ReadBasis basis,
       CallContext callContext,
-      @Nullable Checkpoint knownHead) {
+      @Nullable Checkpoint knownHead, boolean requiresDrained) {
+    this.requiresDrained = requiresDrained;
     this.scheduler = environment.scheduler();
     this.session = session;
     this.configuration = session.getLinkedConfiguration();
@@ -111,14 +118,14 @@ final class ProgressPoll {
     long currentSize =
         Math.min(
             findSizeReaching(configuration.getQuorumSize(), voter -> voter.drainedSize),
-            findSizeReaching(voters.size(), voter -> voter.monotonicSize));
+            requiresDrained ? Long.MAX_VALUE : findSizeReaching(voters.size(), voter -> voter.monotonicSize));
     if (head != null && head.size() >= currentSize) {
       close();
       result.complete(head);
       return;
     }
     boolean isLate = scheduler.getMonotonicNanos() - startNanos >= HEDGE_DELAY_NANOS;
-    boolean needsDrained = isLate || !voters.stream().allMatch(VoterProgress::mayBeMonotonic);
+    boolean needsDrained = requiresDrained || isLate || !voters.stream().allMatch(VoterProgress::mayBeMonotonic);
     voters.forEach(voter -> voter.requestStatement(needsDrained));
     if (currentSize != Long.MAX_VALUE) {
       fetchCheckpoints(currentSize, isLate);

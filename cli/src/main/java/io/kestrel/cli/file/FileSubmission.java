@@ -1,5 +1,7 @@
 package io.kestrel.cli.file;
 
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.cli.common.CommandFailure;
@@ -39,6 +41,9 @@ final class FileSubmission {
   /** Set if the ledger is stale, and so cannot show which rows are new. */
   private final Outcome.@Nullable Refused staleRefusal;
 
+  /** The entries of version 0.1.0 that the ledger cannot tell from the rows with these IDs. */
+  private final Map<UUID, TransferReceipt> droppedUetrs = new HashMap<>();
+
   private final SubmissionWindow window;
   private final RowSubmitter submitter;
 
@@ -77,7 +82,7 @@ final class FileSubmission {
           new OccurrenceAssignment(batch, spool).assignIds(ledger);
         }
         submitter.findRecordedRows(ledger, spool);
-        history.requireNoDroppedUetr(ledger, spool);
+        droppedUetrs.putAll(history.findDroppedUetrs(ledger, spool));
       }
     } catch (CompletionException exception) {
       throw new CommandFailure(
@@ -85,17 +90,24 @@ final class FileSubmission {
           exception);
     }
     spool.startReading();
-    window = new SubmissionWindow(spool, submitter::submitRow, bank.getTimeout());
+    window = new SubmissionWindow(spool, this::submitRow, bank.getTimeout());
     if (claimConflict != null || staleRefusal != null) {
       window.stopSending();
     }
   }
 
-  /** Returns a stale head once the bank's timeout has passed. */
+  private CompletableFuture<Outcome> submitRow(Instruction row) {
+    TransferReceipt earlier = droppedUetrs.get(row.transfer().id());
+    return earlier == null
+        ? submitter.submitRow(row)
+        : CompletableFuture.completedFuture(new Outcome.Conflict(earlier));
+  }
+
+  /** Waits for the payments of earlier runs that are in a batch, since those of version 0.1.0 have no claims. Returns a stale head once the bank's timeout has passed. */
   private static Verified<Checkpoint> waitForCurrentHead(BankClient bank)
       throws InterruptedException {
     return Retries.repeatWhile(
-        () -> bank.getLedgerHead().join(), head -> head.freshness().isStale(), bank.getTimeout());
+        () -> bank.getDrainedLedgerHead().join(), head -> head.freshness().isStale(), bank.getTimeout());
   }
 
   /** Waits for the next results in the file's order. */
@@ -141,6 +153,11 @@ final class FileSubmission {
       SubmissionWindow.Answer answer, Map<UUID, TransferReceipt> earlierReceipts) {
     Instruction instruction = answer.instruction();
     TransferReceipt receipt = answer.findReceipt();
+    if (receipt != null && droppedUetrs.containsKey(instruction.transfer().id())) {
+      return InstructionResult.createClaimConflict(
+          instruction, "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 paid at position=%d; remove it if it is that payment, or else give it a new UETR"
+              .formatted(receipt.getTransfer().id(), receipt.getPosition()));
+    }
     UUID unresolvedId = findUnresolvedId(answer);
     TransferReceipt earlier = unresolvedId == null ? null : earlierReceipts.get(unresolvedId);
     if (receipt == null) {

@@ -19,8 +19,6 @@ import java.util.function.Consumer;
 /** Searches the bank's feed for payments of version 0.1.0, which recorded no claims. */
 final class HistorySearch {
   private static final int ENTRIES_PER_PROGRESS_LINE = 250_000;
-  private static final String NO_END_TO_END_ID = "NOTPROVIDED";
-  private static final int FIRST_PROBE_DISTANCE = 1024;
 
   private final BankClient bank;
   private final OutputOptions output;
@@ -39,18 +37,18 @@ final class HistorySearch {
     }
     AtomicBoolean isFound = new AtomicBoolean();
     readTransfers(
-        0, receipt -> isFound.compareAndSet(false, batch.isRemovedRow(receipt.getTransfer())));
+        receipt -> isFound.compareAndSet(false, batch.isRemovedRow(receipt.getTransfer())));
     return isFound.get();
   }
 
-  /** Throws {@link CommandFailure} if a transaction without a UETR may be paid under one. */
-  void requireNoDroppedUetr(BankLedger ledger, InstructionSpool spool) throws IOException {
+  /** Returns, by the ID of a transaction without a UETR, an entry that may have paid it under one. */
+  Map<UUID, TransferReceipt> findDroppedUetrs(BankLedger ledger, InstructionSpool spool) throws IOException {
     if (isSkipped) {
-      return;
+      return Map.of();
     }
     // The IDs and the content keys of the unrecorded transactions.
     TransferIdMap openKeys = new TransferIdMap();
-    long earliestMillis = Long.MAX_VALUE;
+    boolean hasOpenRow = false;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
       List<Instruction> rows = spool.readPage().stream().filter(Instruction::lacksUetr).toList();
@@ -59,16 +57,15 @@ final class HistorySearch {
         if (!recorded.containsKey(row.transfer().id())) {
           openKeys.putValue(row.transfer().id(), row.line());
           openKeys.putValue(computeContentKey(row.transfer()), row.line());
-          earliestMillis = Math.min(earliestMillis, getSearchStartMillis(row));
+          hasOpenRow = true;
         }
       }
     }
-    if (earliestMillis == Long.MAX_VALUE) {
-      return;
+    if (!hasOpenRow) {
+      return Map.of();
     }
     Map<UUID, List<TransferReceipt>> candidates = new HashMap<>();
     readTransfers(
-        earliestMillis,
         receipt -> {
           Transfer transfer = receipt.getTransfer();
           // Version 0.1.0 accepted any UUID as a UETR, so the form of the ID excludes no entry.
@@ -81,41 +78,36 @@ final class HistorySearch {
                 .add(receipt);
           }
         });
+    Map<UUID, TransferReceipt> matches = new HashMap<>();
     spool.startReading();
     while (!candidates.isEmpty() && spool.hasUnreadInstructions()) {
       Instruction row = spool.readInstruction();
       if (openKeys.getValue(row.transfer().id()) != TransferIdMap.ABSENT) {
         candidates
             .getOrDefault(computeContentKey(row.transfer()), List.of())
-            .forEach(receipt -> requireOtherPayment(row, receipt));
+            .stream()
+            .filter(receipt -> hasEqualContent(row, receipt.getTransfer()))
+            .findFirst()
+            .ifPresent(receipt -> matches.put(row.transfer().id(), receipt));
       }
     }
-  }
-
-  /** A resend may have a later date. Without an EndToEndId, that is a recurring payment. */
-  private static long getSearchStartMillis(Instruction row) {
-    return row.getEndToEndId().equalsIgnoreCase(NO_END_TO_END_ID) ? row.earliestMillis() : 0;
+    return matches;
   }
 
   private static UUID computeContentKey(Transfer transfer) {
     return TransferIds.deriveFromBatch("", transfer, 0);
   }
 
-  private static void requireOtherPayment(Instruction row, TransferReceipt receipt) {
-    Transfer recorded = receipt.getTransfer();
-    if (InstructionResult.getChainTime(receipt).toEpochMilli() >= getSearchStartMillis(row)
-        && recorded.equals(row.withAlias(recorded.id()).alias())) {
-      throw new CommandFailure(
-          "nothing was sent by this run: line %d has no UETR, and has the accounts, amount and EndToEndId of id=%s, which version 0.1.0 paid at position=%d; remove the transaction if it is the same payment, or else give it a new UETR"
-              .formatted(row.line(), recorded.id(), receipt.getPosition()));
-    }
+  /** The date decides nothing, since a resend may have a later one. */
+  private static boolean hasEqualContent(Instruction row, Transfer recorded) {
+    return recorded.equals(row.withAlias(recorded.id()).alias());
   }
 
-  /** Reads at least the transfers that the bank has submitted since {@code earliestMillis}. */
-  private void readTransfers(long earliestMillis, Consumer<TransferReceipt> consumer) {
+  /** Reads the transfers that the bank has submitted. */
+  private void readTransfers(Consumer<TransferReceipt> consumer) {
     long endPosition = bank.getCheckpoint().join().size();
     long entryCount = 0;
-    try (Feed feed = bank.openFeed(findPositionBefore(earliestMillis, endPosition))) {
+    try (Feed feed = bank.openFeed(0)) {
       while (true) {
         List<TransferReceipt> entries = feed.readAvailable().join().value();
         for (TransferReceipt entry : entries) {
@@ -133,22 +125,5 @@ final class HistorySearch {
         }
       }
     }
-  }
-
-  /** Only the bank's own transfers are in the order of their times; credits have other clocks. */
-  private long findPositionBefore(long timeMillis, long endPosition) {
-    for (long distance = FIRST_PROBE_DISTANCE;
-        timeMillis > 0 && distance < endPosition;
-        distance *= 2) {
-      try (Feed feed = bank.openFeed(endPosition - distance)) {
-        for (TransferReceipt entry : feed.readAvailable().join().value()) {
-          if (entry.getBankId() == bank.getBankId()
-              && InstructionResult.getChainTime(entry).toEpochMilli() < timeMillis) {
-            return entry.getPosition();
-          }
-        }
-      }
-    }
-    return 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.file;
 
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
@@ -25,7 +26,11 @@ import org.jspecify.annotations.Nullable;
 /** Writes results as an FI-to-FI payment status report, one transaction at a time. */
 final class Pacs002Writer implements ResultWriter {
   private static final String MESSAGE_NAME = "pacs.002.001.10";
-  private static final int MAX_INFORMATION_LENGTH = 105;
+  private static final int MAX_DETAIL_LINE_COUNT = 4;
+
+  /** An {@code AddtlInf} has at most 105 characters. A line ends at a space if it can. */
+  private static final Pattern INFORMATION_LINE = Pattern.compile("\\S.{0,104}(?= |$)|\\S{105}");
+
 
   private final Writer output;
   private final Marshaller marshaller;
@@ -105,7 +110,7 @@ final class Pacs002Writer implements ResultWriter {
     if (!result.detail().isEmpty()) {
       // A refusal quotes a replica, whose text may hold characters that XML forbids.
       String detail = result.detail().replaceAll("[^ -~]", "?");
-      reason.addAddtlInf(detail.substring(0, Math.min(detail.length(), MAX_INFORMATION_LENGTH)));
+      INFORMATION_LINE.matcher(detail).results().limit(MAX_DETAIL_LINE_COUNT).forEach(line -> reason.addAddtlInf(line.group()));
     }
     if (!result.receiptFileName().isEmpty()) {
       reason.addAddtlInf(result.receiptFileName());

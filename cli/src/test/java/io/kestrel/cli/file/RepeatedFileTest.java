@@ -1,5 +1,6 @@
 package io.kestrel.cli.file;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,6 +62,7 @@ class RepeatedFileTest {
   private Path directory;
   private BankNetwork network;
   private int bankId = 1;
+  private volatile String lastResultText = "";
 
   @BeforeAll
   void startNetwork(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
@@ -217,42 +219,44 @@ class RepeatedFileTest {
   }
 
   @Test
-  void stopsAtResendWithoutTheUetrThatTheReleasedVersionPaid() throws IOException {
-    UUID uetr = UUID.randomUUID();
-    submitTransfers(
-        List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, "NOTPROVIDED"))));
-    assertThat(submitFile(readMessage())).isEqualTo("1");
-    assertBalance("-12.50");
-    assertThat(submitFile(readMessage(), "--skip-history")).isEqualTo("0 ACSC ACSC");
+  void reportsConflictForResendWithoutTheUetrThatTheReleasedVersionPaid() throws IOException {
+    submitReleasedPayment(UUID.randomUUID(), "NOTPROVIDED");
+
+    assertThat(submitFile(readMessage())).isEqualTo("1 ACSC RJCT");
+    assertThat(lastResultText.replaceAll("</AddtlInf>\\s*<AddtlInf>", " "))
+        .contains("AM05", "which version 0.1.0 paid at position=", "or else give it a new UETR");
+    assertBalance("-262.50");
+    assertThat(submitFile(readMessage(), "--skip-history")).isEqualTo("0 ACSC already_settled ACSC");
     assertThat(submitFile(readMessage())).isEqualTo("0" + " ACSC already_settled".repeat(2));
   }
 
   @Test
-  void stopsAtResendWithoutAUetrOfAnotherVersion() throws IOException {
-    UUID uetr = new UUID(0, 1);
-    submitTransfers(
-        List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, "NOTPROVIDED"))));
+  void reportsConflictForAnyUuidVersionUntilTheRowHasANewUetr() throws IOException {
+    submitReleasedPayment(new UUID(0, 1), "NOTPROVIDED");
 
-    assertThat(submitFile(readMessage())).isEqualTo("1");
-    assertBalance("-12.50");
+    assertThat(submitFile(readMessage())).isEqualTo("1 ACSC RJCT");
+    assertBalance("-262.50");
+    assertThat(submitFile(addUetr(readMessage()))).isEqualTo("1 ACSC already_settled ACSC");
+    assertBalance("-275.00");
   }
 
   @Test
-  void stopsAtLaterDateOnlyIfTheEndToEndIdIdentifiesAPayment() throws IOException {
-    for (String endToEndId : List.of("INVOICE-1", "NOTPROVIDED")) {
-      UUID uetr = UUID.randomUUID();
-      submitTransfers(
-          List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, endToEndId))));
-    }
+  void findsDroppedUetrAtALaterDateUnlessTheEndToEndIdDiffers() throws IOException {
+    submitReleasedPayment(UUID.randomUUID(), "INVOICE-1");
+    submitReleasedPayment(UUID.randomUUID(), "NOTPROVIDED");
 
-    searchHistoryAtLaterDate("INVOICE-2");
-    searchHistoryAtLaterDate("NOTPROVIDED");
-    assertThatThrownBy(() -> searchHistoryAtLaterDate("INVOICE-1"))
-        .hasMessageContaining("which version 0.1.0 paid");
+    assertThat(searchHistoryAtLaterDate("INVOICE-2")).isEmpty();
+    assertThat(searchHistoryAtLaterDate("NOTPROVIDED")).hasSize(1);
+    assertThat(searchHistoryAtLaterDate("INVOICE-1")).hasSize(1);
+  }
+
+  private void submitReleasedPayment(UUID uetr, String endToEndId) throws IOException {
+    submitTransfers(
+        List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, endToEndId))));
   }
 
   /** Calls the search directly, since the command accepts no date after today. */
-  private void searchHistoryAtLaterDate(String endToEndId) throws IOException {
+  private Map<UUID, TransferReceipt> searchHistoryAtLaterDate(String endToEndId) throws IOException {
     UUID id = TransferIds.deriveFromTransactionId("TX-1");
     Instruction row =
         new Instruction(
@@ -267,8 +271,8 @@ class RepeatedFileTest {
         InstructionSpool spool = new InstructionSpool()) {
       spool.addInstruction(1, () -> row);
       BankClient bank = connection.openBank(bankId, 0, profile.readSigner());
-      new HistorySearch(bank, new OutputOptions(), /* isSkipped= */ false)
-          .requireNoDroppedUetr(new BankLedger(bank), spool);
+      return new HistorySearch(bank, new OutputOptions(), /* isSkipped= */ false)
+          .findDroppedUetrs(new BankLedger(bank), spool);
     }
   }
 
@@ -453,6 +457,7 @@ class RepeatedFileTest {
                     Stream.of(options))
                 .toArray());
     assertThat(result.errorOutput()).doesNotContain("\tat ");
+    lastResultText = Files.readString(resultFile);
     return result.exitCode()
         + STATUS
             .matcher(Files.readString(resultFile))

@@ -75,6 +75,23 @@ class CurrentReadTest {
   }
 
   @Test
+  void drainedHeadIncludesACertifiedBatchThatAwaitsTheGlobalOrder() {
+    simulation.start();
+    BankClient reader = openBank("reader", 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    long initialSize = await(reader.getCheckpoint()).size();
+    var _ = simulation.getBanks().submit(0, simulation.getBanks().createTransfer(0));
+    simulation.runFor(Duration.ofMillis(30));
+
+    CompletableFuture<Verified<Checkpoint>> head = reader.getLedgerHead();
+    Verified<Checkpoint> drainedHead = await(reader.getDrainedLedgerHead());
+
+    assertThat(await(head).value().size()).isEqualTo(initialSize);
+    assertThat(drainedHead.value().size()).isEqualTo(initialSize + 1);
+    assertThat(drainedHead.freshness()).isEqualTo(Freshness.CURRENT);
+  }
+
+  @Test
   void staysCurrentUnderLoadThroughACrashARestartAndAReplacement() {
     simulation.start().getBanks().startTraffic(200);
     simulation.getBanks().startRestartingClients();
