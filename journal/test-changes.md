@@ -21,3 +21,12 @@ independently of its making, by running the earlier test on the later code.
 
 `DeferredVerificationTest` now starts its forgeries for a worker at four instants, the old one among them, and `PeerMessageFuzzTest` has one more burst of large requests. Both had reached
 their case by the timing of one seed, which new client calls changed. No seed or assertion changed. Not checked by a second reader.
+
+## A read behind a receipt
+
+The script that first showed reads going backward stops Lagos, pays, lets the payee see the entry in its feed, stops all regions, and starts Lagos alone. It passes only if both balance reads *succeed*
+with a ledger size above the payment's position. Lagos never received that entry, so none of its voters can sign such a balance. The state files hold a tree head, not balances, and a client that
+computed one from a receipt could not know the account's other entries. The payee has never read its balance at all. So the only true outcome is a failure, and the script's `set -e` counts that as the fault.
+
+`ReadAfterRestartTest` replaces it with the same steps on real replicas. It requires `BEHIND`, exit code 1 and no output from both balances and from the look-up, which the script only printed.
+It kills the feed with SIGKILL, not SIGTERM. It also requires that Lagos answers a client that has not seen the entry, and that both balances are right once Frankfurt returns.
