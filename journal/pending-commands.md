@@ -15,7 +15,8 @@ The tests sent commands through that API alone, and no simulated liar kept one. 
 - **New operator keys sign the command itself.** That needs no new format or tool. `add_region` does not ask for it, because the network's operators can replace that region's keys.
 - **A voter with new addresses counts as added**, so the proofs of an addition keep a mistyped address out of every configuration.
 
-Rules 2 still execute format 1, which has no expiry. Rejecting it would break every operator's program that was written for 0.1.0, and signers can choose a distant expiry anyway.
-Such a command dies with its scope's next one, and the voters check it like any other. The CLI and `Administrator` create one only if f + 1 voters say that rules 1 hold.
+Rules 2 at first still executed format 1, which has no expiry, to spare programs that construct a `Command`. A replica could then keep such a command for as long as its scope was idle, which for a region's operators can be months.
+Rules 2 now drop an operators' command without an expiry, so the activation also voids all that were signed before it. The manual of 0.1.0 never showed that constructor.
+Counting a lifetime from the scope's previous command was considered: it would reject a new command in any idle scope. The CLI and `Administrator` create format 1 only if f + 1 voters say that rules 1 hold.
 
 `ledger export` has the parameters in one cell per command. `bench` omits those columns, because its set-up commands exceed the 128 KiB that Python's CSV reader allows a cell by default.

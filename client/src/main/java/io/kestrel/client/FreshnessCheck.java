@@ -101,7 +101,7 @@ final class FreshnessCheck {
     private boolean isPollingPrefix;
 
     Round(List<Reader> readers, boolean requiresDrained) {
- this.requiresDrained = requiresDrained;
+      this.requiresDrained = requiresDrained;
       this.readers = readers;
       this.callContext = new CallContext(readers.get(0).callContext()::getPrincipal);
     }

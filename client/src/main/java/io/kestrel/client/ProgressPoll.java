@@ -66,14 +66,16 @@ final class ProgressPoll {
    * Prepares a poll.
    *
    * @param knownHead an earlier result, which may still be current
-   * @param requiresDrained whether the result must also cover the certified batches without receipts
+   * @param requiresDrained whether the result must also cover the certified batches without
+   *     receipts
    */
   ProgressPoll(
       SessionEnvironment environment,
       ClusterSession session,
       ReadBasis basis,
       CallContext callContext,
-      @Nullable Checkpoint knownHead, boolean requiresDrained) {
+      @Nullable Checkpoint knownHead,
+      boolean requiresDrained) {
     this.requiresDrained = requiresDrained;
     this.scheduler = environment.scheduler();
     this.session = session;
@@ -118,14 +120,17 @@ final class ProgressPoll {
     long currentSize =
         Math.min(
             findSizeReaching(configuration.getQuorumSize(), voter -> voter.drainedSize),
-            requiresDrained ? Long.MAX_VALUE : findSizeReaching(voters.size(), voter -> voter.monotonicSize));
+            requiresDrained
+                ? Long.MAX_VALUE
+                : findSizeReaching(voters.size(), voter -> voter.monotonicSize));
     if (head != null && head.size() >= currentSize) {
       close();
       result.complete(head);
       return;
     }
     boolean isLate = scheduler.getMonotonicNanos() - startNanos >= HEDGE_DELAY_NANOS;
-    boolean needsDrained = requiresDrained || isLate || !voters.stream().allMatch(VoterProgress::mayBeMonotonic);
+    boolean needsDrained =
+        requiresDrained || isLate || !voters.stream().allMatch(VoterProgress::mayBeMonotonic);
     voters.forEach(voter -> voter.requestStatement(needsDrained));
     if (currentSize != Long.MAX_VALUE) {
       fetchCheckpoints(currentSize, isLate);

@@ -1,7 +1,5 @@
 package io.kestrel.cli.file;
 
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.cli.common.CommandFailure;
@@ -15,9 +13,11 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -103,11 +103,16 @@ final class FileSubmission {
         : CompletableFuture.completedFuture(new Outcome.Conflict(earlier));
   }
 
-  /** Waits for the payments of earlier runs that are in a batch, since those of version 0.1.0 have no claims. Returns a stale head once the bank's timeout has passed. */
+  /**
+   * Waits for the payments of earlier runs that are in a batch, since those of version 0.1.0 have
+   * no claims. Returns a stale head once the bank's timeout has passed.
+   */
   private static Verified<Checkpoint> waitForCurrentHead(BankClient bank)
       throws InterruptedException {
     return Retries.repeatWhile(
-        () -> bank.getDrainedLedgerHead().join(), head -> head.freshness().isStale(), bank.getTimeout());
+        () -> bank.getDrainedLedgerHead().join(),
+        head -> head.freshness().isStale(),
+        bank.getTimeout());
   }
 
   /** Waits for the next results in the file's order. */
@@ -155,7 +160,8 @@ final class FileSubmission {
     TransferReceipt receipt = answer.findReceipt();
     if (receipt != null && droppedUetrs.containsKey(instruction.transfer().id())) {
       return InstructionResult.createClaimConflict(
-          instruction, "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 paid at position=%d; remove it if it is that payment, or else give it a new UETR"
+          instruction,
+          "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 paid at position=%d; remove it if it is that payment, or else give it a new UETR"
               .formatted(receipt.getTransfer().id(), receipt.getPosition()));
     }
     UUID unresolvedId = findUnresolvedId(answer);

@@ -1,6 +1,5 @@
 package io.kestrel.cli.file;
 
-import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
@@ -41,8 +40,11 @@ final class HistorySearch {
     return isFound.get();
   }
 
-  /** Returns, by the ID of a transaction without a UETR, an entry that may have paid it under one. */
-  Map<UUID, TransferReceipt> findDroppedUetrs(BankLedger ledger, InstructionSpool spool) throws IOException {
+  /**
+   * Returns, by the ID of a transaction without a UETR, an entry that may have paid it under one.
+   */
+  Map<UUID, TransferReceipt> findDroppedUetrs(BankLedger ledger, InstructionSpool spool)
+      throws IOException {
     if (isSkipped) {
       return Map.of();
     }
@@ -83,9 +85,7 @@ final class HistorySearch {
     while (!candidates.isEmpty() && spool.hasUnreadInstructions()) {
       Instruction row = spool.readInstruction();
       if (openKeys.getValue(row.transfer().id()) != TransferIdMap.ABSENT) {
-        candidates
-            .getOrDefault(computeContentKey(row.transfer()), List.of())
-            .stream()
+        candidates.getOrDefault(computeContentKey(row.transfer()), List.of()).stream()
             .filter(receipt -> hasEqualContent(row, receipt.getTransfer()))
             .findFirst()
             .ifPresent(receipt -> matches.put(row.transfer().id(), receipt));

@@ -1,6 +1,5 @@
 package io.kestrel.cli.file;
 
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
@@ -20,6 +19,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import javax.xml.namespace.QName;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,6 @@ final class Pacs002Writer implements ResultWriter {
 
   /** An {@code AddtlInf} has at most 105 characters. A line ends at a space if it can. */
   private static final Pattern INFORMATION_LINE = Pattern.compile("\\S.{0,104}(?= |$)|\\S{105}");
-
 
   private final Writer output;
   private final Marshaller marshaller;
@@ -110,7 +109,11 @@ final class Pacs002Writer implements ResultWriter {
     if (!result.detail().isEmpty()) {
       // A refusal quotes a replica, whose text may hold characters that XML forbids.
       String detail = result.detail().replaceAll("[^ -~]", "?");
-      INFORMATION_LINE.matcher(detail).results().limit(MAX_DETAIL_LINE_COUNT).forEach(line -> reason.addAddtlInf(line.group()));
+      INFORMATION_LINE
+          .matcher(detail)
+          .results()
+          .limit(MAX_DETAIL_LINE_COUNT)
+          .forEach(line -> reason.addAddtlInf(line.group()));
     }
     if (!result.receiptFileName().isEmpty()) {
       reason.addAddtlInf(result.receiptFileName());

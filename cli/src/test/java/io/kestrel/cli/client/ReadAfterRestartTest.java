@@ -1,20 +1,20 @@
 package io.kestrel.cli.client;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
-import io.kestrel.testkit.fixture.KestrelProcess;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.monitoring.Json;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import io.kestrel.testkit.network.LocalReplica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +34,8 @@ class ReadAfterRestartTest {
   @Test
   void readsFailRatherThanOmitAReturnedReceiptOrFeedEntry() throws Exception {
     String home = BankNetwork.FIRST_REGION;
-    try (BankNetwork network = new BankNetwork(directory, List.of(home, home, home, "lagos", "sydney"))) {
+    try (BankNetwork network =
+        new BankNetwork(directory, List.of(home, home, home, "lagos", "sydney"))) {
       for (int bankId : List.of(PAYER, PAYEE, UNINVOLVED_BANK)) {
         Path profile = network.getProfileFile(bankId);
         Files.writeString(
@@ -44,7 +45,9 @@ class ReadAfterRestartTest {
       waitUntilReadable(network, /* bankId= */ 4);
       waitUntilReadable(network, PAYER);
       long position = payWhileStopped(network, lagos);
-      network.getReplicas().stream().filter(replica -> !lagos.contains(replica)).forEach(LocalReplica::kill);
+      network.getReplicas().stream()
+          .filter(replica -> !lagos.contains(replica))
+          .forEach(LocalReplica::kill);
       for (LocalReplica replica : lagos) {
         replica.start();
       }
@@ -70,8 +73,10 @@ class ReadAfterRestartTest {
         replica.start();
       }
       waitUntilReadable(network, PAYER);
-      assertThat(network.runAsBank(PAYER, "account", "balance", 100).output()).contains("has -12.50 EUR");
-      assertThat(network.runAsBank(PAYEE, "account", "balance", 200).output()).contains("has 12.50 EUR");
+      assertThat(network.runAsBank(PAYER, "account", "balance", 100).output())
+          .contains("has -12.50 EUR");
+      assertThat(network.runAsBank(PAYEE, "account", "balance", 200).output())
+          .contains("has 12.50 EUR");
     }
   }
 
@@ -89,7 +94,15 @@ class ReadAfterRestartTest {
         replica.shutDown();
       }
       CommandResult payment =
-          network.runAsBank(PAYER, "transfer", "submit", "--json", "--from=100", "--to=200", "--amount=12.50", "--currency=EUR");
+          network.runAsBank(
+              PAYER,
+              "transfer",
+              "submit",
+              "--json",
+              "--from=100",
+              "--to=200",
+              "--amount=12.50",
+              "--currency=EUR");
       assertThat(payment.exitCode()).as("%s", payment).isZero();
       long position = Json.parseLeniently(payment.output()).at("/transfer/position").longValue();
       assertThat(feed.inputReader().readLine()).startsWith("position " + position + ":");

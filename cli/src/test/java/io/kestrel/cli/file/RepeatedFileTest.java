@@ -1,9 +1,7 @@
 package io.kestrel.cli.file;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
@@ -28,6 +26,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -226,7 +225,8 @@ class RepeatedFileTest {
     assertThat(lastResultText.replaceAll("</AddtlInf>\\s*<AddtlInf>", " "))
         .contains("AM05", "which version 0.1.0 paid at position=", "or else give it a new UETR");
     assertBalance("-262.50");
-    assertThat(submitFile(readMessage(), "--skip-history")).isEqualTo("0 ACSC already_settled ACSC");
+    assertThat(submitFile(readMessage(), "--skip-history"))
+        .isEqualTo("0 ACSC already_settled ACSC");
     assertThat(submitFile(readMessage())).isEqualTo("0" + " ACSC already_settled".repeat(2));
   }
 
@@ -256,7 +256,8 @@ class RepeatedFileTest {
   }
 
   /** Calls the search directly, since the command accepts no date after today. */
-  private Map<UUID, TransferReceipt> searchHistoryAtLaterDate(String endToEndId) throws IOException {
+  private Map<UUID, TransferReceipt> searchHistoryAtLaterDate(String endToEndId)
+      throws IOException {
     UUID id = TransferIds.deriveFromTransactionId("TX-1");
     Instruction row =
         new Instruction(

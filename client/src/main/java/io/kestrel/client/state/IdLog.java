@@ -1,9 +1,6 @@
 package io.kestrel.client.state;
 
 import static io.kestrel.client.state.IdRun.RECORD_BYTES;
-import java.util.Collection;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.file.DurableDirectories;
@@ -17,12 +14,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link IdMap} that processes share: a file of 16-byte records, each a key and a value, to
- * which they append without a lock. A full file replaces the one with the suffix {@code .old}, whose records move to an {@link IdArchive} first. A look-up reads only what is new in the files.
+ * which they append without a lock. A full file replaces the one with the suffix {@code .old},
+ * whose records move to an {@link IdArchive} first. A look-up reads only what is new in the files.
  */
 final class IdLog implements IdMap {
   private final Path path;
@@ -41,7 +42,8 @@ final class IdLog implements IdMap {
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
     this.currentReader = new LogReader(path);
     this.oldReader = new LogReader(oldPath);
-    this.archive = new IdArchive(path.resolveSibling(path.getFileName() + ".archive"), mergeExecutor);
+    this.archive =
+        new IdArchive(path.resolveSibling(path.getFileName() + ".archive"), mergeExecutor);
   }
 
   @Override

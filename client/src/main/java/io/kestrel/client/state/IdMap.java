@@ -1,22 +1,32 @@
 package io.kestrel.client.state;
 
+import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.io.IOException;
 
 /**
- * Maps the 64-bit hashes of transfer IDs to the largest value put for each. It drops no entry:
- * each generation of {@link #GENERATION_ENTRY_COUNT} becomes an {@link IdRun}. Implementations are thread-safe.
+ * Maps the 64-bit hashes of transfer IDs to the largest value put for each. It drops no entry: each
+ * generation of {@link #GENERATION_ENTRY_COUNT} becomes an {@link IdRun}. Implementations are
+ * thread-safe.
  */
 interface IdMap {
   int GENERATION_ENTRY_COUNT = 1 << 18;
 
   /** Merges runs on at most one daemon thread, which ends when it is idle. */
   Executor MERGE_EXECUTOR =
-      new ThreadPoolExecutor(0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
-          task -> { Thread thread = new Thread(task, "kestrel-id-merge"); thread.setDaemon(true); return thread; });
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          task -> {
+            Thread thread = new Thread(task, "kestrel-id-merge");
+            thread.setDaemon(true);
+            return thread;
+          });
 
   /** Puts {@code value}, which is positive, for each of {@code keys}. */
   void putAll(long[] keys, long value) throws IOException;

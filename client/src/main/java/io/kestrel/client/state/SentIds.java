@@ -1,8 +1,8 @@
 package io.kestrel.client.state;
 
-import java.nio.file.Path;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -30,7 +30,8 @@ public final class SentIds {
   }
 
   public static SentIds createInMemory() {
-    return new SentIds(new TemporaryIdMap(Path.of(System.getProperty("java.io.tmpdir")), IdMap.MERGE_EXECUTOR));
+    return new SentIds(
+        new TemporaryIdMap(Path.of(System.getProperty("java.io.tmpdir")), IdMap.MERGE_EXECUTOR));
   }
 
   /** Must return before the request leaves the process. */

@@ -46,6 +46,7 @@ final class CommandAuthenticator {
       OperatorState state = governance.requireOperatorState(command.scope());
       requireSequence(command, state.nextSequence());
       requireUnused(command.computeHash(), state);
+      requireExpiry(governance, command);
       requireSignatures(signing, signed, state.operators(), listNewKeys(governance, command));
     }
     return signed;
@@ -59,6 +60,17 @@ final class CommandAuthenticator {
               + " activate'",
           governance.getRulesVersion(),
           command.getFirstRulesVersion());
+    }
+  }
+
+  private static void requireExpiry(Governance governance, Command command) {
+    if (governance.getRulesVersion() >= RulesVersions.V2
+        && command.expiryMillis() == Command.NO_EXPIRY) {
+      throw new CommandRejection(
+          ResultCode.COMMAND_EXPIRED,
+          "the command has no expiry, expected one under rulesVersion=%d; propose it again with the"
+              + " current 'kestrel' or Administrator.createCommand",
+          governance.getRulesVersion());
     }
   }
 

@@ -137,7 +137,9 @@ final class LedgerDriver {
 
   Command createCommand(Scope scope, Operation... operations) {
     long sequence = requireNonNull(ledger.findOperatorState(scope)).nextSequence();
-    return new Command(scope, sequence, List.of(operations));
+    long expiryMillis =
+        ledger.getRulesVersion() == RulesVersions.V1 ? Command.NO_EXPIRY : Command.NO_EXPIRY - 1;
+    return new Command(scope, sequence, 1, expiryMillis, List.of(operations));
   }
 
   EncodedCommand signAsOperators(Scope scope, Operation... operations) {

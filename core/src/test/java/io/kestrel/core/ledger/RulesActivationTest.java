@@ -56,6 +56,26 @@ class RulesActivationTest {
     driver.assertReproducible();
   }
 
+  @Test
+  void activationVoidsOperatorsCommandsWithoutAnExpiry() {
+    EncodedCommand retained =
+        driver.signAsOperators(
+            LedgerDriver.FRANKFURT, new ReplaceMember("f0", LedgerDriver.createMember("a")));
+    assertThat(driver.ledger.findCommandError(retained)).isNull();
+
+    driver.runCommand(Scope.NETWORK, new ActivateRules(2, createReports(2, "f0 f1 f2 l1 l2 l3")));
+
+    assertThat(driver.executeCommand(retained)).isEqualTo(ResultCode.COMMAND_EXPIRED);
+    Command ranged =
+        new Command(
+            Scope.NETWORK, 0, 8, Command.NO_EXPIRY, List.of(LedgerDriver.createAdmission(1, 0)));
+    assertThat(
+            driver.executeCommand(
+                driver.signCommand(ranged, Scope.NETWORK + "/0", Scope.NETWORK + "/1")))
+        .isEqualTo(ResultCode.COMMAND_EXPIRED);
+    assertThat(driver.entries).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -44,8 +44,8 @@ public record Command(
   }
 
   /**
-   * Creates a command of format version 1, the only one under rules version 1. It is valid until
-   * the scope's next command, so operators use {@code Administrator.createCommand}, which sets an
+   * Creates a command of format version 1, the only one under rules version 1. Later rules accept
+   * it only from replicas, so operators use {@code Administrator.createCommand}, which sets an
    * expiry.
    */
   public Command(Scope scope, long sequence, List<Operation> operations) {

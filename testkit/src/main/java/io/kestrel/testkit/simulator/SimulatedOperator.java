@@ -158,8 +158,12 @@ public final class SimulatedOperator {
                   ResultCode rejection = failure == null ? null : findRejection(failure);
                   if (failure == null) {
                     result.complete(entry.getResult());
+                  } else if (rejection == ResultCode.COMMAND_EXPIRED && !isSequenceUsed(command)) {
+                    // Rules that require an expiry became active after the command was signed.
+                    attemptCommand(
+                        sign(command.command().scope(), command.command().operations()), result);
                   } else if (rejection != null
-                      && rejection != ResultCode.SEQUENCE_TOO_HIGH
+                      && !isOutdated(rejection, command.command())
                       && !isSequenceUsed(command)) {
                     result.complete(rejection);
                   } else {
@@ -173,7 +177,28 @@ public final class SimulatedOperator {
 
   private SignedCommand sign(Scope scope, List<? extends Operation> operations) {
     return signer.signCommand(
-        new Command(scope, listCommands(scope).size(), List.copyOf(operations)));
+        CommandSigner.addRequiredExpiry(
+            new Command(scope, listCommands(scope).size(), List.copyOf(operations)),
+            getRulesVersion()));
+  }
+
+  private int getRulesVersion() {
+    int rulesVersion = simulation.getGenesis().getRulesVersion();
+    for (Entry entry : simulation.getOrderChecker().getEntries()) {
+      if (entry instanceof CommandEntry recorded
+          && recorded.result() == ResultCode.OK
+          && recorded.getCommand().operations().getFirst() instanceof ActivateRules activation) {
+        rulesVersion = activation.rulesVersion();
+      }
+    }
+    return rulesVersion;
+  }
+
+  /** Returns whether only a region that lags behind the ledger gives {@code rejection}. */
+  private boolean isOutdated(ResultCode rejection, Command command) {
+    return rejection == ResultCode.SEQUENCE_TOO_HIGH
+        || (rejection == ResultCode.RULES_NOT_ACTIVE
+            && command.getFirstRulesVersion() <= getRulesVersion());
   }
 
   private boolean isSequenceUsed(SignedCommand command) {

@@ -29,6 +29,7 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FeedScan;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.testkit.fixture.CommandSigner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -209,7 +210,9 @@ final class ApiReadTest extends ApiScenario {
   private SignedCommand signCommand(Scope scope, long sequence, Operation operation) {
     return SignedCommand.createSigned(
         new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId()),
-        new Command(scope, sequence, List.of(operation)),
+        CommandSigner.addRequiredExpiry(
+            new Command(scope, sequence, List.of(operation)),
+            simulation.getGenesis().getRulesVersion()),
         simulation.getKeys().getOperatorKeys(scope));
   }
 

@@ -12,6 +12,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.testkit.fixture.CommandSigner;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +87,9 @@ final class CommandPaddingTest extends ApiScenario {
     return SignedCommand.createSigned(
             new SigningContext(
                 FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId()),
-            new Command(Scope.NETWORK, sequence, operations),
+            CommandSigner.addRequiredExpiry(
+                new Command(Scope.NETWORK, sequence, operations),
+                simulation.getGenesis().getRulesVersion()),
             simulation.getKeys().getOperatorKeys(Scope.NETWORK))
         .toEncodedCommand();
   }
