@@ -63,7 +63,7 @@ public final class RowTable {
    * look-up is two dependent cache misses. Here each pass takes one of them for every key, so the
    * processor overlaps them.
    */
-  void findRows(long[] keys, int count, int[] rows) {
+  public void findRows(long[] keys, int count, int[] rows) {
     for (int index = 0; index < count; index++) {
       rows[index] = slots[computeFirstSlot(keys[index])] - 1;
     }

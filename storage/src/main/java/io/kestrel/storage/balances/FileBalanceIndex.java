@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   private static final int STEP_BYTES = 1 << 20;
+  private static final int PREFETCH_ENTRY_COUNT = 128;
 
   // The state is saved after both of these, which keeps its writes near one byte per entry.
   private static final int MIN_ENTRIES_PER_SAVE = 1 << 18;
@@ -37,6 +38,8 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
 
   private final Directory directory;
   private final EntryStore entries;
+  private final long[] prefetchedIds = new long[2 * PREFETCH_ENTRY_COUNT];
+  private final int[] prefetchedRows = new int[prefetchedIds.length];
   private RowTable accounts = new RowTable(COLUMN_COUNT);
 
   /** Null until the first update, so that a replica's start does not wait for the index. */
@@ -131,7 +134,11 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   private synchronized void addEntries(SampleFile file, List<byte[]> page) {
     long position = indexedSize;
     try {
-      for (byte[] entry : page) {
+      for (int index = 0; index < page.size(); index++) {
+        if (index % PREFETCH_ENTRY_COUNT == 0) {
+          prefetchAccounts(page.subList(index, Math.min(page.size(), index + PREFETCH_ENTRY_COUNT)));
+        }
+        byte[] entry = page.get(index);
         if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
           addTransfer(file, position, entry);
         }
@@ -141,6 +148,19 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     } catch (SampleFile.DamagedSampleException _) {
       isDamaged = true;
     }
+  }
+
+  /** Looks up the accounts of {@code group} together, so that their cache misses overlap. */
+  private void prefetchAccounts(List<byte[]> group) {
+    int count = 0;
+    for (byte[] entry : group) {
+      if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
+        int offset = EntryLayout.getTransferOffset(entry);
+        prefetchedIds[count++] = TransferLayout.getPayerAccount(entry, offset);
+        prefetchedIds[count++] = TransferLayout.getPayeeAccount(entry, offset);
+      }
+    }
+    accounts.findRows(prefetchedIds, count, prefetchedRows);
   }
 
   private void addTransfer(SampleFile file, long position, byte[] entry)
