@@ -203,9 +203,20 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   private void advanceCheckpoint() {
     Configuration configuration = state.findConfiguration();
-    if (configuration != null) {
-      certifier.advance(configuration, state.getTreeHead());
+    if (configuration == null) {
+      return;
     }
+    if (!certifier.isCurrentEpoch(configuration.epoch())) {
+      // Clients learn of the new epoch now, so no later receipt may use the ended one.
+      certifier.advance(configuration, state.getTreeHead());
+      return;
+    }
+    state.computeTreeHead(
+        head -> {
+          if (certifier.isCurrentEpoch(configuration.epoch())) {
+            certifier.advance(configuration, head);
+          }
+        });
   }
 
   private void dropRevokedAccess() {

@@ -1,5 +1,6 @@
 package io.kestrel.core.api;
 
+import java.util.function.Consumer;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.ClusterState;
@@ -48,6 +49,10 @@ final class ExecutedState {
 
   TreeHead getTreeHead() {
     return store.copyFrontier().getTreeHead();
+  }
+
+  void computeTreeHead(Consumer<TreeHead> callback) {
+    store.computeTreeHead(callback);
   }
 
   /**

@@ -33,6 +33,7 @@ final class OwnDigests implements ExecutionListener {
   private final Deque<StateDigest> roots = new ArrayDeque<>();
   private final NavigableMap<Long, StateDigest> snapshotsBySequence = new TreeMap<>();
   private long periodIndex = -1;
+  private CutId restoredCut = CutId.GENESIS;
   private @Nullable SnapshotId certifiedSnapshot;
 
   OwnDigests(CutExecutor executor, ReplicaStorage storage, Workers workers) {
@@ -45,19 +46,24 @@ final class OwnDigests implements ExecutionListener {
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     if (cut.timestampMillis() / ROOT_PERIOD_MILLIS != periodIndex) {
       periodIndex = cut.timestampMillis() / ROOT_PERIOD_MILLIS;
-      roots.addLast(
-          new StateDigest(
-              StateDigest.Subject.createForRoot(executor.getExecutedCut()),
-              storage.entries().copyFrontier().getRoot()));
-      if (roots.size() > StateReport.MAX_ROOT_COUNT) {
-        roots.removeFirst();
-      }
+      var subject = StateDigest.Subject.createForRoot(executor.getExecutedCut());
+      storage.entries().computeTreeHead(head -> addRoot(new StateDigest(subject, head.root())));
+    }
+  }
+
+  private void addRoot(StateDigest root) {
+    if (root.getCut().isAfter(restoredCut)) {
+      roots.addLast(root);
+    }
+    if (roots.size() > StateReport.MAX_ROOT_COUNT) {
+      roots.removeFirst();
     }
   }
 
   /** The log may not reach back beyond a restored snapshot. */
   @Override
   public void onRestored() {
+    restoredCut = executor.getExecutedCut();
     roots.clear();
     snapshotsBySequence.clear();
     boolean isGenesis =

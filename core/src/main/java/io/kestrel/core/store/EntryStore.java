@@ -1,5 +1,6 @@
 package io.kestrel.core.store;
 
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleNodeSource;
 import java.util.List;
@@ -25,8 +26,16 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
 
   long getSize();
 
-  /** Returns a copy of the frontier at the current size. Called on the replica thread. */
+  /** Hashes all entries, and returns a copy of their frontier. Called on the replica thread. */
   MerkleFrontier copyFrontier();
+
+  /**
+   * Calls {@code callback} with the tree head at the current size: at once, or later if another
+   * thread hashes the entries. Callbacks run on the replica thread, in the order of these calls.
+   */
+  default void computeTreeHead(Consumer<TreeHead> callback) {
+    callback.accept(copyFrontier().getTreeHead());
+  }
 
   /** Calls {@code onDurable} on the replica thread once all earlier entries are on disk. */
   void flush(Runnable onDurable);

@@ -11,6 +11,9 @@ import java.util.function.Function;
  * @param replicaThread runs durability callbacks, in the order of submission
  */
 public record StorageThreads(Function<String, Executor> writerFactory, Executor replicaThread) {
+  /** The one queue whose tasks compute, and never wait for the disk. */
+  public static final String HASHING_QUEUE_NAME = "hashing";
+
   public WriteQueue createQueue(String name) {
     return new WriteQueue(writerFactory.apply(name));
   }

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Consecutive entries up to a block boundary, with every in-segment Merkle node that they complete.
- * One thread appends; the block is immutable from when it is queued for writing until it is reset.
+ * One thread appends, while another may hash the earlier entries. The block is immutable from when
+ * it is closed and hashed until it is reset.
  */
 final class MemoryBlock implements MerkleFrontier.NodeListener {
   private static final int EXPECTED_ENTRY_BYTES = 192;
@@ -20,9 +21,11 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   private final ByteWriter entries;
 
   private final int[] entryOffsets;
+  private final int[] entryLengths;
   private final ByteWriter nodes;
   private long start;
   private int entryCount;
+  private int hashedCount;
 
   MemoryBlock(SegmentLayout layout, long start) {
     this(layout, start, EXPECTED_ENTRY_BYTES << layout.blockLevel());
@@ -34,6 +37,7 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     int capacity = 1 << layout.blockLevel();
     entries = new ByteWriter(expectedBytes);
     entryOffsets = new int[capacity + 1];
+    entryLengths = new int[capacity];
     nodes = new ByteWriter((2 * capacity + layout.segmentLevel()) * Hash.SIZE);
   }
 
@@ -46,8 +50,9 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     }
     MemoryBlock block = new MemoryBlock(layout, start, sizeBytes);
     for (byte[] entry : entries) {
-      block.append(frontier, entry, 0, entry.length);
+      block.append(entry, 0, entry.length);
     }
+    block.createHashingTask(frontier, block.getEnd()).run();
     return block;
   }
 
@@ -55,16 +60,33 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   MemoryBlock reset(long newStart) {
     start = newStart;
     entryCount = 0;
+    hashedCount = 0;
     entries.reset();
     nodes.reset();
     return this;
   }
 
-  /** Appends an entry to the block and to {@code frontier}, which covers the segment so far. */
-  void append(MerkleFrontier frontier, byte[] buffer, int offset, int length) {
-    frontier.append(buffer, offset, length, this);
+  void append(byte[] buffer, int offset, int length) {
     entries.writeVarLong(length).writeRaw(buffer, offset, length);
+    entryLengths[entryCount] = length;
     entryOffsets[++entryCount] = entries.getSize();
+  }
+
+  /**
+   * Returns the task that appends the unhashed entries below {@code end} to {@code frontier}, which
+   * by then covers the segment up to them. The task may overlap later calls of {@link #append}.
+   */
+  Runnable createHashingTask(MerkleFrontier frontier, long end) {
+    byte[] buffer = entries.getBuffer();
+    int startIndex = hashedCount;
+    int endIndex = (int) Math.min(entryCount, end - start);
+    hashedCount = endIndex;
+    return () -> {
+      for (int index = startIndex; index < endIndex; index++) {
+        int length = entryLengths[index];
+        frontier.append(buffer, entryOffsets[index + 1] - length, length, this);
+      }
+    };
   }
 
   @Override

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The end of the ledger in memory: the entries that are not written yet, and enough written ones
  * that receipts need no disk read and no hashing. Thread-safe; no method does I/O.
+ *
+ * <p>An append only copies. Merkle nodes exist for the entries that {@link #hashEntries} has
+ * reached.
  */
 final class RecentEntries {
   private static final int MAX_SPARE_BLOCK_COUNT = 64;
@@ -26,7 +29,13 @@ final class RecentEntries {
   /** Evicted blocks for reuse. The collector would copy each new one, in a pause. */
   private final Deque<MemoryBlock> spareBlocks = new ArrayDeque<>();
 
-  private MerkleFrontier frontier = new MerkleFrontier();
+  /** Held while hashing, so that appends and reads need not wait. Taken before this object's. */
+  private final Object hashingLock = new Object();
+
+  /** Covers the hashed entries. It is replaced, never changed. */
+  private volatile MerkleFrontier frontier = new MerkleFrontier();
+
+  private long size;
   private @Nullable MemoryBlock openBlock;
   private long writtenSize;
 
@@ -40,12 +49,16 @@ final class RecentEntries {
     this.retainedBytes = retainedBytes;
   }
 
-  /** Continues at {@code newFrontier}. Every block must have been written. */
-  synchronized void reset(MerkleFrontier newFrontier) {
+  /** Continues at {@code newFrontier}. Every block must have been hashed and written. */
+  void reset(MerkleFrontier newFrontier) {
+    synchronized (hashingLock) {
+    synchronized (this) {
     frontier = newFrontier.copy();
     blocksByStart.clear();
-    writtenSize = frontier.getSize();
+    size = newFrontier.getSize();
+    writtenSize = size;
     writtenBytes = 0;
+    }}
   }
 
   /** Appends entries as {@link EntrySink#appendAll} does; returns whether a block was completed. */
@@ -61,16 +74,43 @@ final class RecentEntries {
     if (openBlock == null) {
       openBlock =
           spareBlocks.isEmpty()
-              ? new MemoryBlock(layout, frontier.getSize())
-              : spareBlocks.removeLast().reset(frontier.getSize());
-      blocksByStart.put(frontier.getSize(), openBlock);
+              ? new MemoryBlock(layout, size)
+              : spareBlocks.removeLast().reset(size);
+      blocksByStart.put(size, openBlock);
     }
-    openBlock.append(frontier, buffer, offset, length);
+    openBlock.append(buffer, offset, length);
+    size++;
     boolean isFull = openBlock.isFull();
     if (isFull) {
       closeBlock();
     }
     return isFull;
+  }
+
+  /** Hashes the entries below {@code end} that are not hashed, and returns the resulting frontier. */
+  MerkleFrontier hashEntries(long end) {
+    MerkleFrontier current = frontier;
+    if (end <= current.getSize()) {
+      return current;
+    }
+    synchronized (hashingLock) {
+      if (end > frontier.getSize()) {
+        MerkleFrontier next = frontier.copy();
+        createHashingTasks(next, end).forEach(Runnable::run);
+        frontier = next;
+      }
+      return frontier;
+    }
+  }
+
+  private synchronized List<Runnable> createHashingTasks(MerkleFrontier next, long end) {
+    List<Runnable> tasks = new ArrayList<>();
+    for (MemoryBlock block = findBlock(next.getSize());
+        block != null && block.getStart() < end;
+        block = findBlock(block.getEnd())) {
+      tasks.add(block.createHashingTask(next, end));
+    }
+    return tasks;
   }
 
   /** Ends the open block early, so that it can be written. */
@@ -83,7 +123,7 @@ final class RecentEntries {
 
   /** Returns the closed blocks that are not written, oldest first. */
   synchronized List<MemoryBlock> listUnwrittenBlocks() {
-    long end = openBlock == null ? frontier.getSize() : openBlock.getStart();
+    long end = openBlock == null ? size : openBlock.getStart();
     return new ArrayList<>(blocksByStart.subMap(writtenSize, end).values());
   }
 
@@ -101,6 +141,10 @@ final class RecentEntries {
   }
 
   synchronized long getSize() {
+    return size;
+  }
+
+  long getHashedSize() {
     return frontier.getSize();
   }
 
@@ -110,10 +154,6 @@ final class RecentEntries {
 
   synchronized long getUnwrittenBytes() {
     return unwrittenBytes;
-  }
-
-  synchronized MerkleFrontier copyFrontier() {
-    return frontier.copy();
   }
 
   synchronized byte @Nullable [] findEntry(long position) {
@@ -126,7 +166,8 @@ final class RecentEntries {
     if (node != null || level > layout.segmentLevel()) {
       return node;
     }
-    MemoryBlock block = findBlock(SegmentLayout.getLastPosition(level, index));
+    long lastPosition = SegmentLayout.getLastPosition(level, index);
+    MemoryBlock block = lastPosition < getHashedSize() ? findBlock(lastPosition) : null;
     return block == null ? null : block.getNode(level, index);
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.protocol.merkle.TreeHead;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.core.store.EntryStore;
@@ -34,6 +35,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   private final SegmentLayout layout;
   private final RecentEntries recentEntries;
+  private final EntryHasher hasher;
   private final SegmentFiles files;
   private final PinnedNodes pinnedNodes;
   private final WriteQueue writeQueue;
@@ -52,6 +54,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
       Directory directory, SegmentLayout layout, int recentBytes, StorageThreads threads) {
     this.layout = layout;
     recentEntries = new RecentEntries(layout, recentBytes);
+    hasher = new EntryHasher(recentEntries, layout, threads);
     files = new SegmentFiles(directory, layout);
     pinnedNodes = new PinnedNodes(directory);
     writeQueue = threads.createQueue("entries");
@@ -79,7 +82,9 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   @Override
   public void appendAll(byte[] buffer, int[] offsets, int count) {
-    if (!recentEntries.appendAll(buffer, offsets, count)) {
+    boolean isBlockCompleted = recentEntries.appendAll(buffer, offsets, count);
+    hasher.onAppended(count);
+    if (!isBlockCompleted) {
       return;
     }
     long unwrittenBytes = recentEntries.getUnwrittenBytes();
@@ -98,7 +103,12 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   @Override
   public MerkleFrontier copyFrontier() {
-    return recentEntries.copyFrontier();
+    return hasher.awaitFrontier(getSize()).copy();
+  }
+
+  @Override
+  public void computeTreeHead(Consumer<TreeHead> callback) {
+    hasher.computeTreeHead(callback);
   }
 
   @Override
@@ -129,6 +139,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     if (level < 0 || level >= Long.SIZE || index < 0 || index >= getSize() >>> level) {
       throw new MissingNodeException(level, index);
     }
+    hasher.awaitFrontier((index + 1) << level);
     return resolveNode(level, index, getProofCursor());
   }
 
@@ -259,6 +270,9 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   private void writeBlocks() {
     isWriteQueued.set(false);
     List<MemoryBlock> blocks = recentEntries.listUnwrittenBlocks();
+    if (!blocks.isEmpty()) {
+      hasher.awaitFrontier(blocks.getLast().getEnd());
+    }
     files.writeBlocks(blocks);
     blocks.forEach(recentEntries::markWritten);
   }

@@ -22,7 +22,7 @@ public final class SimulatedStorage {
    * the calling store method.
    *
    * @param diskThread runs one write or sync per task, after any delay and in any order
-   * @param replicaThread runs durability callbacks, in order
+   * @param replicaThread runs durability callbacks and hashing tasks, in order
    */
   public static ReplicaStorage open(
       SimulatedDisk disk,
@@ -35,7 +35,7 @@ public final class SimulatedStorage {
             root,
             new InMemoryIdDatabase(root.openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY)),
             SETTINGS,
-            new StorageThreads(_ -> diskThread, replicaThread),
+            new StorageThreads(name -> name.equals(StorageThreads.HASHING_QUEUE_NAME) ? replicaThread : diskThread, replicaThread),
             scheme,
             random)
         .getStorage();

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.forwarding;
 
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.crypto.Hash;
@@ -48,6 +49,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   @Override
   public MerkleFrontier copyFrontier() {
     return delegate.copyFrontier();
+  }
+
+  @Override
+  public void computeTreeHead(Consumer<TreeHead> callback) {
+    delegate.computeTreeHead(callback);
   }
 
   @Override

@@ -49,6 +49,24 @@ class EntryStoreTest {
     assertThat(scanEntries(harness.disk)).containsExactlyElementsOf(ENTRIES.subList(0, 700));
   }
 
+  @Test
+  void hashesOnlyLargeCutsOnAnotherThreadAndReportsHeadsInOrder() {
+    StorageHarness harness = new StorageHarness(1);
+    EntryStore store = writeEntries(harness, 0);
+    List<TreeHead> heads = new ArrayList<>();
+    List<Integer> cutSizes = List.of(5, 105, 106);
+    for (int size : cutSizes) {
+      ENTRIES.subList((int) store.getSize(), size).forEach(entry -> store.append(entry, 0, entry.length));
+      store.computeTreeHead(heads::add);
+    }
+    assertThat(heads).hasSize(1);
+
+    checkProofs(store, 0);
+    harness.runAllTasks();
+    assertThat(heads)
+        .isEqualTo(cutSizes.stream().map(size -> FRONTIERS.get(size).getTreeHead()).toList());
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void provesNewEntriesBeforeTheBackfillAlsoAfterAPowerLoss(long seed) {
