@@ -33,6 +33,7 @@ class ArchitectureTest {
           "ledger",
           "chain",
           "merge",
+          "verification",
           "pool",
           "compact",
           "proposal",

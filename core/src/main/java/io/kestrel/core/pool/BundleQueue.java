@@ -1,7 +1,6 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.protocol.transfer.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,17 +10,18 @@ import java.util.function.LongSupplier;
 final class BundleQueue {
   private final Scheduler scheduler;
   private final LongSupplier intervalNanos;
-  private final Consumer<List<Request>> sender;
-  private List<Request> requests = new ArrayList<>();
+  private final Consumer<List<PendingRequest>> sender;
+  private List<PendingRequest> requests = new ArrayList<>();
   private long nextSendNanos = Long.MIN_VALUE;
 
-  BundleQueue(Scheduler scheduler, LongSupplier intervalNanos, Consumer<List<Request>> sender) {
+  BundleQueue(
+      Scheduler scheduler, LongSupplier intervalNanos, Consumer<List<PendingRequest>> sender) {
     this.scheduler = scheduler;
     this.intervalNanos = intervalNanos;
     this.sender = sender;
   }
 
-  void addRequest(Request request) {
+  void addRequest(PendingRequest request) {
     if (requests.isEmpty()) {
       long nowNanos = scheduler.getMonotonicNanos();
       scheduler.schedule(nextSendNanos > nowNanos ? nextSendNanos - nowNanos : 0, this::sendBundle);
@@ -33,10 +33,10 @@ final class BundleQueue {
     requests.clear();
   }
 
-  private void sendBundle() {
+  void sendBundle() {
     if (!requests.isEmpty()) {
       nextSendNanos = scheduler.getMonotonicNanos() + intervalNanos.getAsLong();
-      List<Request> bundle = requests;
+      List<PendingRequest> bundle = requests;
       requests = new ArrayList<>();
       sender.accept(bundle);
     }

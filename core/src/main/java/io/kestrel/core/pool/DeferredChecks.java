@@ -1,9 +1,14 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.pool.PendingRequest.Forwarding;
 import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.core.verification.RelayBudgets;
+import io.kestrel.core.verification.RequestChecker;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,7 +26,7 @@ final class DeferredChecks {
   /** How long checks come first again after the leader was slow, or ignored an unchecked bundle. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final RequestChecker checker;
+  private final RequestChecker<PendingRequest> checker;
   private final Scheduler scheduler;
 
   /** Mirrors the leader's budget for this replica's useless checks, with a margin. */
@@ -34,7 +39,7 @@ final class DeferredChecks {
 
   private long suspensionEndNanos = Long.MIN_VALUE;
 
-  DeferredChecks(RequestChecker checker, Scheduler scheduler) {
+  DeferredChecks(RequestChecker<PendingRequest> checker, Scheduler scheduler) {
     this.checker = checker;
     this.scheduler = scheduler;
     this.uselessCheckBudget =
@@ -43,36 +48,38 @@ final class DeferredChecks {
 
   /** Returns false if {@code pending} must be checked before it is forwarded. */
   boolean tryDefer(PendingRequest pending) {
-    pending.deferred =
+    boolean deferred =
         pending.keys.size() <= MAX_TRANSFER_COUNT
             && scheduler.getMonotonicNanos() >= suspensionEndNanos
             && uselessCheckBudget.getDelayNanos() == 0;
-    if (pending.deferred) {
+    if (deferred) {
+      pending.advanceForwarding(Forwarding.SENT_UNCHECKED);
       requests.add(pending);
     }
-    return pending.deferred;
+    return deferred;
   }
 
   /** Starts the check of {@code pending}, if it is still deferred. */
   void startCheck(PendingRequest pending, boolean forLeader) {
-    if (pending.deferred) {
-      pending.deferred = false;
-      if (!pending.checkedAhead || pending.omittedUnchecked) {
-        checker.check(pending, forLeader);
-      }
+    if (pending.getForwarding() == Forwarding.SENT_UNCHECKED) {
+      pending.advanceForwarding(Forwarding.SENT);
     }
+    checker.startCheck(pending, forLeader);
   }
 
-  void startOverdueChecks(long toleranceNanos) {
-    startChecksThrough(scheduler.getMonotonicNanos() - TIMEOUT_NANOS - toleranceNanos);
+  /** Marks the overdue requests as omitted, and returns those whose checks are complete already. */
+  List<PendingRequest> startOverdueChecks(long toleranceNanos) {
+    return startChecksThrough(scheduler.getMonotonicNanos() - TIMEOUT_NANOS - toleranceNanos);
   }
 
-  void startAllChecks() {
-    startChecksThrough(Long.MAX_VALUE);
+  /** Does what {@link #startOverdueChecks} does, for requests of any age. */
+  List<PendingRequest> startAllChecks() {
+    return startChecksThrough(Long.MAX_VALUE);
   }
 
   /** Learns from the check of a request that the leader received unchecked and has not proposed. */
   void recordOmission(PendingRequest checked, boolean isUseless) {
+    checked.advanceForwarding(Forwarding.SENT);
     if (isUseless) {
       uselessCheckBudget.charge(RelayBudgets.computeChargeMicros(checked));
     } else {
@@ -84,14 +91,19 @@ final class DeferredChecks {
     suspensionEndNanos = scheduler.getMonotonicNanos() + SUSPENSION_NANOS;
   }
 
-  private void startChecksThrough(long arrivalNanos) {
+  private List<PendingRequest> startChecksThrough(long arrivalNanos) {
+    List<PendingRequest> complete = new ArrayList<>();
     while (!requests.isEmpty() && requests.getFirst().arrivalNanos <= arrivalNanos) {
       PendingRequest pending = requests.removeFirst();
-      if (pending.deferred && pending.pooled) {
-        pending.omittedUnchecked = true;
-        pending.informedLeader = null;
-        startCheck(pending, /* forLeader= */ false);
+      if (pending.getForwarding() == Forwarding.SENT_UNCHECKED && pending.isPooled()) {
+        pending.advanceForwarding(Forwarding.OMITTED);
+        pending.setInformedLeader(null);
+        checker.startCheck(pending, /* fromLeader= */ false);
+        if (pending.isComplete()) {
+          complete.add(pending);
+        }
       }
     }
+    return complete;
   }
 }

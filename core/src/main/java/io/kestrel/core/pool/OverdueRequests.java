@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -49,10 +50,11 @@ final class OverdueRequests {
       if (nowNanos - pending.arrivalNanos < overdueAgeNanos) {
         break;
       }
-      if (pending.prefetched) {
+      if (pending.isPrefetched()) {
         continue;
       }
-      overdueNanosByOwner.putIfAbsent(pending.owner, nowNanos - pending.arrivalNanos);
+      overdueNanosByOwner.putIfAbsent(
+          Objects.requireNonNull(pending.owner), nowNanos - pending.arrivalNanos);
       // A throttled bank's requests would displace those that the leader censors.
       if (overdue.size() < MAX_ESCALATION_COUNT
           && !throttle.isRecentlyThrottled(pending.getBankId())
@@ -74,11 +76,11 @@ final class OverdueRequests {
       if (nowNanos - pending.arrivalNanos < intervalNanos || repeated.size() == MAX_REPEAT_COUNT) {
         break;
       }
-      if (pending.submittedHere
+      if (pending.isSubmittedHere()
           && nowNanos - pending.forwardNanos >= intervalNanos
           && isAwaitingBatch.test(pending)) {
         pending.forwardNanos = nowNanos;
-        pending.informedLeader = null;
+        pending.setInformedLeader(null);
         repeated.add(pending);
       }
     }

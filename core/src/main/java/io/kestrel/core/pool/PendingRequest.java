@@ -1,24 +1,45 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.verification.RelayBudgets;
+import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
-import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A request in the pool. A worker checks it once; all else happens on the replica thread. */
-public final class PendingRequest {
-  /** The progress of the signature check and the ID look-up. */
-  public enum State {
-    CHECKING,
-    VALID,
-    INVALID
+/**
+ * A request in the pool. It has three independent states: its check's, its {@link Origin} and its
+ * {@link Forwarding}. Used on the replica thread.
+ */
+public final class PendingRequest extends RequestCheck {
+  /**
+   * The strongest reason for which this replica holds the request. It only moves down this list.
+   */
+  enum Origin {
+    /**
+     * It was spread to this voter to be checked ahead of its proposal. The leader may never have
+     * admitted it, so its omission counts against nobody.
+     */
+    PREFETCH,
+    /** A peer forwarded or proposed it. */
+    PEER,
+    /** A client gave it to this replica, which then sees to its inclusion. */
+    CLIENT
   }
 
-  final Request request;
-  final List<TransferKey> keys;
-  final PublicKey bankKey;
+  /** How far this replica has passed the request on. It only moves down this list. */
+  enum Forwarding {
+    NOT_SENT,
+    /** Sent before its check; see {@link DeferredChecks}. */
+    SENT_UNCHECKED,
+    /** Sent unchecked and not proposed in time. Its check will show whose fault that is. */
+    OMITTED,
+    SENT,
+    /** Sent to every voter for being overdue. */
+    BROADCAST
+  }
+
   final long arrivalNanos;
 
   /** The own chain's executed height before the look-up; later batches are checked in memory. */
@@ -28,82 +49,87 @@ public final class PendingRequest {
   final boolean lookupComplete;
 
   final List<SubmissionListener> listeners = new ArrayList<>(0);
-  State state = State.CHECKING;
-  long[] positions = new long[0];
-
-  /** Whether a client gave the request to this replica, which then sees to its inclusion. */
-  boolean submittedHere;
+  private Origin origin;
+  private Forwarding forwarding = Forwarding.NOT_SENT;
 
   /** The leader that is known to hold the request. */
-  @Nullable PublicKey informedLeader;
+  private @Nullable PublicKey informedLeader;
 
-  /** Who pays if the check is wasted; null once a proposal or a client needs it. */
+  /**
+   * Who pays if the check is wasted; null once a proposal or a client needs it. Set by the pool.
+   */
   RelayBudgets.@Nullable Relay relay;
 
-  /** Whether the check has not been queued; see {@link DeferredChecks}. */
-  boolean deferred;
-
-  /** Whether a deferred request is checked nevertheless, because a vote will need the result. */
-  boolean checkedAhead;
-
-  /** Whether the check was deferred, and started because no leader proposed the request. */
-  boolean omittedUnchecked;
-
   /**
-   * A request from a peer is charged to that peer until it proves valid and new. Otherwise a lying
-   * peer could exhaust a bank's quota with forged or replayed requests.
+   * Whose quota it uses; null outside the pool. Set by {@link PendingRequestTable}. A request from
+   * a peer is charged to that peer until it proves valid and new. Otherwise a lying peer could
+   * exhaust a bank's quota with forged or replayed requests.
    */
-  FairQuota.Owner owner;
+  FairQuota.@Nullable Owner owner;
 
-  /** When it arrived, or was last sent to the leader again for being overdue. */
+  /** When it arrived, or {@link OverdueRequests} last sent it to the leader again. */
   long forwardNanos;
-
-  /**
-   * Whether it was spread to this voter only to be checked ahead of its proposal. The leader may
-   * never have admitted it, so its omission counts against nobody.
-   */
-  boolean prefetched;
-
-  /** Whether this replica has sent it to a leader before. */
-  boolean forwarded;
-
-  boolean broadcast;
-  boolean pooled;
 
   PendingRequest(
       Request request,
       PublicKey bankKey,
-      FairQuota.Owner owner,
+      PublicKey sender,
+      Origin origin,
       long arrivalNanos,
       long lookupHeight,
       boolean lookupComplete) {
-    this.request = request;
-    this.bankKey = bankKey;
-    this.owner = owner;
+    super(request, bankKey, sender);
+    this.origin = origin;
+    this.informedLeader = origin == Origin.CLIENT ? null : sender;
     this.arrivalNanos = arrivalNanos;
     this.forwardNanos = arrivalNanos;
     this.lookupHeight = lookupHeight;
     this.lookupComplete = lookupComplete;
-    this.keys = new ArrayList<>(request.getTransferCount());
-    for (int index = 0; index < request.getTransferCount(); index++) {
-      keys.add(request.getTransferKey(index));
-    }
-  }
-
-  int getBankId() {
-    return request.getHeader().bankId();
-  }
-
-  public State getState() {
-    return state;
   }
 
   /** Returns whether the pool still tracks every batch since this request's look-up. */
   public boolean isPooled() {
-    return pooled;
+    return owner != null;
   }
 
   public boolean isLookupComplete() {
     return lookupComplete;
+  }
+
+  @Override
+  protected boolean isResultNeeded() {
+    return isPooled() || !listeners.isEmpty();
+  }
+
+  boolean isPrefetched() {
+    return origin == Origin.PREFETCH;
+  }
+
+  boolean isSubmittedHere() {
+    return origin == Origin.CLIENT;
+  }
+
+  void advanceOrigin(Origin next) {
+    origin = next.compareTo(origin) > 0 ? next : origin;
+  }
+
+  Forwarding getForwarding() {
+    return forwarding;
+  }
+
+  /** Returns false, and changes nothing, if the request has reached {@code next} already. */
+  boolean advanceForwarding(Forwarding next) {
+    boolean advances = next.compareTo(forwarding) > 0;
+    forwarding = advances ? next : forwarding;
+    return advances;
+  }
+
+  boolean isHeldBy(PublicKey leader) {
+    return leader.equals(informedLeader);
+  }
+
+  /** Records which leader holds the request; null if none is known to. */
+  void setInformedLeader(@Nullable PublicKey leader) {
+    informedLeader = leader;
   }
 }

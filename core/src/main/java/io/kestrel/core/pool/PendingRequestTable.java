@@ -30,24 +30,22 @@ final class PendingRequestTable {
     return requests.values();
   }
 
-  void add(PendingRequest pending) {
+  void add(PendingRequest pending, FairQuota.Owner owner) {
     requests.put(pending.request, pending);
-    addToTotals(pending, pending.keys.size());
+    setOwner(pending, owner);
   }
 
   void changeOwner(PendingRequest pending, FairQuota.Owner owner) {
-    if (pending.pooled && !owner.equals(pending.owner)) {
-      addToTotals(pending, -pending.keys.size());
-      pending.owner = owner;
-      addToTotals(pending, pending.keys.size());
+    if (pending.isPooled() && !owner.equals(pending.owner)) {
+      setOwner(pending, owner);
     }
   }
 
   /** Returns the removed entry, or null if there was none. */
   @Nullable PendingRequest remove(Request request) {
-    PendingRequest pending = requests.remove(request);
+    PendingRequest pending = requests.isEmpty() ? null : requests.remove(request);
     if (pending != null) {
-      addToTotals(pending, -pending.keys.size());
+      setOwner(pending, null);
     }
     return pending;
   }
@@ -57,14 +55,20 @@ final class PendingRequestTable {
       PendingRequest pending = iterator.next();
       if (isObsolete.test(pending)) {
         iterator.remove();
-        addToTotals(pending, -pending.keys.size());
+        setOwner(pending, null);
       }
     }
   }
 
-  private void addToTotals(PendingRequest pending, int count) {
-    pending.pooled = count > 0;
-    transferQuota.addUsage(pending.owner, count);
-    requestQuota.addUsage(pending.owner, Integer.signum(count));
+  private void setOwner(PendingRequest pending, FairQuota.@Nullable Owner owner) {
+    if (pending.owner != null) {
+      transferQuota.addUsage(pending.owner, -pending.keys.size());
+      requestQuota.addUsage(pending.owner, -1);
+    }
+    pending.owner = owner;
+    if (owner != null) {
+      transferQuota.addUsage(owner, pending.keys.size());
+      requestQuota.addUsage(owner, 1);
+    }
   }
 }

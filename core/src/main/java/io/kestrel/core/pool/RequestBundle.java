@@ -1,9 +1,12 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.transfer.Request;
 import java.util.List;
 
@@ -12,8 +15,10 @@ import java.util.List;
  *
  * @param checked whether the sender has found the requests valid and new
  * @param spread whether every voter receives the bundle, ahead of a proposal that names its digests
+ * @param verifiers the voters that verify the signatures for all; empty if each receiver does
  */
-public record RequestBundle(List<Request> requests, boolean checked, boolean spread)
+public record RequestBundle(
+    List<Request> requests, boolean checked, boolean spread, List<PublicKey> verifiers)
     implements Encodable {
   public static final int VERSION = 2;
 
@@ -21,16 +26,22 @@ public record RequestBundle(List<Request> requests, boolean checked, boolean spr
     this(requests, checked, /* spread= */ false);
   }
 
+  public RequestBundle(List<Request> requests, boolean checked, boolean spread) {
+    this(requests, checked, spread, List.of());
+  }
+
   public static RequestBundle decode(ByteReader reader) {
     reader.expectVersion("request bundle", VERSION);
     return new RequestBundle(
         reader.readList(Payload.MAX_REQUEST_COUNT, Request::decode),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readList(Configuration.MAX_VOTER_COUNT, PublicKey::decode));
   }
 
   @Override
   public void encode(ByteWriter writer) {
     writer.writeByte(VERSION).writeList(requests).writeBoolean(checked).writeBoolean(spread);
+    writer.writeList(verifiers);
   }
 }

@@ -5,17 +5,22 @@ import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
+import io.kestrel.core.pool.PendingRequest.Forwarding;
+import io.kestrel.core.pool.PendingRequest.Origin;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.RelayBudgets;
+import io.kestrel.core.verification.RequestCheck;
+import io.kestrel.core.verification.RequestChecker;
+import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
@@ -53,7 +58,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private final RequestRouter router;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
-  private final RequestChecker checker;
+  private final RequestChecker<PendingRequest> checker;
+  private final SharedVerification<PendingRequest> sharedVerification;
   private final DeferredChecks deferredChecks;
   private final RecentTransferIds recentIds;
   private final RelayBudgets relayBudgets;
@@ -66,7 +72,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   public RequestPool(
       PublicKey identityKey,
-      SigningContext signing,
+      SharedVerification<PendingRequest> sharedVerification,
       ChainStore chains,
       CutExecutor executor,
       AdmissionPolicy admission,
@@ -85,8 +91,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.router = router;
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
-    this.checker =
-        new RequestChecker(signing, index, scheduler, environment.workers(), this::onChecked);
+    this.sharedVerification = sharedVerification;
+    this.checker = sharedVerification.getChecker();
     this.recentIds = new RecentTransferIds(index, environment.random().nextLong());
     this.deferredChecks = new DeferredChecks(checker, scheduler);
     this.relayBudgets = new RelayBudgets(scheduler);
@@ -96,6 +102,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
+    checker.addListener(this::onChecked);
   }
 
   /** Returns the length of each of the pool's queues, by name. */
@@ -125,23 +132,20 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     }
     PendingRequest pending = table.find(request);
     if (pending == null) {
-      pending = Objects.requireNonNull(addRequest(request, identityKey));
-      if (router.isFollowing() && deferredChecks.tryDefer(pending)) {
+      pending = Objects.requireNonNull(addRequest(request, identityKey, Origin.CLIENT));
+      boolean sharing = router.isSharingVerification() && router.findLeader() != null;
+      boolean deferred = (sharing || router.isFollowing()) && deferredChecks.tryDefer(pending);
+      if (deferred) {
         router.forwardUnchecked(pending);
-        if (router.isCheckingAhead()) {
-          // It stays deferred, so that the leader's omission of it is still noticed.
-          pending.checkedAhead = true;
-          checker.check(pending, /* fromLeader= */ false);
-        }
-      } else {
-        checker.check(pending, /* fromLeader= */ false);
+      }
+      if (!deferred || (!sharing && router.isCheckingAhead())) {
+        checker.startCheck(pending, /* fromLeader= */ false);
       }
     }
     pending.relay = null;
-    pending.prefetched = false;
-    pending.submittedHere = true;
+    pending.advanceOrigin(Origin.CLIENT);
     pending.listeners.add(listener);
-    if (pending.state != PendingRequest.State.CHECKING) {
+    if (pending.isComplete()) {
       onChecked(List.of(pending));
     }
   }
@@ -150,7 +154,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onMessage(PublicKey sender, byte[] message) {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
     boolean prefetching = bundle.spread() && router.isFollowing();
-    if (prefetching && !router.isCheckingAhead()) {
+    boolean shared = !bundle.verifiers().isEmpty() && chains.findOwnChain() != null;
+    if (prefetching && !shared && !router.isCheckingAhead()) {
       return;
     }
     RelayBudgets.Relay relay = new RelayBudgets.Relay(sender, bundle.checked());
@@ -159,20 +164,27 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       return;
     }
     FairQuota.PeerOwner peer = new FairQuota.PeerOwner(sender);
-    boolean fromLeader = sender.equals(router.findLeader());
+    PublicKey leader = router.findLeader();
+    boolean fromLeader = sender.equals(leader);
+    List<@Nullable PendingRequest> entries = new ArrayList<>(bundle.requests().size());
     for (Request request : bundle.requests()) {
-      if (!capacity.admitsFromPeer(peer, request) || checker.isBacklogged(peer, request)) {
+      PendingRequest pending = null;
+      if (capacity.admitsFromPeer(peer, request) && !checker.isBacklogged(sender, request)) {
+        pending =
+            findOrAddFromPeer(request, sender, prefetching ? Origin.PREFETCH : Origin.PEER, relay);
+      } else {
         diagnostics.countEvent("peer_request_dropped");
-        continue;
       }
-      boolean isNew = table.find(request) == null;
-      PendingRequest pending = findOrCheck(request, sender, fromLeader, relay);
-      if (pending != null) {
-        pending.prefetched = prefetching && (isNew || pending.prefetched);
-        if (fromLeader || (bundle.spread() && !prefetching)) {
-          pending.informedLeader = router.findLeader();
-        }
+      entries.add(pending);
+      if (pending != null && (fromLeader || (bundle.spread() && !prefetching))) {
+        pending.setInformedLeader(leader);
       }
+      if (pending != null && !shared) {
+        deferredChecks.startCheck(pending, fromLeader);
+      }
+    }
+    if (shared) {
+      sharedVerification.addBundle(sender, message, bundle.verifiers(), entries);
     }
   }
 
@@ -181,32 +193,29 @@ public final class RequestPool implements ChainListener, ExecutionListener {
    * need be. Returns null while this replica does not know the bank's key as one of this cluster.
    */
   public @Nullable PendingRequest findOrAdd(Request request, PublicKey leader) {
-    PendingRequest pending = findOrCheck(request, leader, /* fromLeader= */ true, null);
+    PendingRequest pending = findOrAddFromPeer(request, leader, Origin.PEER, null);
     if (pending != null) {
       pending.relay = null;
-      pending.prefetched = false;
+      deferredChecks.startCheck(pending, /* forLeader= */ true);
     }
     return pending;
   }
 
-  /** Returns the entry of a peer's request, whose check is queued or done. */
-  private @Nullable PendingRequest findOrCheck(
-      Request request, PublicKey peer, boolean fromLeader, RelayBudgets.@Nullable Relay relay) {
+  private @Nullable PendingRequest findOrAddFromPeer(
+      Request request, PublicKey peer, Origin origin, RelayBudgets.@Nullable Relay relay) {
     PendingRequest pending = table.find(request);
     if (pending != null) {
-      deferredChecks.startCheck(pending, fromLeader);
+      pending.advanceOrigin(origin);
       return pending;
     }
-    pending = addRequest(request, peer);
+    pending = addRequest(request, peer, origin);
     if (pending != null) {
-      pending.informedLeader = peer;
       pending.relay = relay;
-      checker.check(pending, fromLeader);
     }
     return pending;
   }
 
-  private @Nullable PendingRequest addRequest(Request request, PublicKey source) {
+  private @Nullable PendingRequest addRequest(Request request, PublicKey sender, Origin origin) {
     PublicKey bankKey = admission.findSigningKey(request.getHeader());
     if (bankKey == null) {
       return null;
@@ -215,13 +224,16 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         new PendingRequest(
             request,
             bankKey,
-            source.equals(identityKey)
-                ? FairQuota.BankOwner.create(request)
-                : new FairQuota.PeerOwner(source),
+            sender,
+            origin,
             scheduler.getMonotonicNanos(),
             executor.getExecutedHeight(chains.getOwnClusterId()),
             coverage.isComplete(request.getHeader().bankId()));
-    table.add(pending);
+    table.add(
+        pending,
+        origin == Origin.CLIENT
+            ? FairQuota.BankOwner.create(request)
+            : new FairQuota.PeerOwner(sender));
     return pending;
   }
 
@@ -265,6 +277,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
           || selected.size() == Payload.MAX_REQUEST_COUNT
           || (selected.size() >= LARGE_BATCH_REQUEST_COUNT
               && pending.arrivalNanos > lastArrivalNanos)) {
+        router.finishRelay(/* allProposed= */ false);
         return selected;
       }
       int bankId = pending.getBankId();
@@ -282,7 +295,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         }
       }
     }
-    router.cancelRelay();
+    router.finishRelay(/* allProposed= */ true);
     return selected;
   }
 
@@ -297,7 +310,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       if (pending.arrivalNanos >= oldestNanos) {
         break;
       }
-      if (!pending.prefetched) {
+      if (!pending.isPrefetched()) {
         long dueNanos =
             Math.max(
                 pending.arrivalNanos, throttle.getReleaseNanos(pending.getBankId(), following));
@@ -311,16 +324,16 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   /** Hands the requests that clients gave to this replica to a new leader. */
   public void onLeaderChanged() {
-    deferredChecks.startAllChecks();
+    onChecked(deferredChecks.startAllChecks());
     List<PendingRequest> submitted = new ArrayList<>(table.getAll());
-    submitted.removeIf(pending -> !pending.submittedHere || !isProposable(pending));
+    submitted.removeIf(pending -> !pending.isSubmittedHere() || !isProposable(pending));
     router.forwardToLeader(submitted);
   }
 
   /** Drops obsolete requests, and spreads overdue ones. Called periodically. */
   public void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
-    deferredChecks.startOverdueChecks(router.getWaitToleranceNanos());
+    onChecked(deferredChecks.startOverdueChecks(router.getWaitToleranceNanos()));
     if (nowNanos >= nextPurgeNanos) {
       nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
       table.removeIf(pending -> isObsolete(pending, nowNanos));
@@ -334,12 +347,13 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       if (payload.nextConfiguration() != null) {
         // A removed voter's clients resend ordered requests, which only a check here answers.
         deferredChecks.suspendDeferral();
+        table.getAll().forEach(checker::revokeAttestations);
       }
       recentIds.addCertified(chain.getHeight(), payload);
       throttle.addCertified(chain.getHeight(), payload);
       for (MarkedRequest marked : payload.requests()) {
         PendingRequest certified = table.remove(marked.request());
-        if (certified != null && certified.submittedHere) {
+        if (certified != null && certified.isSubmittedHere()) {
           Stage.CERTIFICATION.recordDuration(
               diagnostics, chain.getLastLink().getArrivalNanos() - certified.arrivalNanos);
         }
@@ -407,12 +421,15 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private void onChecked(List<PendingRequest> requests) {
+    if (requests.isEmpty()) {
+      return;
+    }
     List<PendingRequest> offered = new ArrayList<>();
     boolean leading = identityKey.equals(router.findLeader());
     for (PendingRequest pending : requests) {
-      if (pending.pooled && isAwaitingBatch(pending) && !isExpired(pending)) {
+      if (pending.isPooled() && isAwaitingBatch(pending) && !isExpired(pending)) {
         table.changeOwner(pending, FairQuota.BankOwner.create(pending.request));
-        if (leading || pending.submittedHere) {
+        if (leading || pending.isSubmittedHere()) {
           offered.add(pending);
         }
       }
@@ -424,12 +441,13 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private void chargeUselessCheck(PendingRequest pending) {
-    if (!pending.pooled || (pending.relay == null && !pending.omittedUnchecked)) {
+    boolean omitted = pending.getForwarding() == Forwarding.OMITTED;
+    if (!pending.isPooled() || (pending.relay == null && !omitted)) {
       return;
     }
-    boolean isUseless = pending.state == PendingRequest.State.INVALID || !hasNewTransfer(pending);
-    if (pending.omittedUnchecked) {
-      pending.omittedUnchecked = false;
+    boolean isUseless =
+        pending.getState() == RequestCheck.State.INVALID || !hasNewTransfer(pending);
+    if (omitted) {
       deferredChecks.recordOmission(pending, isUseless);
     } else if (isUseless && pending.relay != null) {
       relayBudgets.chargeUselessCheck(pending.relay, pending);
@@ -439,7 +457,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   private void answerListeners(PendingRequest pending) {
     RequestHeader header = pending.request.getHeader();
-    boolean valid = pending.state == PendingRequest.State.VALID;
+    boolean valid = pending.getState() == RequestCheck.State.VALID;
     if (!valid) {
       diagnostics.recordRejection("invalid_request_signature", "%s", header);
     }
@@ -460,7 +478,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   /** Adds to the look-up's result the IDs that have executed since. */
   private long[] findCurrentPositions(PendingRequest pending) {
-    long[] positions = pending.positions.clone();
+    long[] positions = pending.getPositions().clone();
     recentIds.prefetchKeys(pending.keys);
     for (int index = 0; index < positions.length; index++) {
       if (positions[index] == TransferIdIndex.ABSENT) {
@@ -471,9 +489,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean isObsolete(PendingRequest pending, long nowNanos) {
-    long maxAgeNanos =
-        isProposable(pending) && !pending.prefetched ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
-    return pending.state != PendingRequest.State.CHECKING
+    // Without its attestations, each checker would have to verify a delayed request itself.
+    boolean retained = !pending.isPrefetched() || router.isSharingVerification();
+    long maxAgeNanos = isProposable(pending) && retained ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
+    return pending.isComplete()
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)
             || isSignerBarred(pending)
@@ -481,7 +500,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private static boolean isProposable(PendingRequest pending) {
-    return pending.state == PendingRequest.State.VALID && pending.lookupComplete;
+    return pending.getState() == RequestCheck.State.VALID && pending.lookupComplete;
   }
 
   private boolean isAwaitingBatch(PendingRequest pending) {
@@ -498,7 +517,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean isRecorded(PendingRequest pending, int index) {
-    return pending.positions[index] != TransferIdIndex.ABSENT
+    return pending.getPositions()[index] != TransferIdIndex.ABSENT
         || recentIds.contains(pending.keys.get(index));
   }
 

@@ -1,13 +1,16 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.pool.PendingRequest.Forwarding;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.verification.CheckCost;
+import io.kestrel.core.verification.CheckerSelection;
+import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.protocol.transfer.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Moves requests around the cluster. The replica that receives them spreads a large bundle to every
  * voter, so that the leader sends no payload. It forwards a small one to the leader, which relays
  * it to its checkers. Either way they have checked a request before it is proposed. A request that
- * the leader leaves out is broadcast, and then every voter can see the omission.
+ * the leader leaves out is broadcast, and then every voter can see the omission. At a high rate, a
+ * spread bundle names the voters that verify it; see {@link SharedVerification}.
  */
 public final class RequestRouter {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
@@ -36,17 +40,20 @@ public final class RequestRouter {
   private final int clusterId;
   private final LeaderLocator leaderLocator;
   private final CheckerSelection checkers;
+  private final SharedVerification<PendingRequest> sharedVerification;
   private final Network network;
   private final Scheduler scheduler;
   private final LongSupplier relayIntervalNanos;
   private final BundleQueue relayQueue;
   private final BundleQueue uncheckedQueue;
+  private final BundleQueue checkedQueue;
 
   /** {@code pacedIntervalNanos} gives the current time between batches. */
   public RequestRouter(
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       CheckerSelection checkers,
+      SharedVerification<PendingRequest> sharedVerification,
       LongSupplier pacedIntervalNanos,
       ReplicaSettings settings,
       Network network,
@@ -55,16 +62,25 @@ public final class RequestRouter {
     this.clusterId = settings.clusterId();
     this.leaderLocator = leaderLocator;
     this.checkers = checkers;
+    this.sharedVerification = sharedVerification;
     this.network = network;
     this.scheduler = scheduler;
     long intervalNanos = settings.batchIntervalNanos();
     relayIntervalNanos = () -> pacedIntervalNanos.getAsLong() / 3;
     relayQueue = new BundleQueue(scheduler, relayIntervalNanos, this::sendRelay);
+    // Each shared bundle causes f + 1 messages to every voter, so those bundles are larger.
+    LongSupplier bundleIntervalNanos =
+        () -> directory.scaleInterval(intervalNanos) / (checkers.isSharing() ? 1 : 3);
     uncheckedQueue =
         new BundleQueue(
             scheduler,
-            () -> directory.scaleInterval(intervalNanos) / 3,
+            bundleIntervalNanos,
             requests -> sendFirstTime(requests, /* checked= */ false));
+    checkedQueue =
+        new BundleQueue(
+            scheduler,
+            bundleIntervalNanos,
+            requests -> sendFirstTime(requests, /* checked= */ true));
   }
 
   @Nullable PublicKey findLeader() {
@@ -77,21 +93,24 @@ public final class RequestRouter {
     if (leader == null) {
       return;
     }
-    List<Request> forwarded = new ArrayList<>();
-    boolean repeated = false;
+    List<PendingRequest> forwarded = new ArrayList<>();
+    List<PendingRequest> repeated = new ArrayList<>();
     for (PendingRequest pending : requests) {
-      if (!leader.equals(pending.informedLeader)) {
-        repeated |= pending.forwarded;
-        pending.forwarded = true;
-        pending.informedLeader = leader;
-        forwarded.add(pending.request);
+      if (!pending.isHeldBy(leader)) {
+        (pending.getForwarding() == Forwarding.NOT_SENT ? forwarded : repeated).add(pending);
+        pending.advanceForwarding(Forwarding.SENT);
+        pending.setInformedLeader(leader);
       }
     }
     if (leader.equals(directory.getIdentityKey())) {
+      repeated.forEach(relayQueue::addRequest);
       forwarded.forEach(relayQueue::addRequest);
-    } else if (repeated) {
-      sendBundles(new RequestBundle(forwarded, /* checked= */ true), List.of(leader));
-    } else {
+      return;
+    }
+    sendBundles(repeated, /* checked= */ true, /* spread= */ false, List.of(leader));
+    if (checkers.isSharing()) {
+      forwarded.forEach(checkedQueue::addRequest);
+    } else if (!forwarded.isEmpty()) {
       sendFirstTime(forwarded, /* checked= */ true);
     }
   }
@@ -117,43 +136,61 @@ public final class RequestRouter {
     return checkers.isCheckingAhead(scheduler.getMonotonicNanos());
   }
 
+  boolean isSharingVerification() {
+    return checkers.isSharing();
+  }
+
   void forwardUnchecked(PendingRequest pending) {
-    pending.informedLeader = leaderLocator.findLeader();
-    pending.forwarded = true;
-    uncheckedQueue.addRequest(pending.request);
+    pending.setInformedLeader(leaderLocator.findLeader());
+    uncheckedQueue.addRequest(pending);
   }
 
   /** Sends overdue requests to the leader, and to every voter if a client gave them to this one. */
   void resendOverdueRequests(List<PendingRequest> overdue) {
     forwardToLeader(overdue);
-    List<Request> requests = new ArrayList<>();
+    List<PendingRequest> requests = new ArrayList<>();
     for (PendingRequest pending : overdue) {
-      if (pending.submittedHere && !pending.broadcast) {
-        pending.broadcast = true;
-        requests.add(pending.request);
+      if (pending.isSubmittedHere() && pending.advanceForwarding(Forwarding.BROADCAST)) {
+        requests.add(pending);
       }
     }
-    sendBundles(new RequestBundle(requests, /* checked= */ true), directory.getVoters(clusterId));
+    sendBundles(requests, /* checked= */ true, /* spread= */ false, directory.getVoters(clusterId));
   }
 
-  /** Drops the queued relay: a proposal is about to carry those requests. */
-  void cancelRelay() {
-    relayQueue.clear();
+  /**
+   * Called before a proposal. A relay that divides the verification must precede it; any other is
+   * useless if the proposal carries all its requests.
+   */
+  void finishRelay(boolean allProposed) {
+    if (checkers.isSharing()) {
+      relayQueue.sendBundle();
+    } else if (allProposed) {
+      relayQueue.clear();
+    }
   }
 
-  private void sendRelay(List<Request> requests) {
-    sendBundles(
-        new RequestBundle(requests, /* checked= */ true),
-        checkers.selectRelayReceivers(scheduler.getMonotonicNanos()));
+  private void sendRelay(List<PendingRequest> requests) {
+    if (isShared(requests, /* checked= */ true)) {
+      sendFirstTime(requests, /* checked= */ true);
+    } else {
+      sendBundles(
+          requests,
+          /* checked= */ true,
+          /* spread= */ false,
+          checkers.selectRelayReceivers(scheduler.getMonotonicNanos()));
+    }
   }
 
-  private void sendFirstTime(List<Request> requests, boolean checked) {
+  private void sendFirstTime(List<PendingRequest> requests, boolean checked) {
     PublicKey leader = leaderLocator.findLeader();
     if (leader == null) {
       return;
     }
     int minSpreadBytes = checkers.hasIdleCores() ? MIN_SPREAD_BYTES : MIN_CONTENDED_SPREAD_BYTES;
-    boolean spread = requests.stream().mapToInt(Request::getSizeBytes).sum() >= minSpreadBytes;
+    boolean spread =
+        isShared(requests, checked)
+            || requests.stream().mapToInt(pending -> pending.request.getSizeBytes()).sum()
+                >= minSpreadBytes;
     List<PublicKey> receivers = new ArrayList<>();
     if (spread) {
       receivers.addAll(directory.getVoters(clusterId));
@@ -161,25 +198,51 @@ public final class RequestRouter {
     }
     // The leader comes last, so that its proposal does not overtake the bundle.
     receivers.add(leader);
-    sendBundles(new RequestBundle(requests, checked, spread), receivers);
+    sendBundles(requests, checked, spread, receivers);
   }
 
-  private void sendBundles(RequestBundle whole, List<PublicKey> receivers) {
-    List<Request> requests = whole.requests();
+  /** A leader defers its own clients' checks only to share them, and nothing else starts them. */
+  private boolean isShared(List<PendingRequest> requests, boolean checked) {
+    return (!checked && !isFollowing())
+        || (checkers.isSharing()
+            && checkers.isWorthAttesting(
+                requests.stream()
+                    .mapToLong(pending -> CheckCost.estimateMicros(pending.request))
+                    .sum()));
+  }
+
+  private void sendBundles(
+      List<PendingRequest> requests, boolean checked, boolean spread, List<PublicKey> receivers) {
     int start = 0;
     while (start < requests.size()) {
       int end = start;
       int sizeBytes = 0;
       while (end < requests.size() && sizeBytes < MAX_BUNDLE_BYTES) {
-        sizeBytes += requests.get(end++).getSizeBytes();
+        sizeBytes += requests.get(end++).request.getSizeBytes();
       }
+      List<PendingRequest> part = requests.subList(start, end);
+      List<PublicKey> verifiers =
+          spread && isShared(part, checked)
+              ? sharedVerification.selectVerifiers(checked)
+              : List.of();
       RequestBundle bundle =
-          new RequestBundle(requests.subList(start, end), whole.checked(), whole.spread());
-      byte[] message = new ByteWriter(sizeBytes + 8).write(bundle).toByteArray();
+          new RequestBundle(
+              part.stream().map(pending -> pending.request).toList(), checked, spread, verifiers);
+      byte[] message =
+          new ByteWriter(sizeBytes + (verifiers.size() + 1) * PublicKey.SIZE)
+              .write(bundle)
+              .toByteArray();
       for (PublicKey receiver : receivers) {
         if (!receiver.equals(directory.getIdentityKey())) {
           network.send(receiver, Topic.REQUESTS, message);
         }
+      }
+      if (!verifiers.isEmpty()) {
+        sharedVerification.addBundle(
+            directory.getIdentityKey(),
+            message,
+            verifiers,
+            new ArrayList<@Nullable PendingRequest>(part));
       }
       start = end;
     }

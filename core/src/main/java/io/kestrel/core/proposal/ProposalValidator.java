@@ -9,6 +9,7 @@ import io.kestrel.core.pool.ComplaintTally;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;

@@ -3,6 +3,8 @@ package io.kestrel.core.proposal;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.verification.RequestAttestations;
+import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -16,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's own check of one proposal's requests, which waits for the pool's workers. */
-final class RequestValidation {
+final class RequestValidation implements RequestAttestations.OwnCheck {
   private final RequestPool pool;
   private final IndexCoverage coverage;
   private final List<MarkedRequest> marked;
@@ -36,25 +38,19 @@ final class RequestValidation {
     this.pending = new @Nullable PendingRequest[marked.size()];
   }
 
-  /**
-   * Returns true if the requests are valid, and false while this replica cannot tell.
-   *
-   * @throws VerificationException if a signature or a duplicate mark is wrong
-   */
-  boolean resume() {
+  @Override
+  public boolean resume() {
     return areSignaturesValid() && areDuplicateMarksValid();
   }
 
-  /** Returns whether no duplicate check was skipped, so that others may rely on the result. */
-  boolean isComplete() {
+  @Override
+  public boolean isComplete() {
     return complete;
   }
 
   /** Has the pool check every request that it does not hold. */
   private boolean areSignaturesValid() {
-    if (lastUnchecked != null
-        && lastUnchecked.isPooled()
-        && lastUnchecked.getState() == PendingRequest.State.CHECKING) {
+    if (lastUnchecked != null && lastUnchecked.isPooled() && !lastUnchecked.isComplete()) {
       return false;
     }
     boolean checked = true;
@@ -65,10 +61,10 @@ final class RequestValidation {
         entry = findEntry(request);
         pending[index] = entry;
       }
-      if (entry == null || entry.getState() == PendingRequest.State.CHECKING) {
+      if (entry == null || !entry.isComplete()) {
         checked = false;
         lastUnchecked = entry;
-      } else if (entry.getState() == PendingRequest.State.INVALID) {
+      } else if (entry.getState() == RequestCheck.State.INVALID) {
         throw new VerificationException(request.getHeader() + " has an invalid signature");
       }
     }

@@ -9,10 +9,10 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.pool.AdmissionPolicy;
-import io.kestrel.core.pool.CheckerSelection;
 import io.kestrel.core.pool.CommandSlots;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
+import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.ReadinessPool;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.RequestRouter;
@@ -28,11 +28,14 @@ import io.kestrel.core.proposal.LeaderMonitor;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.proposal.PaddingRules;
 import io.kestrel.core.proposal.ProposalValidator;
-import io.kestrel.core.proposal.RequestAttestations;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.CheckerSelection;
+import io.kestrel.core.verification.RequestAttestations;
+import io.kestrel.core.verification.RequestChecker;
+import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import java.util.function.BooleanSupplier;
@@ -44,6 +47,7 @@ final class Ordering {
   final RequestPool requests;
   final ControlRecordPool controlRecords;
   final RequestAttestations attestations;
+  final SharedVerification<PendingRequest> sharedVerification;
   final LocalAgreement agreement;
   final CoordinatorMonitor coordinatorMonitor;
   final EpochKeys epochKeys;
@@ -84,6 +88,12 @@ final class Ordering {
     pacer = new BatchPacer(settings, directory, environment.workers());
     checkers = new CheckerSelection(chains, directory, settings, environment.workers());
     attestations = new RequestAttestations(checkers, directory, environment);
+    sharedVerification =
+        new SharedVerification<>(
+            new RequestChecker<>(signing, storage.idIndex(), environment),
+            chains,
+            directory,
+            environment);
     requests = createRequestPool(storage.idIndex(), coverage);
     controlRecords =
         new ControlRecordPool(
@@ -145,13 +155,14 @@ final class Ordering {
             state.directory,
             this::findLeader,
             checkers,
+            sharedVerification,
             pacer::getIntervalNanos,
             settings,
             environment.network(),
             environment.scheduler());
     return new RequestPool(
         state.directory.getIdentityKey(),
-        signing,
+        sharedVerification,
         state.chains,
         state.executor,
         new AdmissionPolicy(settings.clusterId(), state.ledger, environment.scheduler()),

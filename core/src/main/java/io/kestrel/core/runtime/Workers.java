@@ -36,6 +36,14 @@ public interface Workers {
   }
 
   /**
+   * Returns how many times longer than on a server's core the check of a request counts. The
+   * simulator raises it, so that a low rate takes the paths of a high one.
+   */
+  default int getCheckCostFactor() {
+    return 1;
+  }
+
+  /**
    * Returns the results of independent {@code subtasks} in their order, or throws the exception of
    * one. Only a task calls it, since it blocks. An implementation with threads runs them in
    * parallel.

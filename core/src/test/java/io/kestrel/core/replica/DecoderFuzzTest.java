@@ -10,9 +10,10 @@ import io.kestrel.core.compact.CompactProposal;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.pool.ControlMessage;
 import io.kestrel.core.pool.RequestBundle;
-import io.kestrel.core.proposal.Attestation;
 import io.kestrel.core.sync.Snapshot;
 import io.kestrel.core.sync.SyncFrame;
+import io.kestrel.core.verification.Attestation;
+import io.kestrel.core.verification.BundleAttestation;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.evidence.Accusation;
@@ -33,6 +34,7 @@ class DecoderFuzzTest {
           bytes -> ByteReader.decode(bytes, ControlMessage::decode),
           bytes -> ByteReader.decode(bytes, CheckpointMessage::decode),
           bytes -> ByteReader.decode(bytes, Attestation::decode),
+          bytes -> ByteReader.decode(bytes, BundleAttestation::decode),
           DecoderFuzzTest::decodeExchangeMessage,
           SyncFrame::fromBytes,
           Snapshot::fromBytes,

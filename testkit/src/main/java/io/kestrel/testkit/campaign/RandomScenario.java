@@ -42,6 +42,8 @@ public final class RandomScenario implements Scenario {
     }
     long idleCoreMask = random.nextBoolean() ? random.nextLong() : -random.nextInt(2);
     simulation.setIdleCores(replica -> (idleCoreMask >> replica.getName().hashCode() & 1) != 0);
+    // In every fourth seed, the voters of the busier clusters share the verification of requests.
+    simulation.setCheckCostFactor(seed % 4 == 3 ? 2_000 : 1);
   }
 
   @Override

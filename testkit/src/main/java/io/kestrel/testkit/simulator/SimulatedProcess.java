@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private boolean alive = true;
   private boolean paused;
   private BooleanSupplier idleCores = () -> false;
+  private IntSupplier checkCostFactor = () -> 1;
 
   /** Creates a process; {@code onFailure} receives an exception that escapes one of its tasks. */
   public SimulatedProcess(
@@ -63,6 +65,15 @@ public final class SimulatedProcess implements Scheduler, Workers {
   @Override
   public boolean hasIdleCores() {
     return idleCores.getAsBoolean();
+  }
+
+  void setCheckCostFactor(IntSupplier factor) {
+    checkCostFactor = factor;
+  }
+
+  @Override
+  public int getCheckCostFactor() {
+    return checkCostFactor.getAsInt();
   }
 
   public void setClockOffsetMillis(long offsetMillis) {

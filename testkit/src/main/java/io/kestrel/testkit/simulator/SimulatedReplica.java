@@ -249,6 +249,7 @@ public final class SimulatedReplica {
         new SimulatedProcess(simulation.getEvents(), simulation.splitRandom(), this::onFailure);
     process.setClockOffsetMillis(clockOffsetMillis);
     process.setIdleCores(() -> simulation.hasIdleCores(this));
+    process.setCheckCostFactor(simulation::getCheckCostFactor);
     process.runTask(() -> startReplica(process));
     if (running == null) {
       process.kill();

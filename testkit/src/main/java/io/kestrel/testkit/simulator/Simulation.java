@@ -56,6 +56,7 @@ public final class Simulation {
   private final SimulatedBanks banks;
   private double[][] roundTripsMillis = {};
   private @Nullable Duration failoverTimeout;
+  private int checkCostFactor = 1;
   private Predicate<SimulatedReplica> idleCores = _ -> false;
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
@@ -98,6 +99,16 @@ public final class Simulation {
   public Simulation setIdleCores(Predicate<SimulatedReplica> condition) {
     idleCores = condition;
     return this;
+  }
+
+  /** Makes replicas estimate each request's check at {@code factor} times its cost, from now on. */
+  public Simulation setCheckCostFactor(int factor) {
+    checkCostFactor = factor;
+    return this;
+  }
+
+  int getCheckCostFactor() {
+    return checkCostFactor;
   }
 
   boolean hasIdleCores(SimulatedReplica replica) {

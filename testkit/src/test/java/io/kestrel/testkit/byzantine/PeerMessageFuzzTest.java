@@ -106,7 +106,10 @@ class PeerMessageFuzzTest {
     random = simulation.splitRandom();
   }
 
-  /** Large requests, a restart, a change of leader and a join make the liars use every topic. */
+  /**
+   * Large requests, a restart, a change of leader, a join and costly checks make the liars use
+   * every topic.
+   */
   private void runScenario(long seed) {
     createNetwork(seed);
     for (int clusterId = 0; clusterId < 3; clusterId++) {
@@ -143,6 +146,7 @@ class PeerMessageFuzzTest {
                 .allMatch(clusterId -> simulation.getVoters(clusterId).size() == 5),
         TIMEOUT);
     simulation.runFor(Duration.ofSeconds(2));
+    simulation.setCheckCostFactor(10_000).runFor(Duration.ofSeconds(2));
     liars.forEach(liar -> liar.setMessageRule((_, _, message) -> List.of(message)));
     simulation.finish(TIMEOUT);
   }

@@ -335,17 +335,32 @@ long committedHeight =
   }
 
   private static List<Mutation> listRequestMutations() {
+    Detector bundleDetector =
+        Detector.create(
+            "byzantine.FalseBundleAttestationTest", "forgedRequestIsNotRecordedAndDeposesNobody");
     return List.of(
         new Mutation(
             "bank signature not verified",
-            "core.pool.RequestChecker",
-            "pending.request.isSignedBy(signing, pending.bankKey)",
+            "core.verification.RequestChecker",
+            "check.request.isSignedBy(signing, check.bankKey)",
             "true",
             createProposalDetector("FORGED_BANK_SIGNATURE"),
             "P7: .* which no bank signed"),
         new Mutation(
+            "too few bundle attestations",
+            "core.verification.SharedVerification",
+            "cardinality() < configuration.getWeakQuorumSize()",
+            "cardinality() < configuration.getFaultTolerance()",
+            bundleDetector, "view changes"),
+        new Mutation(
+            "exclusions of a bundle attestation ignored",
+            "core.verification.SharedVerification",
+            "excludedIndexes.or(exclusions);",
+            "",
+            bundleDetector, "view changes"),
+        new Mutation(
             "too few attestations",
-            "core.proposal.RequestAttestations",
+            "core.verification.RequestAttestations",
             "attesterCount >= configuration.getWeakQuorumSize()",
             "attesterCount >= configuration.getFaultTolerance()",
             createProposalDetector("FORGED_BANK_SIGNATURE_IN_LARGE_BATCH"),
@@ -353,7 +368,7 @@ long committedHeight =
         new Mutation(
             "duplicate check skips the index",
             "core.pool.RequestPool",
-            "return pending.positions[index] != TransferIdIndex.ABSENT || recentIds",
+            "return pending.getPositions()[index] != TransferIdIndex.ABSENT || recentIds",
             "return recentIds",
             createProposalDetector("REPLAYED_REQUEST"),
             "P4: "),

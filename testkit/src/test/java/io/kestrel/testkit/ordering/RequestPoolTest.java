@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.pool.AdmissionPolicy;
-import io.kestrel.core.pool.CheckerSelection;
 import io.kestrel.core.pool.IndexCoverage;
+import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.RefusalCode;
 import io.kestrel.core.pool.RequestBundle;
@@ -20,6 +20,10 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.BundleAttestation;
+import io.kestrel.core.verification.CheckerSelection;
+import io.kestrel.core.verification.RequestChecker;
+import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
@@ -28,6 +32,7 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
@@ -58,6 +63,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +82,7 @@ class RequestPoolTest {
   private final ManualWorkers workers = new ManualWorkers();
   private final PublicKey peer = getVoterKey(1);
   private final List<RequestBundle> sentBundles = new ArrayList<>();
+  private SharedVerification<PendingRequest> verification;
   private final RequestPool pool = createPool();
   private @Nullable PublicKey leader;
   private boolean isIndexComplete = true;
@@ -334,6 +341,68 @@ class RequestPoolTest {
     assertThat(pool.selectRequests(0, Integer.MAX_VALUE, true)).hasSize(20);
   }
 
+  /** Voters 1 and 2 are f + 1. A forged request that they attest shows that it was not verified. */
+  @ParameterizedTest
+  @CsvSource({"1, false, 0", "2, true, 0", "2, false, 1"})
+  void reliesOnlyOnAttestationsOfFPlusOneVoters(
+      int secondVoter, boolean secondExcludes, int expectedCount) {
+    Hash bundleHash = receiveSharedBundle(forgeRequest(BANK, 1), secondVoter);
+    receiveAttestation(1, bundleHash, /* excluded= */ false);
+    receiveAttestation(secondVoter, bundleHash, secondExcludes);
+    finishChecks();
+
+    assertThat(selectRequests()).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attestationsEndWithTheirEpoch(boolean isLookupComplete) {
+    Request valid = createRequest(BANK, 1);
+    for (Request request : List.of(forgeRequest(BANK, 1), valid)) {
+      Hash bundleHash = receiveSharedBundle(request, 2);
+      receiveAttestation(1, bundleHash, /* excluded= */ false);
+      receiveAttestation(2, bundleHash, /* excluded= */ false);
+    }
+    if (isLookupComplete) {
+      finishChecks();
+    }
+
+    certify(
+        new Payload(
+            List.of(), List.of(), List.of(), List.of(), genesis.getConfigurations().getFirst()));
+    workers.runTasks();
+    workers.deliverResults();
+    assertThat(selectRequests()).isEmpty();
+    finishChecks();
+
+    assertThat(selectRequests()).map(MarkedRequest::request).containsExactly(valid);
+  }
+
+  @Test
+  void repeatedBundleWithOtherVerifiersCausesNoCheck() {
+    Request request = createRequest(BANK, 1);
+    var _ = receiveSharedBundle(request, 2);
+    var _ = receiveSharedBundle(request, 0);
+    finishChecks();
+
+    assertThat(selectRequests()).isEmpty();
+  }
+
+  private Hash receiveSharedBundle(Request request, int secondVerifier) {
+    byte[] message =
+        new RequestBundle(List.of(request), false, true, List.of(peer, getVoterKey(secondVerifier)))
+            .toBytes();
+    pool.onMessage(peer, message);
+    return BundleAttestation.computeBundleHash(message);
+  }
+
+  private void receiveAttestation(int voter, Hash bundleHash, boolean excluded) {
+    BitSet excludedIndexes = new BitSet();
+    excludedIndexes.set(0, excluded);
+    verification.onMessage(
+        getVoterKey(voter), new BundleAttestation(bundleHash, excludedIndexes).toBytes());
+  }
+
   private RefusalCode floodUntilRefused(int bankId, int transfersPerRequest) {
     return Stream.generate(() -> submit(createRequest(bankId, transfersPerRequest)))
         .limit(10_000)
@@ -452,10 +521,16 @@ class RequestPoolTest {
         new PeerDirectory(getVoterKey(0), harness.chains, harness.ledger, scheduler);
     ReplicaSettings settings = ReplicaSettings.createDefault(0, List.of());
     IndexCoverage coverage = new Coverage();
+    verification =
+        new SharedVerification<>(
+            new RequestChecker<>(signing, harness.storage.idIndex(), environment),
+            harness.chains,
+            directory,
+            environment);
     RequestPool created =
         new RequestPool(
             getVoterKey(0),
-            signing,
+            verification,
             harness.chains,
             harness.executor,
             new AdmissionPolicy(0, harness.ledger, scheduler),
@@ -473,6 +548,7 @@ class RequestPoolTest {
                 directory,
                 () -> leader,
                 new CheckerSelection(harness.chains, directory, settings, workers),
+                verification,
                 settings::batchIntervalNanos,
                 settings,
                 new RecordingNetwork(),

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
@@ -9,6 +10,7 @@ import io.kestrel.protocol.crypto.SignatureScheme;
 public final class CountingScheme implements SignatureScheme {
   private final SignatureScheme delegate;
   private long verificationCount;
+  private long requestVerificationCount;
 
   public CountingScheme(SignatureScheme delegate) {
     this.delegate = delegate;
@@ -16,6 +18,10 @@ public final class CountingScheme implements SignatureScheme {
 
   public long getVerificationCount() {
     return verificationCount;
+  }
+
+  public long getRequestVerificationCount() {
+    return requestVerificationCount;
   }
 
   @Override
@@ -31,6 +37,9 @@ public final class CountingScheme implements SignatureScheme {
   @Override
   public boolean verify(PublicKey publicKey, byte[] message, Signature signature) {
     verificationCount++;
+    if (message[0] == Domain.REQUEST.getTag()) {
+      requestVerificationCount++;
+    }
     return delegate.verify(publicKey, message, signature);
   }
 

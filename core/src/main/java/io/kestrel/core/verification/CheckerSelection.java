@@ -1,4 +1,4 @@
-package io.kestrel.core.pool;
+package io.kestrel.core.verification;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
@@ -29,16 +29,26 @@ public final class CheckerSelection implements ChainListener {
   /** Bridges the pauses between the attestations of a spare that is needed again and again. */
   private static final long SPARE_RELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** About one core at the default batch interval. */
-  private static final long MAX_REDUNDANT_CHECK_MICROS = 10_000;
+  /** Below this, checking costs less than the attestations would. */
+  private static final int MIN_ATTESTED_MICROS = 200;
 
-  private static final int SMOOTHING_BATCH_COUNT = 16;
+  /** Receiving one attestation costs about this much. */
+  private static final int ATTESTATION_MICROS = 40;
+
+  // Voters share the signatures from when checking all would take the first number of cores, until
+  // it would take the second.
+  private static final double SHARING_START_CORES = 0.7;
+  private static final double SHARING_END_CORES = 0.55;
+
+  private static final long LOAD_PERIOD_MICROS = 500_000;
 
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final Workers workers;
   private final boolean everyVoterChecks;
-  private long meanCheckMicros;
+  private final DecayingSum recentCheckMicros =
+      new DecayingSum(TimeUnit.MICROSECONDS.toNanos(LOAD_PERIOD_MICROS));
+  private boolean sharing;
   private @Nullable PublicKey lastAttester;
   private long spareRelayEndNanos;
   private long dutyEndNanos = Long.MIN_VALUE;
@@ -83,34 +93,58 @@ public final class CheckerSelection implements ChainListener {
   }
 
   /** Records that this replica has to check a proposal's requests for the other voters. */
-  public void recordCheckDuty(long nowNanos) {
+  void recordCheckDuty(long nowNanos) {
     dutyEndNanos = nowNanos + SPARE_RELAY_NANOS;
   }
 
   /** Returns whether this replica is likely to check the requests of the next proposal. */
-  boolean isCheckingAhead(long nowNanos) {
+  public boolean isCheckingAhead(long nowNanos) {
     return nowNanos < dutyEndNanos || isCheckingRedundantly();
   }
 
   /** Returns whether this replica checks requests although attestations would follow. */
-  public boolean isCheckingRedundantly() {
-    return meanCheckMicros <= MAX_REDUNDANT_CHECK_MICROS && hasIdleCores();
+  boolean isCheckingRedundantly() {
+    return !sharing && hasIdleCores();
   }
 
-  boolean hasIdleCores() {
+  /** Returns whether the cluster's rate calls for {@link SharedVerification}. */
+  public boolean isSharing() {
+    return sharing;
+  }
+
+  /**
+   * Returns whether {@code checkMicros} of checks cost more than f + 1 attestations. Those add a
+   * message delay. A large network has fewer batches, so a voter can check a larger one itself for
+   * the same share of its time.
+   */
+  public boolean isWorthAttesting(long checkMicros) {
+    Chain chain = chains.findOwnChain();
+    long scaledMicros = checkMicros * workers.getCheckCostFactor();
+    return chain != null
+        && scaledMicros >= MIN_ATTESTED_MICROS
+        && scaledMicros
+            >= directory.scaleInterval(
+                (long) ATTESTATION_MICROS * chain.getConfiguration().getWeakQuorumSize());
+  }
+
+  public boolean hasIdleCores() {
     return workers.hasIdleCores();
   }
 
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
-      meanCheckMicros +=
-          (CheckCost.estimateMicros(payload.requests()) - meanCheckMicros) / SMOOTHING_BATCH_COUNT;
+      recentCheckMicros.addAmount(
+          CheckCost.estimateMicros(payload.requests()) * workers.getCheckCostFactor(),
+          TimeUnit.MILLISECONDS.toNanos(batch.getHeader().timestampMillis()));
+      sharing =
+          recentCheckMicros.getSum() / LOAD_PERIOD_MICROS
+              > (sharing ? SHARING_END_CORES : SHARING_START_CORES);
     }
   }
 
   /** Returns whom this replica, as the leader, sends requests ahead of their proposal. */
-  List<PublicKey> selectRelayReceivers(long nowNanos) {
+  public List<PublicKey> selectRelayReceivers(long nowNanos) {
     if (isCheckingRedundantly()) {
       return directory.getVoters(chains.getOwnClusterId());
     }
@@ -127,7 +161,7 @@ public final class CheckerSelection implements ChainListener {
   /**
    * Records an attestation. Only a spare sends one to the leader, and then needs the relays too.
    */
-  public void recordAttester(PublicKey attester, long nowNanos) {
+  void recordAttester(PublicKey attester, long nowNanos) {
     lastAttester = attester;
     spareRelayEndNanos = nowNanos + SPARE_RELAY_NANOS;
   }

@@ -1,8 +1,6 @@
-package io.kestrel.core.proposal;
+package io.kestrel.core.verification;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.pool.CheckCost;
-import io.kestrel.core.pool.CheckerSelection;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
@@ -28,12 +26,6 @@ import org.jspecify.annotations.Nullable;
  * word. A voter that gets too few attestations in time checks for itself.
  */
 public final class RequestAttestations {
-  /** Below this, checking costs less than the attestations would. */
-  private static final int MIN_CHECK_MICROS = 200;
-
-  /** Receiving one attestation costs about this much. */
-  private static final int ATTESTATION_MICROS = 40;
-
   // The timeout grows with the checkers' work. Otherwise the large batches of an overloaded cluster
   // would make every voter check them, which doubles the load.
   private static final long MIN_TIMEOUT_MICROS = 60_000;
@@ -62,6 +54,19 @@ public final class RequestAttestations {
   private int timeoutCount;
   private long suspensionEndNanos = Long.MIN_VALUE;
 
+  /** This replica's own check of a proposal's requests. */
+  public interface OwnCheck {
+    /**
+     * Returns true if the requests are valid, and false while this replica cannot tell.
+     *
+     * @throws VerificationException if a signature or a duplicate mark is wrong
+     */
+    boolean resume();
+
+    /** Returns whether no duplicate check was skipped, so that others may rely on the result. */
+    boolean isComplete();
+  }
+
   public RequestAttestations(
       CheckerSelection selection, PeerDirectory directory, Environment environment) {
     this.selection = selection;
@@ -81,7 +86,7 @@ public final class RequestAttestations {
   }
 
   /** Sets the task that runs when an attestation arrives, or a wait for some ends. */
-  void setChangeListener(Runnable listener) {
+  public void setChangeListener(Runnable listener) {
     changeListener = listener;
   }
 
@@ -91,14 +96,14 @@ public final class RequestAttestations {
    * @param ownCheck makes this replica's own check; while attestations may come, it runs only on
    *     idle cores
    */
-  BooleanSupplier createCheck(
+  public BooleanSupplier createCheck(
       Hash headerHash,
       List<MarkedRequest> requests,
       Configuration configuration,
       PublicKey leader,
-      RequestValidation ownCheck) {
+      OwnCheck ownCheck) {
     long checkMicros = CheckCost.estimateMicros(requests);
-    if (checkMicros < computeMinAttestedMicros(configuration)) {
+    if (!selection.isWorthAttesting(checkMicros)) {
       return ownCheck::resume;
     }
     CheckerSelection.Checkers checkers = selection.selectCheckers(leader);
@@ -138,21 +143,11 @@ public final class RequestAttestations {
   }
 
   /** Ends the wait for attestations of a proposal that needs them no more. */
-  void cancelWait() {
+  public void cancelWait() {
     if (timer != null) {
       timer.cancel();
       timer = null;
     }
-  }
-
-  /**
-   * Attestations add a message delay to each round. A large network has fewer batches, so a voter
-   * can check a larger one itself for the same share of its time.
-   */
-  private long computeMinAttestedMicros(Configuration configuration) {
-    return Math.max(
-        MIN_CHECK_MICROS,
-        directory.scaleInterval((long) ATTESTATION_MICROS * configuration.getWeakQuorumSize()));
   }
 
   private void sendAttestation(

@@ -1,4 +1,4 @@
-package io.kestrel.core.pool;
+package io.kestrel.core.verification;
 
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.transfer.Request;

@@ -1,4 +1,4 @@
-package io.kestrel.core.pool;
+package io.kestrel.core.verification;
 
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -11,8 +11,8 @@ import java.util.Map;
  * recorded. {@link FairQuota} bounds how many of those wait at once; this bounds the workers' time
  * that they take.
  */
-final class RelayBudgets {
-  static final int USELESS_CHECK_MICROS_PER_SECOND = 100_000;
+public final class RelayBudgets {
+  public static final int USELESS_CHECK_MICROS_PER_SECOND = 100_000;
 
   /** Retries are normal and forgeries are not, so a forgery costs this many checks. */
   private static final int FORGERY_WEIGHT = 20;
@@ -26,28 +26,28 @@ final class RelayBudgets {
    * A peer's checked or its unchecked bundles. A lying bank can make a correct peer exhaust the
    * budget of the latter, so the two are separate.
    */
-  record Relay(PublicKey peer, boolean checked) {}
+  public record Relay(PublicKey peer, boolean checked) {}
 
-  RelayBudgets(Scheduler scheduler) {
+  public RelayBudgets(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  static int computeChargeMicros(PendingRequest pending) {
-    int weight = pending.state == PendingRequest.State.INVALID ? FORGERY_WEIGHT : 1;
-    return weight * CheckCost.estimateMicros(pending.request);
+  public static int computeChargeMicros(RequestCheck check) {
+    int weight = check.state == RequestCheck.State.INVALID ? FORGERY_WEIGHT : 1;
+    return weight * CheckCost.estimateMicros(check.request);
   }
 
-  boolean isExhausted(Relay relay) {
+  public boolean isExhausted(Relay relay) {
     TokenBucket budget = budgetByRelay.get(relay);
     return budget != null && budget.getDelayNanos() > 0;
   }
 
-  void chargeUselessCheck(Relay relay, PendingRequest pending) {
+  public void chargeUselessCheck(Relay relay, RequestCheck check) {
     if (!budgetByRelay.containsKey(relay)) {
       budgetByRelay.values().removeIf(TokenBucket::isFull);
     }
     budgetByRelay
         .computeIfAbsent(relay, _ -> new TokenBucket(scheduler, USELESS_CHECK_MICROS_PER_SECOND))
-        .charge(computeChargeMicros(pending));
+        .charge(computeChargeMicros(check));
   }
 }

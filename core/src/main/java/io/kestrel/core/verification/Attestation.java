@@ -1,4 +1,4 @@
-package io.kestrel.core.proposal;
+package io.kestrel.core.verification;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;

@@ -1,0 +1,91 @@
+package io.kestrel.core.verification;
+
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request with the progress of its signature check and ID look-up, which only this package
+ * changes.
+ */
+public abstract class RequestCheck {
+  /**
+   * A check takes one of these paths. {@link RequestChecker} makes every transition.
+   *
+   * <pre>
+   * DEFERRED ─▶ QUEUED ───────────────────────────────▶ VERIFYING ─▶ VALID or INVALID
+   *     └─────▶ AWAITING_ATTESTATIONS ─▶ UNATTESTED ────────┘
+   *                      └───────────────────┴────────▶ ATTESTED ──▶ VALID
+   * </pre>
+   */
+  public enum State {
+    /** Nothing on this replica needs the result yet. */
+    DEFERRED,
+    /** Waits for a worker. */
+    QUEUED,
+    /** Other voters are verifying the signature. */
+    AWAITING_ATTESTATIONS,
+    /** The attestations are late, negative or of an ended epoch, so it waits for a worker too. */
+    UNATTESTED,
+    /** A worker is verifying the signature and looking up the IDs. */
+    VERIFYING,
+    /** f + 1 voters have verified the signature, and a worker is looking up the IDs. */
+    ATTESTED,
+    VALID,
+    INVALID
+  }
+
+  public final Request request;
+  public final List<TransferKey> keys;
+  final PublicKey bankKey;
+
+  /** The replica that gave this one the request; this replica itself for a client's. */
+  final PublicKey sender;
+
+  State state = State.DEFERRED;
+
+  /** Whether this replica has itself found the signature valid. */
+  boolean verifiedLocally;
+
+  long @Nullable [] positions;
+
+  protected RequestCheck(Request request, PublicKey bankKey, PublicKey sender) {
+    this.request = request;
+    this.bankKey = bankKey;
+    this.sender = sender;
+    this.keys = new ArrayList<>(request.getTransferCount());
+    for (int index = 0; index < request.getTransferCount(); index++) {
+      keys.add(request.getTransferKey(index));
+    }
+  }
+
+  /** Returns false once nothing will read the result, so that a queued check can be skipped. */
+  protected abstract boolean isResultNeeded();
+
+  public final State getState() {
+    return state;
+  }
+
+  public final boolean isComplete() {
+    return state == State.VALID || state == State.INVALID;
+  }
+
+  /**
+   * Returns the look-up's position for each key of a complete check. The caller must not change it.
+   */
+  public final long[] getPositions() {
+    return Objects.requireNonNull(positions);
+  }
+
+  public final int getBankId() {
+    return request.getHeader().bankId();
+  }
+
+  final boolean acceptsAttestations() {
+    return state == State.AWAITING_ATTESTATIONS || state == State.UNATTESTED;
+  }
+}

@@ -1,0 +1,246 @@
+package io.kestrel.core.verification;
+
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.RequestCheck.State;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies bank signatures and looks up transfer IDs on workers, a group of requests per task. */
+public final class RequestChecker<T extends RequestCheck> {
+  /** About 0.7 ms of work: enough to pay for the hand-off, and small enough to spread a burst. */
+  private static final int MAX_GROUP_SIZE = 16;
+
+  /** Keeps the workers busy. Further requests wait where their order can still change. */
+  private static final int MAX_RUNNING_GROUP_COUNT = 12;
+
+  /**
+   * When verifiers are overloaded, every voter has unattested requests. With more of the workers,
+   * those would displace the checks that the other voters wait for.
+   */
+  private static final int MAX_UNATTESTED_GROUP_COUNT = 2;
+
+  /**
+   * The workers may also hold as many requests as they have checked in a period this long. They
+   * would otherwise be idle while the replica thread executes a large cut.
+   */
+  private static final long THROUGHPUT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /**
+   * A quarter of a peer's quota, so that one bank's flood leaves room for the peer's other banks.
+   */
+  private static final int MAX_FLOW_SIZE = 512;
+
+  private final SigningContext signing;
+  private final TransferIdIndex index;
+  private final Scheduler scheduler;
+  private final Workers workers;
+  private final List<Consumer<List<T>>> listeners = new ArrayList<>();
+  private final CheckQueue<T> queue = new CheckQueue<>();
+  private final Deque<T> unattestedQueue = new ArrayDeque<>();
+  private int runningGroupCount;
+  private int runningRequestCount;
+  private int unattestedGroupCount;
+
+  /** The requests checked, each with a weight that decays in {@link #THROUGHPUT_PERIOD_NANOS}. */
+  private final DecayingSum recentRequestCount = new DecayingSum(THROUGHPUT_PERIOD_NANOS);
+
+  private boolean submitScheduled;
+
+  private record Result(BitSet validIndexes, long[] positions) {}
+
+  public RequestChecker(SigningContext signing, TransferIdIndex index, Environment environment) {
+    this.signing = signing;
+    this.index = index;
+    this.scheduler = environment.scheduler();
+    this.workers = environment.workers();
+  }
+
+  /** Adds a listener for each group of checks that has become complete. */
+  public void addListener(Consumer<List<T>> listener) {
+    listeners.add(listener);
+  }
+
+  public boolean isBacklogged(PublicKey sender, Request request) {
+    return queue.getSize() >= MAX_FLOW_SIZE && queue.getFlowSize(sender, request) >= MAX_FLOW_SIZE;
+  }
+
+  public int getQueueSize() {
+    return queue.getSize() + unattestedQueue.size();
+  }
+
+  /** Queues {@code check} if it is deferred. */
+  public void startCheck(T check, boolean fromLeader) {
+    if (check.state == State.DEFERRED) {
+      check.state = State.QUEUED;
+      queue.addRequest(check, fromLeader);
+      submitGroups(MAX_GROUP_SIZE);
+      scheduleSubmission();
+    }
+  }
+
+  /**
+   * Verifies the signature of {@code check} here if it has relied on attestations. More than f
+   * voters of an ended epoch may be compromised.
+   */
+  public void revokeAttestations(T check) {
+    if (check.state == State.ATTESTED || (check.state == State.VALID && !check.verifiedLocally)) {
+      queueUnattested(check);
+    }
+  }
+
+  void awaitAttestations(T check) {
+    if (check.state == State.DEFERRED) {
+      check.state = State.AWAITING_ATTESTATIONS;
+    }
+  }
+
+  /** Returns whether {@code check} was still waiting for attestations. */
+  boolean stopAwaitingAttestations(T check) {
+    boolean waiting = check.state == State.AWAITING_ATTESTATIONS && check.isResultNeeded();
+    if (waiting) {
+      queueUnattested(check);
+    }
+    return waiting;
+  }
+
+  /** Looks up the IDs of those {@code attested} whose signatures no worker is verifying yet. */
+  void acceptAttestations(List<T> attested) {
+    List<T> group = attested.stream().filter(RequestCheck::acceptsAttestations).toList();
+    group.forEach(check -> check.state = State.ATTESTED);
+    workers.submit(
+        Workers.Pool.VERIFICATION,
+        () -> new Result(new BitSet(0), findPositions(group)),
+        result -> applyResult(group, State.ATTESTED, result));
+  }
+
+  private void queueUnattested(T check) {
+    check.state = State.UNATTESTED;
+    unattestedQueue.add(check);
+    scheduleSubmission();
+  }
+
+  private void scheduleSubmission() {
+    if (getQueueSize() > 0 && !submitScheduled) {
+      submitScheduled = true;
+      scheduler.schedule(
+          0,
+          () -> {
+            submitScheduled = false;
+            submitGroups(1);
+            submitUnattestedGroups();
+          });
+    }
+  }
+
+  private void submitGroups(int minQueueSize) {
+    while (queue.getSize() >= minQueueSize
+        && (runningGroupCount < MAX_RUNNING_GROUP_COUNT
+            || runningRequestCount < recentRequestCount.getSum())) {
+      List<T> group = takeGroup(queue::pollRequest, State.QUEUED);
+      if (!group.isEmpty()) {
+        runningGroupCount++;
+        runningRequestCount += group.size();
+        verifyGroup(
+            group,
+            () -> {
+              recentRequestCount.addAmount(group.size(), scheduler.getMonotonicNanos());
+              runningGroupCount--;
+              runningRequestCount -= group.size();
+              submitGroups(1);
+            });
+      }
+    }
+  }
+
+  private void submitUnattestedGroups() {
+    while (!unattestedQueue.isEmpty() && unattestedGroupCount < MAX_UNATTESTED_GROUP_COUNT) {
+      List<T> group = takeGroup(unattestedQueue::poll, State.UNATTESTED);
+      if (!group.isEmpty()) {
+        unattestedGroupCount++;
+        verifyGroup(
+            group,
+            () -> {
+              unattestedGroupCount--;
+              submitUnattestedGroups();
+            });
+      }
+    }
+  }
+
+  /** Skips the checks that have left {@code queuedState}, or whose result is no longer needed. */
+  private List<T> takeGroup(Supplier<@Nullable T> source, State queuedState) {
+    List<T> group = new ArrayList<>();
+    while (group.size() < MAX_GROUP_SIZE) {
+      T check = source.get();
+      if (check == null) {
+        break;
+      }
+      if (check.state == queuedState && check.isResultNeeded()) {
+        check.state = State.VERIFYING;
+        group.add(check);
+      } else if (check.state == queuedState) {
+        check.state = State.DEFERRED;
+      }
+    }
+    return group;
+  }
+
+  private void verifyGroup(List<T> group, Runnable onWorkerFree) {
+    workers.submit(
+        Workers.Pool.VERIFICATION,
+        () -> new Result(verifySignatures(group), findPositions(group)),
+        result -> {
+          onWorkerFree.run();
+          applyResult(group, State.VERIFYING, result);
+        });
+  }
+
+  private BitSet verifySignatures(List<T> group) {
+    BitSet validIndexes = new BitSet(group.size());
+    for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
+      T check = group.get(checkIndex);
+      validIndexes.set(checkIndex, check.request.isSignedBy(signing, check.bankKey));
+    }
+    return validIndexes;
+  }
+
+  private long[] findPositions(List<T> group) {
+    List<TransferKey> keys = new ArrayList<>(group.size());
+    group.forEach(check -> keys.addAll(check.keys));
+    return index.findPositions(keys);
+  }
+
+  /** A check that has left {@code runningState} has lost its attestations, and is queued again. */
+  private void applyResult(List<T> group, State runningState, Result result) {
+    List<T> completed = new ArrayList<>(group.size());
+    int offset = 0;
+    for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
+      T check = group.get(checkIndex);
+      if (check.state == runningState) {
+        check.positions =
+            Arrays.copyOfRange(result.positions(), offset, offset + check.keys.size());
+        check.verifiedLocally = result.validIndexes().get(checkIndex);
+        check.state =
+            check.verifiedLocally || runningState == State.ATTESTED ? State.VALID : State.INVALID;
+        completed.add(check);
+      }
+      offset += check.keys.size();
+    }
+    listeners.forEach(listener -> listener.accept(completed));
+  }
+}
