@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Chain {
   private final int clusterId;
+  private final LinkArchive archive = new LinkArchive();
+
+  /** The links after the archived ones. The last link is always among them. */
   private final List<ChainLink> links = new ArrayList<>();
 
   Chain(ChainLink base) {
@@ -26,7 +29,7 @@ public final class Chain {
   }
 
   public long getBaseHeight() {
-    return links.getFirst().getHeader().height();
+    return links.getFirst().getHeader().height() - archive.getLinkCount();
   }
 
   public long getHeight() {
@@ -53,7 +56,7 @@ public final class Chain {
         return link.getTip().nextConfiguration();
       }
     }
-    return null;
+    return archive.findConfiguration(epoch);
   }
 
   public boolean holdsHeight(long height) {
@@ -66,7 +69,10 @@ public final class Chain {
           "clusterId=%d height=%d, expected %d to %d"
               .formatted(clusterId, height, getBaseHeight(), getHeight()));
     }
-    return links.get((int) (height - getBaseHeight()));
+    int index = (int) (height - getBaseHeight());
+    return index < archive.getLinkCount()
+        ? archive.getLink(index)
+        : links.get(index - archive.getLinkCount());
   }
 
   public BatchHeader getHeader(long height) {
@@ -89,20 +95,35 @@ public final class Chain {
     links.add(link);
   }
 
-  /** Removes the links below {@code height} and returns them. */
+  /** Compacts the links below {@code height}, whose payloads have been released. */
+  public void archiveBelow(long height) {
+    List<ChainLink> archived = listUnarchivedBelow(height);
+    archived.forEach(archive::addLink);
+    archived.clear();
+  }
+
+  /** Removes the links below {@code height}, and returns those that may have cached payloads. */
   List<ChainLink> removeBelow(long height) {
-    int count = Math.clamp(height - getBaseHeight(), 0, links.size());
-    List<ChainLink> removed = new ArrayList<>(links.subList(0, count));
-    links.subList(0, count).clear();
+    archive.removeFirstLinks(Math.clamp(height - getBaseHeight(), 0, archive.getLinkCount()));
+    List<ChainLink> removed = new ArrayList<>(listUnarchivedBelow(height));
+    listUnarchivedBelow(height).clear();
     return removed;
   }
 
   /** Returns the lowest log address that the batches above the base need. */
   long findLowestAddress() {
     long address = Long.MAX_VALUE;
-    for (ChainLink link : links.subList(1, links.size())) {
+    for (int index = 1; index < archive.getLinkCount(); index++) {
+      address = Math.min(address, archive.getLogAddress(index));
+    }
+    for (ChainLink link : links.subList(archive.getLinkCount() == 0 ? 1 : 0, links.size())) {
       address = Math.min(address, link.getLocation().address());
     }
     return address;
+  }
+
+  private List<ChainLink> listUnarchivedBelow(long height) {
+    return links.subList(
+        0, Math.clamp(height - links.getFirst().getHeader().height(), 0, links.size()));
   }
 }

@@ -3,7 +3,6 @@ package io.kestrel.core.chain;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * ChainStore} reads it from the log after that.
  */
 public final class ChainLink {
-  private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
-
   private final ChainTip tip;
   private final LogLocation location;
   private final long arrivalNanos;
@@ -21,10 +18,14 @@ public final class ChainLink {
   @Nullable Payload cachedPayload;
 
   ChainLink(
-      ChainTip tip, LogLocation location, long nowNanos, boolean restored, long lastLedgerHeight) {
+      ChainTip tip,
+      LogLocation location,
+      long arrivalNanos,
+      boolean restored,
+      long lastLedgerHeight) {
     this.tip = tip;
     this.location = location;
-    this.arrivalNanos = restored ? nowNanos - RESTORED_AGE_NANOS : nowNanos;
+    this.arrivalNanos = arrivalNanos;
     this.restored = restored;
     this.lastLedgerHeight = lastLedgerHeight;
   }

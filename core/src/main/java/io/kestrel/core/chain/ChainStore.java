@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChainStore {
   /** Payloads beyond this total are not cached, and are read from the log when they execute. */
   private static final long MAX_CACHED_BYTES = 48 << 20;
+
+  private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
 
   /** In the log, stands for the certificate of a proposal that a snapshot has proved. */
   private static final Certificate NO_CERTIFICATE =
@@ -194,11 +197,12 @@ public final class ChainStore {
       chain.removeBelow(Long.MAX_VALUE).forEach(this::releasePayload);
     }
     ChainTip tip = new ChainTip(header, header.computeHash(), null, nextConfiguration);
-    long nowNanos = scheduler.getMonotonicNanos();
+    long arrivalNanos = scheduler.getMonotonicNanos() - RESTORED_AGE_NANOS;
     chains.put(
         header.clusterId(),
         new Chain(
-            new ChainLink(tip, LogLocation.NONE, nowNanos, /* restored= */ true, header.height())));
+            new ChainLink(
+                tip, LogLocation.NONE, arrivalNanos, /* restored= */ true, header.height())));
   }
 
   /** Returns the payload of a batch above its chain's base, reading the log if it is not cached. */
@@ -256,7 +260,7 @@ public final class ChainStore {
             new ChainTip(
                 header, batch.getHeaderHash(), findCertificate(certified), nextConfiguration),
             location,
-            scheduler.getMonotonicNanos(),
+            scheduler.getMonotonicNanos() - (restored ? RESTORED_AGE_NANOS : 0),
             restored,
             payload.hasLedgerRecords()
                 ? header.height()

@@ -233,6 +233,7 @@ public final class CutExecutor implements ChainListener {
         executed.setValue(height);
         executedBytes += executeBatch(chain.getLink(height));
       }
+      chain.archiveBelow(executed.getValue());
     }
     if (ledger.getRulesVersion() >= RulesVersions.V2) {
       dayHistory = dayHistory.appendCut(firstPosition, listExecutedTimesMillis());
