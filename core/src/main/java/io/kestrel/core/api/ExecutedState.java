@@ -1,6 +1,5 @@
 package io.kestrel.core.api;
 
-import java.util.function.Consumer;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.ClusterState;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -83,7 +83,7 @@ public record CompactProposal(Hash messageHash, byte[] remainder, List<Reference
       writer.writeRaw(remainder, offset, gapBytes).write(requests.get(index));
       offset += gapBytes;
     }
-    byte[] message = writer.writeRaw(remainder, offset, remainder.length - offset).toByteArray();
+    byte[] message = writer.writeRaw(remainder, offset, remainder.length - offset).takeBytes();
     return computeMessageHash(message).equals(messageHash) ? message : null;
   }
 

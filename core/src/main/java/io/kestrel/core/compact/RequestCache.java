@@ -1,6 +1,7 @@
 package io.kestrel.core.compact;
 
 import io.kestrel.core.pool.RequestBundle;
+import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
@@ -39,6 +40,9 @@ final class RequestCache {
     private final int sizeBytes;
     private final boolean spread;
 
+    /** How many entries of the cache refer to this bundle. */
+    private int entryCount;
+
     private CachedBundle(RequestBundle bundle, int sizeBytes) {
       this.digests = bundle.requests().stream().mapToLong(RequestCache::computeDigest).toArray();
       this.sizeBytes = sizeBytes;
@@ -54,7 +58,7 @@ final class RequestCache {
 
   /** The first bytes of a signature are a hash of the request. Only a forgery repeats them. */
   static long computeDigest(Request request) {
-    return new ByteReader(request.getBuffer(), request.getSignatureOffset(), Long.BYTES).readLong();
+    return BigEndian.getLong(request.getBuffer(), request.getSignatureOffset());
   }
 
   CachedBundle addSentBundle(byte[] message) {
@@ -80,14 +84,22 @@ final class RequestCache {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
     CachedBundle cached = new CachedBundle(bundle, message.length);
     for (Request request : bundle.requests()) {
-      entriesByDigest.merge(
-          computeDigest(request),
-          new Entry(request, cached),
-          (first, second) -> first.request.equals(second.request) ? second : first);
+      Long digest = computeDigest(request);
+      Entry entry = new Entry(request, cached);
+      Entry first = entriesByDigest.putIfAbsent(digest, entry);
+      if (first == null) {
+        cached.entryCount++;
+      } else if (first.request.equals(request)) {
+        entriesByDigest.put(digest, entry);
+        first.bundle.entryCount--;
+        cached.entryCount++;
+      }
     }
     queue.bundles.add(cached);
     queue.sizeBytes += cached.sizeBytes;
-    while (queue.sizeBytes > MAX_SIZE_BYTES || queue.bundles.size() > MAX_BUNDLE_COUNT) {
+    while (queue.sizeBytes > MAX_SIZE_BYTES
+        || queue.bundles.size() > MAX_BUNDLE_COUNT
+        || (!queue.bundles.isEmpty() && queue.bundles.getFirst().entryCount == 0)) {
       CachedBundle oldest = queue.bundles.remove();
       queue.sizeBytes -= oldest.sizeBytes;
       evictBundle(oldest);
@@ -100,13 +112,13 @@ final class RequestCache {
   }
 
   @Nullable Request takeRequest(long digest) {
-    Entry entry = entriesByDigest.remove(digest);
+    Entry entry = removeEntry(digest);
     return entry == null ? null : entry.request;
   }
 
   /** Removes {@code request}, and returns the bundle that last carried it, or null. */
   @Nullable CachedBundle takeBundle(Request request) {
-    Entry entry = entriesByDigest.remove(computeDigest(request));
+    Entry entry = removeEntry(computeDigest(request));
     return entry != null && entry.request.equals(request) ? entry.bundle : null;
   }
 
@@ -114,7 +126,18 @@ final class RequestCache {
     return bundle != null && (bundle.spread || bundle.holders.contains(peer));
   }
 
+  private @Nullable Entry removeEntry(long digest) {
+    Entry entry = entriesByDigest.remove(digest);
+    if (entry != null) {
+      entry.bundle.entryCount--;
+    }
+    return entry;
+  }
+
   private void evictBundle(CachedBundle bundle) {
+    if (bundle.entryCount == 0) {
+      return;
+    }
     for (long digest : bundle.digests) {
       entriesByDigest.computeIfPresent(
           digest, (_, entry) -> entry.bundle.equals(bundle) ? null : entry);

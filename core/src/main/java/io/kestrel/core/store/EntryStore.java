@@ -1,8 +1,8 @@
 package io.kestrel.core.store;
 
-import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleNodeSource;
+import io.kestrel.protocol.merkle.TreeHead;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -7,6 +7,7 @@ import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A header with the encoded {@link Payload} that it commits to. Immutable; decoding checks the
@@ -16,6 +17,9 @@ public final class Batch implements Encodable {
   private final BatchHeader header;
   private final Hash headerHash;
   private final byte[] payloadBytes;
+
+  /** Validation, the vote and the append each need it. A race only decodes it twice. */
+  private @Nullable Payload decodedPayload;
 
   private Batch(BatchHeader header, byte[] payloadBytes) {
     this.header = header;
@@ -57,7 +61,12 @@ public final class Batch implements Encodable {
   }
 
   public Payload decodePayload() {
-    return ByteReader.decode(payloadBytes, Payload::decode);
+    Payload payload = decodedPayload;
+    if (payload == null) {
+      payload = ByteReader.decode(payloadBytes, Payload::decode);
+      decodedPayload = payload;
+    }
+    return payload;
   }
 
   @Override

@@ -135,6 +135,13 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
+  /**
+   * Returns the content, without a copy if it fills the buffer. The writer must not be used again.
+   */
+  public byte[] takeBytes() {
+    return size == buffer.length ? buffer : toByteArray();
+  }
+
   /** Extends the content by {@code length} bytes and returns their offset. */
   private int reserveBytes(int length) {
     int offset = size;

@@ -136,7 +136,8 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     try {
       for (int index = 0; index < page.size(); index++) {
         if (index % PREFETCH_ENTRY_COUNT == 0) {
-          prefetchAccounts(page.subList(index, Math.min(page.size(), index + PREFETCH_ENTRY_COUNT)));
+          prefetchAccounts(
+              page.subList(index, Math.min(page.size(), index + PREFETCH_ENTRY_COUNT)));
         }
         byte[] entry = page.get(index);
         if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {

@@ -61,7 +61,9 @@ final class EntryHasher {
         });
   }
 
-  /** Returns a frontier of at least {@code size} entries, which must not be changed. Thread-safe. */
+  /**
+   * Returns a frontier of at least {@code size} entries, which must not be changed. Thread-safe.
+   */
   MerkleFrontier awaitFrontier(long size) {
     if (size > entries.getHashedSize()) {
       // A queued task must compute its tree head before the frontier passes its size.

@@ -52,13 +52,14 @@ final class RecentEntries {
   /** Continues at {@code newFrontier}. Every block must have been hashed and written. */
   void reset(MerkleFrontier newFrontier) {
     synchronized (hashingLock) {
-    synchronized (this) {
-    frontier = newFrontier.copy();
-    blocksByStart.clear();
-    size = newFrontier.getSize();
-    writtenSize = size;
-    writtenBytes = 0;
-    }}
+      synchronized (this) {
+        frontier = newFrontier.copy();
+        blocksByStart.clear();
+        size = newFrontier.getSize();
+        writtenSize = size;
+        writtenBytes = 0;
+      }
+    }
   }
 
   /** Appends entries as {@link EntrySink#appendAll} does; returns whether a block was completed. */
@@ -87,7 +88,9 @@ final class RecentEntries {
     return isFull;
   }
 
-  /** Hashes the entries below {@code end} that are not hashed, and returns the resulting frontier. */
+  /**
+   * Hashes the entries below {@code end} that are not hashed, and returns the resulting frontier.
+   */
   MerkleFrontier hashEntries(long end) {
     MerkleFrontier current = frontier;
     if (end <= current.getSize()) {

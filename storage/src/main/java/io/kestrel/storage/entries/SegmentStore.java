@@ -1,6 +1,5 @@
 package io.kestrel.storage.entries;
 
-import io.kestrel.protocol.merkle.TreeHead;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.core.store.EntryStore;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleHashes;
 import io.kestrel.protocol.merkle.MerkleNodeSource;
 import io.kestrel.protocol.merkle.MissingNodeException;
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.disk.WriteQueue;

@@ -35,7 +35,9 @@ public final class SimulatedStorage {
             root,
             new InMemoryIdDatabase(root.openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY)),
             SETTINGS,
-            new StorageThreads(name -> name.equals(StorageThreads.HASHING_QUEUE_NAME) ? replicaThread : diskThread, replicaThread),
+            new StorageThreads(
+                name -> name.equals(StorageThreads.HASHING_QUEUE_NAME) ? replicaThread : diskThread,
+                replicaThread),
             scheme,
             random)
         .getStorage();

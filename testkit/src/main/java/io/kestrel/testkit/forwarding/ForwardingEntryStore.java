@@ -1,11 +1,11 @@
 package io.kestrel.testkit.forwarding;
 
-import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleNodeSource;
+import io.kestrel.protocol.merkle.TreeHead;
 import java.util.List;
 import java.util.function.Consumer;
 

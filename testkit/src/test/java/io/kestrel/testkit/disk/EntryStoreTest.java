@@ -56,7 +56,9 @@ class EntryStoreTest {
     List<TreeHead> heads = new ArrayList<>();
     List<Integer> cutSizes = List.of(5, 105, 106);
     for (int size : cutSizes) {
-      ENTRIES.subList((int) store.getSize(), size).forEach(entry -> store.append(entry, 0, entry.length));
+      ENTRIES
+          .subList((int) store.getSize(), size)
+          .forEach(entry -> store.append(entry, 0, entry.length));
       store.computeTreeHead(heads::add);
     }
     assertThat(heads).hasSize(1);

@@ -351,13 +351,15 @@ long committedHeight =
             "core.verification.SharedVerification",
             "cardinality() < configuration.getWeakQuorumSize()",
             "cardinality() < configuration.getFaultTolerance()",
-            bundleDetector, "view changes"),
+            bundleDetector,
+            "view changes"),
         new Mutation(
             "exclusions of a bundle attestation ignored",
             "core.verification.SharedVerification",
             "excludedIndexes.or(exclusions);",
             "",
-            bundleDetector, "view changes"),
+            bundleDetector,
+            "view changes"),
         new Mutation(
             "too few attestations",
             "core.verification.RequestAttestations",
