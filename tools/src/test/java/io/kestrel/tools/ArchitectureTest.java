@@ -36,6 +36,7 @@ class ArchitectureTest {
           "verification",
           "pool",
           "compact",
+          "acceptance",
           "proposal",
           "exchange",
           "membership",

@@ -79,6 +79,11 @@ public final class Chain {
     return getLink(height).getHeader();
   }
 
+  /** Returns whether a batch above {@code fromHeight}, up to the held {@code toHeight}, has any. */
+  public boolean hasLedgerRecordsBetween(long fromHeight, long toHeight) {
+    return toHeight > fromHeight && getLink(toHeight).getLastLedgerHeight() > fromHeight;
+  }
+
   /** Returns whether {@code header} is the child of the tip, under the tip's configuration. */
   public boolean isExtendedBy(BatchHeader header) {
     ChainTip tip = getTip();

@@ -134,6 +134,16 @@ public final class ChainStore {
         : getImportedHashes(clusterId).get(height);
   }
 
+  /** Returns the header of {@code cut}, or null if that is not held or is no such cut. */
+  public @Nullable BatchHeader findCutHeader(CutId cut) {
+    Chain chain = chains.get(cut.clusterId());
+    BatchHeader header =
+        chain != null && chain.holdsHeight(cut.height()) ? chain.getHeader(cut.height()) : null;
+    return header != null && header.isCut() && header.merge().acceptedCut().equals(cut)
+        ? header
+        : null;
+  }
+
   /** Appends a batch that extends its chain, and that the caller has proved to be certified. */
   public void append(CertifiedBatch certified) {
     Chain chain = getChain(certified.getHeader().clusterId());
@@ -161,7 +171,7 @@ public final class ChainStore {
   }
 
   /**
-   * Logs that a certified snapshot proves the commit of {@code cut}, so that a replay executes it.
+   * Logs that a snapshot or votes prove the commit of {@code cut}, so that a replay executes it.
    */
   public void storeCommittedCut(CutId cut) {
     log.storeCommittedCut(cut);

@@ -56,7 +56,7 @@ public sealed interface LogRecord extends Encodable {
     }
   }
 
-  /** A cut whose commit a certified snapshot has proved, in the absence of its acceptances. */
+  /** A cut whose commit a snapshot or votes have proved, without the headers that accept it. */
   record CommittedCut(CutId cut) implements LogRecord {
     @Override
     public void encode(ByteWriter writer) {

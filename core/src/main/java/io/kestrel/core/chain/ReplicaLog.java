@@ -100,6 +100,11 @@ public final class ReplicaLog {
         });
   }
 
+  /** Calls {@code onDurable} once every record so far is on disk. */
+  public void sync(Runnable onDurable) {
+    log.sync(onDurable);
+  }
+
   /** Returns the number, from 1, of the oldest vote state that is not durable, or 0. */
   public long getOldestPendingVoteWrite() {
     return voteWriteCount > durableVoteWriteCount ? durableVoteWriteCount + 1 : 0;

@@ -109,6 +109,11 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
                 entry -> entry.getValue().isRelaying() || publisher.hasSubscribers(entry.getKey()));
   }
 
+  /** Returns the peers that receive the own chain's batches from this replica. */
+  public List<PublicKey> listOwnChainSubscribers() {
+    return publisher.listSubscribers(chains.getOwnClusterId());
+  }
+
   public void onMessage(PublicKey sender, byte[] bytes) {
     switch (ByteReader.decode(bytes, ExchangeMessage::decode)) {
       case ExchangeMessage.Status status -> onStatus(sender, status);

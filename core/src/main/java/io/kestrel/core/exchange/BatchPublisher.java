@@ -120,6 +120,14 @@ final class BatchPublisher implements ChainListener {
     return false;
   }
 
+  /** Returns the peers that receive the batches of a chain from this replica. */
+  List<PublicKey> listSubscribers(int clusterId) {
+    return getLeases(clusterId).entrySet().stream()
+        .filter(lease -> lease.getValue().getContent() == Content.BATCHES)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Sends the status to the local peers and to the subscribers. */
   void broadcastStatus() {
     sendStatus(directory.getLocalPeers());

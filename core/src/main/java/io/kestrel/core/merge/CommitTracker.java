@@ -29,7 +29,7 @@ final class CommitTracker {
   /** For each term: the coordinator's newest cut that this replica holds. */
   private final NavigableMap<CutId, Long> heldHeights = new TreeMap<>();
 
-  /** For each term: the newest cut whose commit a certified snapshot proves. */
+  /** For each term: the newest cut whose commit a certified snapshot or votes prove. */
   private final NavigableMap<CutId, Long> provedHeights = new TreeMap<>();
 
   CommitTracker(ChainStore chains) {
@@ -42,11 +42,11 @@ final class CommitTracker {
       return;
     }
     if (header.clusterId() == cut.clusterId()) {
-      heldHeights.merge(withHeight(cut, 0), cut.height(), Math::max);
+      heldHeights.merge(cut.withHeight(0), cut.height(), Math::max);
     }
     if (countsAsAcceptance(header)) {
       acceptedHeights
-          .computeIfAbsent(withHeight(cut, 0), _ -> new HashMap<>())
+          .computeIfAbsent(cut.withHeight(0), _ -> new HashMap<>())
           .merge(header.clusterId(), cut.height(), Math::max);
     }
   }
@@ -59,8 +59,18 @@ final class CommitTracker {
     return !header.isCut() || header.nextConfigurationHash() == null;
   }
 
+  /** Returns the highest cut of the term of {@code term} in the cluster's headers, or 0. */
+  long getAcceptedHeight(int clusterId, CutId term) {
+    return acceptedHeights.getOrDefault(term.withHeight(0), Map.of()).getOrDefault(clusterId, 0L);
+  }
+
+  /** Returns the highest cut of the term of {@code term} in a majority's headers, or 0. */
+  long findMajorityHeight(Topology topology, CutId term) {
+    return MergeRules.findMajorityValue(topology, clusterId -> getAcceptedHeight(clusterId, term));
+  }
+
   void recordCommitted(CutId cut) {
-    provedHeights.merge(withHeight(cut, 0), cut.height(), Math::max);
+    provedHeights.merge(cut.withHeight(0), cut.height(), Math::max);
   }
 
   /**
@@ -68,7 +78,7 @@ final class CommitTracker {
    * {@code topology}, oldest first, as far as this replica holds them.
    */
   List<BatchHeader> findCommittedCuts(Topology topology, CutId lastCut) {
-    CutId lastTerm = withHeight(lastCut, 0);
+    CutId lastTerm = lastCut.withHeight(0);
     acceptedHeights.headMap(lastTerm).clear();
     heldHeights.headMap(lastTerm).clear();
     provedHeights.headMap(lastTerm).clear();
@@ -77,15 +87,9 @@ final class CommitTracker {
       if (term.networkEpoch() != topology.networkEpoch()) {
         continue;
       }
-      Map<Integer, Long> accepted = acceptedHeights.getOrDefault(term, Map.of());
-      long[] heights = new long[topology.clusterIds().size()];
-      for (int index = 0; index < heights.length; index++) {
-        heights[index] = accepted.getOrDefault(topology.clusterIds().get(index), 0L);
-      }
       long committedHeight =
-          MergeRules.findHighestReachedBy(MergeRules.getMajoritySize(topology), heights);
-      committedHeight = Math.max(committedHeight, provedHeights.getOrDefault(term, 0L));
-      CutId cut = withHeight(term, Math.min(committedHeight, held.getValue()));
+          Math.max(findMajorityHeight(topology, term), provedHeights.getOrDefault(term, 0L));
+      CutId cut = term.withHeight(Math.min(committedHeight, held.getValue()));
       List<BatchHeader> path = cut.height() > 0 ? findPath(lastCut, cut) : List.of();
       if (!path.isEmpty()) {
         return path;
@@ -112,9 +116,5 @@ final class CommitTracker {
           "committed %s descends from %s, expected committed %s".formatted(cut, current, ancestor));
     }
     return path.reversed();
-  }
-
-  private static CutId withHeight(CutId cut, long height) {
-    return new CutId(cut.networkEpoch(), cut.term(), cut.clusterId(), height);
   }
 }

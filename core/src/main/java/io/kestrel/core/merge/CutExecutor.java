@@ -138,6 +138,16 @@ public final class CutExecutor implements ChainListener {
   }
 
   /**
+   * Executes up to {@code cut}, whose commit acceptance votes prove. The log records that, so that
+   * a restart does not take the replica behind the state on which it has voted.
+   */
+  public void commitVotedCut(CutId cut) {
+    chains.storeCommittedCut(cut);
+    protocol.recordVotedCut(cut);
+    scheduleStep();
+  }
+
+  /**
    * Continues from {@code point}, to which the caller has just restored the ledger. Its snapshot
    * must be durable, because votes now count the batches below it as held. So must the entries of
    * {@link #executeHeldCuts}, because those batches are dropped.

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** Orders the chains by the coordinator's batches that a majority of clusters has accepted. */
 public final class CutMerge implements MergeProtocol {
   private final CutExecutor executor;
+  private final Ledger ledger;
   private final ImportRules importRules;
   private final MergePlanner planner;
   private final CommitTracker commitTracker;
+  private @Nullable CutId votedCut;
 
   public CutMerge(ChainStore chains, CutExecutor executor, Ledger ledger) {
     this.executor = executor;
+    this.ledger = ledger;
     this.importRules = new ImportRules(chains);
     this.planner = new MergePlanner(chains, importRules, executor, ledger);
     this.commitTracker = new CommitTracker(chains);
@@ -37,7 +40,18 @@ public final class CutMerge implements MergeProtocol {
   @Override
   public @Nullable MergePlan createPlan(
       BatchHeader parent, long complainedTerm, boolean importAll) {
-    return planner.createPlan(parent, complainedTerm, importAll);
+    MergePlan plan = planner.createPlan(parent, complainedTerm, importAll);
+    return plan != null && !plan.urgent() && confirmsVotedCut(parent, plan)
+        ? new MergePlan(plan.imports(), plan.merge(), /* urgent= */ true, plan.full())
+        : plan;
+  }
+
+  /** This replica has executed the cut, but those that missed the votes wait for the headers. */
+  private boolean confirmsVotedCut(BatchHeader parent, MergePlan plan) {
+    return votedCut != null
+        && votedCut.isAfter(parent.merge().acceptedCut())
+        && !votedCut.isAfter(plan.merge().acceptedCut())
+        && !isCommittedByHeaders(votedCut);
   }
 
   @Override
@@ -64,6 +78,22 @@ public final class CutMerge implements MergeProtocol {
   @Override
   public void recordCommitted(CutId cut) {
     commitTracker.recordCommitted(cut);
+  }
+
+  @Override
+  public void recordVotedCut(CutId cut) {
+    votedCut = cut;
+    commitTracker.recordCommitted(cut);
+  }
+
+  @Override
+  public long getAcceptedHeight(int clusterId, CutId term) {
+    return commitTracker.getAcceptedHeight(clusterId, term);
+  }
+
+  @Override
+  public boolean isCommittedByHeaders(CutId cut) {
+    return commitTracker.findMajorityHeight(ledger.getTopology(), cut) >= cut.height();
   }
 
   @Override

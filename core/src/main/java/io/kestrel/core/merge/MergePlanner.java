@@ -106,8 +106,7 @@ final class MergePlanner {
       }
       long height =
           cutHeader == null ? imports.getHeight(clusterId) : cutHeader.getCoveredHeight(clusterId);
-      if (height > orderedHeight
-          && chains.getChain(clusterId).getLink(height).getLastLedgerHeight() > orderedHeight) {
+      if (chains.getChain(clusterId).hasLedgerRecordsBetween(orderedHeight, height)) {
         return true;
       }
     }

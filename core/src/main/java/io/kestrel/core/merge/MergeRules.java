@@ -1,5 +1,6 @@
 package io.kestrel.core.merge;
 
+import java.util.function.IntToLongFunction;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
@@ -82,6 +83,13 @@ public final class MergeRules {
   public static long findHighestReachedBy(int count, long[] values) {
     Arrays.sort(values);
     return values.length < count ? 0 : values[values.length - count];
+  }
+
+  /** Returns the highest value that a majority of the clusters of {@code topology} reach. */
+  public static long findMajorityValue(Topology topology, IntToLongFunction valueByClusterId) {
+    return findHighestReachedBy(
+        getMajoritySize(topology),
+        topology.clusterIds().stream().mapToLong(valueByClusterId::applyAsLong).toArray());
   }
 
   private static long findMajorityRequest(

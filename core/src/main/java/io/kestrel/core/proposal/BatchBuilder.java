@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
@@ -58,6 +59,7 @@ public final class BatchBuilder {
   private final ImportRules importRules;
   private final MergeProtocol protocol;
   private final BatchPacer pacer;
+  private final AcceptanceGate acceptanceGate;
   private @Nullable Hash proposedHash;
   private long lastBuildNanos;
   private long lastFullImportNanos;
@@ -68,6 +70,7 @@ public final class BatchBuilder {
       CutExecutor executor,
       Ledger ledger,
       BatchPacer pacer,
+      AcceptanceGate acceptanceGate,
       RequestPool requests,
       ControlRecordPool controlRecords,
       EpochChangeRules epochChanges,
@@ -87,6 +90,7 @@ public final class BatchBuilder {
     this.importRules = new ImportRules(chains);
     this.protocol = executor.getProtocol();
     this.pacer = pacer;
+    this.acceptanceGate = acceptanceGate;
     this.lastBuildNanos = scheduler.getMonotonicNanos() - settings.heartbeatIntervalNanos();
     this.lastFullImportNanos = lastBuildNanos;
   }
@@ -192,7 +196,7 @@ public final class BatchBuilder {
                     plan.imports(),
                     plan.merge()));
     proposedHash = batch.getHeaderHash();
-    return batch;
+    return acceptanceGate.tryPrepare(batch.getHeader(), payload) ? batch : null;
   }
 
   /** Times the imports that a transfer waits for: all of a cut's, and otherwise the cuts. */

@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementHost;
 import io.kestrel.consensus.AgreementStatus;
@@ -52,6 +53,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private final ControlRecordPool controlRecords;
   private final BatchBuilder builder;
   private final ProposalValidator validator;
+  private final AcceptanceGate acceptanceGate;
   private final EpochKeys epochKeys;
   private final LeaderMonitor leaderMonitor;
   private final EvidenceRecorder evidence;
@@ -69,6 +71,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private @Nullable Batch lastStoredBatch;
   private @Nullable Cancellable batchTimer;
   private long batchTimerNanos;
+  private long lastSyncNanos;
   private long proposalDueNanos = Long.MAX_VALUE;
   private boolean started;
   private boolean tipChanged;
@@ -83,6 +86,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       ControlRecordPool controlRecords,
       BatchBuilder builder,
       ProposalValidator validator,
+      AcceptanceGate acceptanceGate,
       LeaderMonitor leaderMonitor,
       EpochKeys epochKeys,
       EvidenceRecorder evidence,
@@ -97,6 +101,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     this.controlRecords = controlRecords;
     this.builder = builder;
     this.validator = validator;
+    this.acceptanceGate = acceptanceGate;
     this.leaderMonitor = leaderMonitor;
     this.epochKeys = epochKeys;
     this.engineFactory = engineFactory;
@@ -147,6 +152,11 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   /** Returns the highest batch above the tip that this replica has voted to commit, if any. */
   public @Nullable BatchHeader findLockedHeader() {
     return engine == null ? null : engine.findLockedHeader();
+  }
+
+  /** Returns how long the last write of the vote state took to become durable. */
+  public long getLastSyncNanos() {
+    return lastSyncNanos;
   }
 
   public @Nullable PublicKey findLeader() {
@@ -265,7 +275,14 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
 
   @Override
   public void writeVoteState(byte[] voteState, Runnable onDurable) {
-    log.writeVoteState(voteState, startStageTimer(Stage.LOG_SYNC, onDurable));
+    long startNanos = scheduler.getMonotonicNanos();
+    log.writeVoteState(
+        voteState,
+        () -> {
+          lastSyncNanos = scheduler.getMonotonicNanos() - startNanos;
+          Stage.LOG_SYNC.recordDuration(diagnostics, lastSyncNanos);
+          onDurable.run();
+        });
   }
 
   @Override
@@ -282,6 +299,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
 
   @Override
   public void submitNonce(RestartNonce nonce) {
+    acceptanceGate.setRestartNonce(nonce);
     controlRecords.submitNonce(nonce);
   }
 

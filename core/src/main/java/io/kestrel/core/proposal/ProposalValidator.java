@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.ledger.Ledger;
@@ -46,11 +47,13 @@ public final class ProposalValidator {
   private final ClusterClock clock;
   private final PaddingRules padding;
   private final BatchRateLimit rateLimit;
+  private final AcceptanceGate acceptanceGate;
 
   public ProposalValidator(
       SigningContext signing,
       PaddingRules padding,
       BatchRateLimit rateLimit,
+      AcceptanceGate acceptanceGate,
       ImportRules importRules,
       CutExecutor executor,
       Ledger ledger,
@@ -63,6 +66,7 @@ public final class ProposalValidator {
     this.signing = signing;
     this.padding = padding;
     this.rateLimit = rateLimit;
+    this.acceptanceGate = acceptanceGate;
     this.importRules = importRules;
     this.executor = executor;
     this.ledger = ledger;
@@ -129,7 +133,8 @@ public final class ProposalValidator {
         () -> payload.startsTermHistory() || executor.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload.importHashes()),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
-        rateLimit::tryAcquire);
+        rateLimit::tryAcquire,
+        () -> verifyVotedCutImported(header, payload));
   }
 
   /** Returns a check that resumes at the first of {@code checks} that has not passed. */
@@ -158,6 +163,14 @@ public final class ProposalValidator {
     int networkEpoch = header.merge().networkEpoch();
     return networkEpoch <= ledger.getTopology().networkEpoch()
         && importRules.holdsImports(header, ledger.getTopology());
+  }
+
+  private boolean verifyVotedCutImported(BatchHeader header, Payload payload) {
+    require(
+        acceptanceGate.tryPrepare(header, payload),
+        "it is a barrier, and imports=%s leave out a cut that this replica may have voted for",
+        header.imports());
+    return true;
   }
 
   private void verifyComplaints(

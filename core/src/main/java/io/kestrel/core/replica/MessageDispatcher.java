@@ -129,6 +129,9 @@ final class MessageDispatcher implements NetworkListener {
 
   @Override
   public DeliveryMode selectDeliveryMode(PublicKey peer, Topic topic, byte[] message) {
+    if (topic == Topic.ACCEPTANCES && !directory.isLocalPeer(peer)) {
+      return DeliveryMode.BEST_EFFORT;
+    }
     return topic == Topic.EXCHANGE && !directory.isLocalPeer(peer)
         ? ExchangeMessage.selectWideAreaMode(message)
         : DeliveryMode.ORDERED;

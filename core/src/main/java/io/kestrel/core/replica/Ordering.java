@@ -1,5 +1,9 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.acceptance.AcceptanceCollector;
+import io.kestrel.core.acceptance.AcceptanceVoter;
+import io.kestrel.core.acceptance.AcceptanceGate;
+import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.consensus.AgreementHost;
@@ -53,6 +57,7 @@ final class Ordering {
   final EpochKeys epochKeys;
   final EvidenceRecorder evidence;
   final EpochChangeRules epochChanges;
+  final AcceptanceVoter acceptanceVoter;
 
   private final SigningContext signing;
   private final ReplicaSettings settings;
@@ -60,6 +65,8 @@ final class Ordering {
   private final ReplicatedState state;
   private final BatchPacer pacer;
   private final CheckerSelection checkers;
+  private final AcceptanceGate acceptanceGate;
+  private final AcceptanceCollector acceptanceCollector;
 
   Ordering(
       SigningContext signing,
@@ -67,7 +74,7 @@ final class Ordering {
       Environment environment,
       ReplicaStorage storage,
       ReplicatedState state,
-      BatchFetcher fetcher,
+      BatchExchange exchange,
       IndexCoverage coverage,
       ReadinessPool readiness,
       BooleanSupplier endedKeysErased) {
@@ -115,7 +122,12 @@ final class Ordering {
             state.executor,
             readiness,
             endedKeysErased);
-    agreement = createAgreement(fetcher, coverage);
+    acceptanceGate = new AcceptanceGate(chains, ledger);
+    agreement = createAgreement(exchange, coverage);
+    acceptanceCollector =
+        new AcceptanceCollector(
+            signing, chains, state.executor, ledger, directory, this::findLeader, environment);
+    acceptanceVoter = createAcceptanceVoter(exchange);
     readiness.setChangeListener(agreement::scheduleStep);
     coordinatorMonitor =
         new CoordinatorMonitor(
@@ -137,15 +149,23 @@ final class Ordering {
     state.chains.addListener(checkers);
     state.chains.addListener(controlRecords);
     state.chains.addListener(epochChanges);
+    state.chains.addListener(acceptanceGate);
+    state.chains.addListener(acceptanceCollector);
     state.chains.addListener(agreement);
+    state.executor.addListener(acceptanceGate);
     state.executor.addListener(requests);
     state.executor.addListener(agreement);
   }
 
   void start() {
+    boolean hasCoordinator = state.executor.getProtocol().hasCoordinator();
+    if (hasCoordinator) {
+      acceptanceGate.start();
+    }
     agreement.start();
-    if (state.executor.getProtocol().hasCoordinator()) {
+    if (hasCoordinator) {
       coordinatorMonitor.start();
+      state.chains.addListener(acceptanceVoter);
     }
   }
 
@@ -181,6 +201,7 @@ final class Ordering {
             state.executor,
             state.ledger,
             pacer,
+            acceptanceGate,
             requests,
             controlRecords,
             epochChanges,
@@ -193,6 +214,7 @@ final class Ordering {
             new PaddingRules(
                 state.ledger, controlRecords.getCommandSlots(), environment.scheduler()),
             new BatchRateLimit(pacer, environment.scheduler()),
+            acceptanceGate,
             new ImportRules(state.chains),
             state.executor,
             state.ledger,
@@ -211,11 +233,29 @@ final class Ordering {
         controlRecords,
         builder,
         validator,
+        acceptanceGate,
         new LeaderMonitor(builder, epochChanges, settings, environment.scheduler()),
         epochKeys,
         evidence,
         state.budgets,
         this::createEngine,
+        environment);
+  }
+
+  private AcceptanceVoter createAcceptanceVoter(BatchExchange exchange) {
+    return new AcceptanceVoter(
+        signing,
+        acceptanceGate,
+        acceptanceCollector,
+        state.chains,
+        state.executor,
+        state.log,
+        state.directory,
+        new AcceptanceVoter.Roles(
+            this::findLeader,
+            epochKeys::findSigningKey,
+            exchange::listOwnChainSubscribers,
+            agreement::getLastSyncNanos),
         environment);
   }
 

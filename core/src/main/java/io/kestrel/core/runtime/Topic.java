@@ -17,7 +17,8 @@ public enum Topic {
   /** The handshakes of datagram sessions, which the transport itself consumes. */
   TRANSPORT(false),
   COMPACT_PROPOSALS(false),
-  HEALTH(false);
+  HEALTH(false),
+  ACCEPTANCES(false);
 
   private final boolean bulk;
 

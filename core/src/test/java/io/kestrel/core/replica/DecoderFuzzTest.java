@@ -1,5 +1,6 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.acceptance.AcceptanceMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -35,6 +36,7 @@ class DecoderFuzzTest {
           bytes -> ByteReader.decode(bytes, CheckpointMessage::decode),
           bytes -> ByteReader.decode(bytes, Attestation::decode),
           bytes -> ByteReader.decode(bytes, BundleAttestation::decode),
+          bytes -> ByteReader.decode(bytes, AcceptanceMessage::decode),
           DecoderFuzzTest::decodeExchangeMessage,
           SyncFrame::fromBytes,
           Snapshot::fromBytes,

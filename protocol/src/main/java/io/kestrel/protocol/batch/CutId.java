@@ -30,6 +30,11 @@ public record CutId(int networkEpoch, long term, int clusterId, long height)
     return clusterId == batchClusterId && height == batchHeight;
   }
 
+  /** Returns the cut of the same term at {@code newHeight}. */
+  public CutId withHeight(long newHeight) {
+    return new CutId(networkEpoch, term, clusterId, newHeight);
+  }
+
   public boolean hasSameTerm(CutId other) {
     return networkEpoch == other.networkEpoch && term == other.term;
   }
