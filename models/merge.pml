@@ -5,6 +5,9 @@
  * implementation does: a header may import any header of each other chain, or none, and may move to
  * any later term, which covers all complaints, delays, crashes and partitions. It checks that the
  * committed cuts form one sequence. It does not model which batches a cut covers.
+ *
+ * With VOTES, a cluster may also accept a cut of its term without a header. Its headers of later
+ * terms then import that cut, which acceptance.pml checks, and so does whoever imports them.
  */
 
 #ifndef CLUSTER_COUNT
@@ -19,6 +22,9 @@
 #ifndef EPOCH_CHANGE
 #define EPOCH_CHANGE 0          /* 1: any cut may order the replacement of cluster 0 */
 #endif
+#ifndef VOTES
+#define VOTES 0
+#endif
 
 #define NO_MUTATION                     0
 #define NO_MAJORITY_AT_TERM             1
@@ -29,6 +35,8 @@
 #define EARLIER_EPOCH_JOINS_TERM        6
 #define EARLIER_EPOCH_COMMITS           7
 #define EPOCH_ENTERED_BEFORE_COMMIT     8
+#define VOTED_CUT_NOT_IMPORTED          9
+#define VOTE_IN_LEFT_TERM               10
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -57,6 +65,7 @@ byte parentCut[CUT_LIMIT];
 bit endsEpoch[CUT_LIMIT];       /* the cut is the first on its path to order the change */
 bit isVoid[CUT_LIMIT];          /* the cut descends from one that ends its network epoch */
 bit isProposed[CUT_LIMIT];
+byte votingClusters[CUT_LIMIT]; /* the set of clusters in which a quorum has voted for the cut */
 byte executedCut;               /* the latest committed cut that is not void */
 
 /* Used within one step only, and 0 between steps. */
@@ -106,7 +115,23 @@ inline chooseImports() {
   }
 }
 
+/* The import rule, as far as it concerns the cuts that were accepted by votes. */
+inline requireVotedCuts() {
+  for (cut : FIRST_CUT(EPOCH(term) * TERM_COUNT) .. FIRST_CUT(term) - 1) {
+    for (peer : 0 .. CHAIN_COUNT - 1) {
+      if
+      :: (votingClusters[cut] >> peer & 1) && MUTATION != VOTED_CUT_NOT_IMPORTED &&
+         (peer == cluster || imported[peer].term > CUT_TERM(cut)) &&
+         COORDINATOR(CUT_TERM(cut)) != cluster &&
+         imported[COORDINATOR(CUT_TERM(cut))].acceptedCut < cut -> goto finishStep
+      :: else
+      fi
+    }
+  }
+}
+
 inline proposeCut() {
+  requireVotedCuts();
   cut = FIRST_CUT(term);
   do
   :: cut < FIRST_CUT(term + 1) && isProposed[cut] -> cut++
@@ -160,12 +185,18 @@ inline computeFields() {
    (CUT_TERM(HEADER.acceptedCut) == CUT_TERM(cut) || MUTATION == TERMS_COUNTED_TOGETHER)) || \
   (MUTATION == EARLIER_EPOCH_COMMITS && HEADER.acceptedCut + TERM_COUNT * CUTS_PER_TERM == cut)))
 
+/* AcceptanceCollector: votes commit no cut that covers the end of the network epoch. */
+#define COUNTS_VOTES (!endsEpoch[cut] && !isVoid[cut])
+
 /* CommitTracker: counts the clusters of the cut's network epoch that have accepted it. */
 inline countAcceptances() {
   count = 0;
   for (peer : CUT_EPOCH(cut) .. CUT_EPOCH(cut) + CLUSTER_COUNT - 1) {
     accepts = 0;
     for (height : 1 .. chains[peer].height) { accepts = accepts || COUNTS_FOR_CUT }
+    for (ancestor : cut .. FIRST_CUT(CUT_TERM(cut) + 1) - 1) {
+      accepts = accepts || (COUNTS_VOTES && (votingClusters[ancestor] >> peer & 1))
+    }
     count = count + accepts
   }
 }
@@ -193,10 +224,7 @@ inline executeCut() {
   assert(ancestor == term)
 }
 
-inline appendHeader() {
-  chains[cluster].height++;
-  TIP(cluster).term = term;
-  TIP(cluster).acceptedCut = acceptedCut;
+inline executeCommittedCuts() {
   for (cut : 1 .. CUT_LIMIT - 1) {
     countAcceptances();
     if
@@ -204,6 +232,23 @@ inline appendHeader() {
     :: else
     fi
   }
+}
+
+inline appendHeader() {
+  chains[cluster].height++;
+  TIP(cluster).term = term;
+  TIP(cluster).acceptedCut = acceptedCut;
+  executeCommittedCuts()
+}
+
+inline acceptByVotes() {
+  select (cut : 1 .. CUT_LIMIT - 1);
+  if
+  :: isProposed[cut] && COORDINATOR(CUT_TERM(cut)) != cluster && IS_MEMBER(cluster, CUT_EPOCH(cut)) &&
+     (CUT_TERM(cut) == term || MUTATION == VOTE_IN_LEFT_TERM) ->
+     d_step { votingClusters[cut] = votingClusters[cut] | 1 << cluster; executeCommittedCuts(); skip }
+  :: else
+  fi
 }
 
 init {
@@ -215,6 +260,7 @@ init {
        if
        :: EPOCH_CHANGE && EPOCH(term) == 0 && IS_MEMBER(cluster, 1) -> enterNetworkEpoch()
        :: IS_MEMBER(cluster, EPOCH(term))
+       :: VOTES -> acceptByVotes(); goto finishStep
        fi;
        do
        :: TERM_IN_EPOCH(term) < TERM_COUNT - 1 -> term++

@@ -1,5 +1,5 @@
 /**
- * The global order: consensus on cuts, computed from certified headers alone, and its execution.
+ * The global order: consensus on cuts, computed from certified headers, and its execution.
  */
 @NullMarked
 package io.kestrel.core.merge;

@@ -27,6 +27,7 @@ final class MutationCatalog {
             listDeferralMutations(),
             listMergeMutations(),
             listNetworkEpochMutations(),
+            AcceptanceMutations.listMutations(),
             MembershipMutations.listMutations(),
             CommandMutations.listMutations(),
             listSavedDataMutations(),
@@ -203,21 +204,21 @@ verify(signing, header.nextConfigurationHash() == null || header.epoch() == 0
         new Mutation(
             "acceptances of different terms counted together",
             "core.merge.CommitTracker",
-            "long committedHeight =",
+            "long getAcceptedHeight(int clusterId, CutId term) {",
 """
-for (Map<Integer, Long> later : acceptedHeights.tailMap(term, false).values()) {
-  later.keySet().stream().mapToInt(topology.clusterIds()::indexOf)
-      .filter(index -> index >= 0).forEach(index -> heights[index] = Long.MAX_VALUE);
-}
-long committedHeight =
+long getAcceptedHeight(int clusterId, CutId term) {
+  if (acceptedHeights.tailMap(term, false).values().stream()
+      .anyMatch(later -> later.containsKey(clusterId))) {
+    return Long.MAX_VALUE;
+  }
 """,
             MERGE_MODEL,
             DIVERGENT_CUTS),
         new Mutation(
             "cut committed by a minority",
-            "core.merge.CommitTracker",
-            "MergeRules.getMajoritySize(topology)",
-            "Math.max(1, (heights.length - 1) / 2)",
+            "core.merge.MergeRules",
+            "getMajoritySize(topology), topology.clusterIds()",
+            "Math.max(1, (topology.clusterIds().size() - 1) / 2), topology.clusterIds()",
             MERGE_MODEL,
             DIVERGENT_CUTS),
         new Mutation(

@@ -1,0 +1,100 @@
+package io.kestrel.testkit.simulator;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.time.Duration;
+import io.kestrel.core.store.ReplicaStorage;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.client.Outcome;
+import java.util.HashSet;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.server.ServerHooks;
+import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThat;
+class AcceptanceVoteTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
+  private static final int SINGAPORE = 1;
+  private static final int SAO_PAULO = 2;
+  private static final int LAGOS = 3;
+
+  private final Set<Integer> stalledClusterIds = new HashSet<>();
+  private Simulation simulation;
+
+  /** In a cluster of 10, the votes reach the followers through their leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10})
+  void receiptWithoutAnAcceptingHeaderSurvivesAPowerLossAndTheCoordinator(int voterCount) {
+    startSimulation(4, voterCount, 4);
+    simulation
+        .getLinks()
+        .cutLinks((sender, receiver) -> !stalledClusterIds.isEmpty() && receiver.region().equals("sao-paulo"));
+
+    awaitReceiptWithoutAgreement(SINGAPORE, Set.of(SINGAPORE), Duration.ofMillis(160));
+
+    simulation.getReplicas(0).forEach(SimulatedReplica::destroy);
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::losePower);
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::start);
+    stalledClusterIds.clear();
+    simulation.getBanks().awaitReceipts(List.of(SINGAPORE, SAO_PAULO), TIMEOUT);
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void votesOfAThirdRegionCompleteTheMajority() {
+    startSimulation(4, 4, 4, 4, 4);
+
+    awaitReceiptWithoutAgreement(SAO_PAULO, Set.of(LAGOS), Duration.ofMillis(220));
+  }
+
+  @Test
+  void votersWithSlowDisksCastNoVotes() {
+    startSimulation(4, 4, 4);
+    simulation.getReplicas().forEach(replica -> replica.setDiskDelayFactor(200));
+    simulation.runFor(Duration.ofSeconds(2));
+    long verifiedCount = simulation.getLog().getCount("acceptance_vote_verified");
+
+    simulation.getBanks().awaitReceipts(List.of(SINGAPORE), TIMEOUT);
+
+    assertThat(simulation.getLog().getCount("acceptance_vote_verified"))
+        .isPositive()
+        .isEqualTo(verifiedCount);
+  }
+
+  /** Stops the agreement of {@code clusterIds} once the transfer's own batch is certified. */
+  private void awaitReceiptWithoutAgreement(int homeId, Set<Integer> clusterIds, Duration deadline) {
+    CompletableFuture<Outcome> outcome =
+        simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(homeId));
+    simulation.runFor(Duration.ofMillis(40));
+    stalledClusterIds.addAll(clusterIds);
+
+    assertThat(simulation.await("the receipt", outcome, deadline)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private void startSimulation(int... voterCounts) {
+    simulation = new Simulation(SimulationSettings.create(1, voterCounts)).setIdleCores(_ -> true);
+    simulation
+        .getReplicas()
+        .forEach(replica -> replica.setHooks(createStallingHooks(replica.getClusterId())));
+    simulation.start().runFor(Duration.ofSeconds(3));
+    simulation.getBanks().awaitReceipts(List.of(SINGAPORE, SAO_PAULO), TIMEOUT);
+  }
+
+  private ServerHooks createStallingHooks(int clusterId) {
+    return new ServerHooks() {
+      @Override
+      public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+        return environment.withNetwork(
+            new InterceptedNetwork(
+                environment.network(),
+                (peer, topic, message) -> {
+                  if (topic != Topic.AGREEMENT || !stalledClusterIds.contains(clusterId)) {
+                    environment.network().send(peer, topic, message);
+                  }
+                }));
+      }
+    };
+  }
+}
