@@ -23,7 +23,13 @@ final class AcceptanceMutations {
     return List.of(
         createBarrierMutation("NEXT_TERM", "header.merge().term() != parent.term()"),
         createBarrierMutation("END_OF_EPOCH", "header.nextConfigurationHash() != null"),
-        createBarrierMutation("RESTART_NONCE", "!payload.nonces().isEmpty()"),
+        new Mutation(
+            "acceptance votes outlast a restart nonce",
+            GATE,
+            "if (!isBarrier(",
+            "if (!payload.nonces().isEmpty() || !isBarrier(",
+            createGateDetector("preparesABarrierOnlyIfItImportsTheVotedCut", "RESTART_NONCE"),
+            BARRIER_PREPARED),
         new Mutation(
             "acceptance votes ignored by the validation of a barrier",
             "core.proposal.ProposalValidator",
