@@ -36,7 +36,7 @@ import io.kestrel.core.acceptance.AcceptanceMessage.Votes;
  */
 public final class AcceptanceCollector implements ChainListener {
   /** The headers that accept a cut this far above the executed one arrive before its majority. */
-  private static final int MAX_CUTS_AHEAD = 4;
+  static final int MAX_CUTS_AHEAD = 4;
 
   private final SigningContext signing;
   private final ChainStore chains;

@@ -18,13 +18,14 @@ public sealed interface AcceptanceMessage extends Encodable {
     VOTES
   }
 
-  /** The leader's request to vote for {@code cut}, and to send the vote also to {@code relays}. */
-  record VoteRequest(CutId cut, List<PublicKey> relays) implements AcceptanceMessage {
+  /** The leader's request to vote for {@code cut}, and to send the vote to {@code receivers}. */
+  record VoteRequest(CutId cut, List<PublicKey> receivers) implements AcceptanceMessage {
     static final int MAX_RELAY_COUNT = 12;
+    static final int MAX_RECEIVER_COUNT = MAX_RELAY_COUNT + AcceptanceVoter.MAX_BROADCAST_VOTER_COUNT;
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(VERSION).writeEnum(Type.VOTE_REQUEST).write(cut).writeList(relays);
+      writer.writeByte(VERSION).writeEnum(Type.VOTE_REQUEST).write(cut).writeList(receivers);
     }
   }
 
@@ -41,7 +42,7 @@ public sealed interface AcceptanceMessage extends Encodable {
     return switch (reader.readEnum(Type.values())) {
       case VOTE_REQUEST ->
           new VoteRequest(
-              CutId.decode(reader), reader.readList(VoteRequest.MAX_RELAY_COUNT, PublicKey::decode));
+              CutId.decode(reader), reader.readList(VoteRequest.MAX_RECEIVER_COUNT, PublicKey::decode));
       case VOTES ->
           new Votes(reader.readList(AcceptanceVoter.MAX_VOTER_COUNT, AcceptanceVote::decode));
     };

@@ -37,7 +37,7 @@ import io.kestrel.core.acceptance.AcceptanceMessage.Votes;
  * <ol>
  *   <li>The leader requests votes for each new cut, in the same write that spreads the cut.
  *   <li>A voter that holds the cut and its imports syncs its log.
- *   <li>It sends its vote to the other regions' relays, and to its leader or all its peers.
+ *   <li>It sends its vote to the other regions' relays. If its own region's commit may wait for the vote, it also sends it to the leader or to all voters.
  * </ol>
  *
  * <p>Safety does not need the request. It ensures that a correct leader's next barrier imports what
@@ -137,9 +137,13 @@ public final class AcceptanceVoter implements ChainListener {
     }
     Acceptance acceptance = gate.tryAccept(cut);
     if (acceptance != null) {
-      VoteRequest request = new VoteRequest(cut, selectRelays(cut.clusterId()));
-      castVote(acceptance, request.relays());
-      collector.sendToOthers(voters, request);
+      List<PublicKey> receivers = new ArrayList<>(selectRelays(cut.clusterId()));
+      if (cut.height() < executor.getExecutedCut().height() + AcceptanceCollector.MAX_CUTS_AHEAD) {
+        receivers.addAll(
+            voters.size() <= MAX_BROADCAST_VOTER_COUNT ? voters : List.of(directory.getIdentityKey()));
+      }
+      castVote(acceptance, receivers);
+      collector.sendToOthers(voters, new VoteRequest(cut, receivers));
     }
   }
 
@@ -174,18 +178,18 @@ public final class AcceptanceVoter implements ChainListener {
             : null;
     if (pending != null && acceptance != null) {
       pendingRequest = pending.request().cut().isAfter(acceptance.cut()) ? pending : null;
-      castVote(acceptance, pending.request().relays());
+      castVote(acceptance, pending.request().receivers());
     }
   }
 
-  private void castVote(Acceptance acceptance, List<PublicKey> relays) {
+  private void castVote(Acceptance acceptance, List<PublicKey> receivers) {
     Configuration configuration = chains.getChain(acceptance.clusterId()).getConfiguration();
     if (roles.lockSyncNanos().getAsLong() <= MAX_SYNC_NANOS) {
-      log.sync(() -> sendVote(acceptance, configuration, relays));
+      log.sync(() -> sendVote(acceptance, configuration, receivers));
     }
   }
 
-  private void sendVote(Acceptance acceptance, Configuration configuration, List<PublicKey> relays) {
+  private void sendVote(Acceptance acceptance, Configuration configuration, List<PublicKey> receivers) {
     PrivateKey key = roles.signingKeys().apply(configuration);
     if (key == null) {
       return;
@@ -195,15 +199,8 @@ public final class AcceptanceVoter implements ChainListener {
             configuration.findVoterIndex(directory.getIdentityKey()),
             signing.sign(key, Domain.ACCEPTANCE, acceptance));
     Votes votes = new Votes(List.of(new AcceptanceVote(acceptance, signature)));
-    List<PublicKey> receivers = new ArrayList<>(relays);
-    receivers.removeIf(relay -> directory.findPeer(relay) == null);
-    for (Voter voter : configuration.voters()) {
-      if (configuration.voters().size() <= MAX_BROADCAST_VOTER_COUNT
-          || isLeader(voter.getIdentityKey())) {
-        receivers.add(voter.getIdentityKey());
-      }
-    }
-    collector.sendToOthers(receivers, votes);
+    collector.sendToOthers(
+        receivers.stream().filter(receiver -> directory.findPeer(receiver) != null).toList(), votes);
     collector.onVotes(directory.getIdentityKey(), votes);
   }
 
