@@ -69,10 +69,13 @@ public final class AcceptanceGate implements ChainListener, ExecutionListener {
    * {@code payload}. If so, the caller is taken to prepare it.
    */
   public boolean tryPrepare(BatchHeader header, Payload payload) {
-    if (!isBarrier(chains.getChain(header.clusterId()), header, payload)) {
+    Chain own = chains.getChain(header.clusterId());
+    if (!isBarrier(own, header, payload)) {
       return true;
     }
+    // The tip is in another term than the voted cut only if a snapshot has skipped a barrier.
     if (votedCut != null
+        && votedCut.term() == own.getTip().header().merge().term()
         && votedCut.networkEpoch() == header.merge().networkEpoch()
         && header.imports().getHeight(votedCut.clusterId()) < votedCut.height()) {
       return false;

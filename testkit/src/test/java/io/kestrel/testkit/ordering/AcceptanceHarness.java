@@ -127,7 +127,7 @@ final class AcceptanceHarness {
 
   /** Delivers the leader's request, and returns the result of {@link #takeSentAcceptances}. */
   List<Acceptance> requestVote(CutId cut) {
-    voter.onMessage(LEADER, new VoteRequest(cut, List.of()).toBytes());
+    voter.onMessage(LEADER, new VoteRequest(cut, List.of(LEADER)).toBytes());
     return takeSentAcceptances();
   }
 

@@ -1,0 +1,40 @@
+# Accepting a cut by votes
+
+**Problem.** The third agreement on a transfer's path only says "this cluster holds the cut". It still waited for the previous height and took two phases.
+In Sydney a cut executed 11.8 ms after it arrived at the median, and 27 ms at p95, mostly waiting for Singapore's header.
+
+**Design.** Each voter signs once the cut is on its disk, and a quorum of signatures counts as the cluster's acceptance. A prepare phase is needless, since the cut is already unique.
+[protocol.md](../docs/protocol.md#acceptance-by-votes) has the rules.
+
+## What earlier versions got wrong
+
+All of these were found on paper, before the code.
+
+| version | fault |
+| --- | --- |
+| The header that leaves a term must *accept* the voted cuts. | It needs a new merge rule, or two batches per change of term. Importing them is enough: the import rule carries them to the next coordinator. |
+| Any quorum of an epoch's votes counts. | A voter votes, loses its disk, and has its nonce certified. It no longer counts toward f, and its old vote can still complete a quorum. Hence barriers. Spin finds this as `NONCE_IS_NO_BARRIER`. |
+| Voters vote without a request. | They can be ahead of a correct leader, and must then refuse its barrier. The leader relays the cuts anyway, so its request costs no hop. |
+| Unsigned votes, since links are authenticated. | Identity keys are never erased, so removed voters could make a lagging replica execute a cut that did not commit. |
+| Votes commit any cut. | A cluster that executes the end of a network epoch leaves it without an accepting header. Replicas that missed the votes could never learn of that commit. |
+| Every voter sends to every remote replica. | It saves a hop, and doubles the bytes that Sydney sends to Singapore. |
+
+## Gain
+
+The reference set-up, 40,000 transfers/s, no events. One run switched variants every 4 s, and has 12 s of each. Cells are p50 / p99 in ms.
+One of Singapore's machines lost 16% of its time to other tenants.
+
+| variant | Sydney | Lagos | São Paulo | Singapore |
+| --- | --- | --- | --- | --- |
+| headers only | 324 / 366 | 314 / 344 | 316 / 352 | 324 / 396 |
+| votes | 314 / 348 | 308 / 334 | 312 / 344 | 324 / 388 |
+
+A cut now executes in Sydney 7.3 ms after it arrives, and 13 ms at p95. In Singapore it executes 4 ms sooner, but that region's own votes slowed its agreement by as much.
+They then also went to its leader, which had no use for them. Votes now stay inside a cluster only if its own commit waits for them.
+
+The simulator, with hops of 1.8 ms and syncs of 2 ms, showed 2 to 4 ms. It charges nothing for CPU time, so its agreements end within the batch interval and no acceptance waits for a height.
+
+## Checks
+
+`bin/check-models` runs both models at the sizes that take under a minute. `merge TERM_COUNT=2 CUTS_PER_TERM=1 EPOCH_CHANGE=1 VOTES=1` was run once: 20 million states in 13 minutes, without an error.
+`acceptance.pml` with a power loss and an empty disk together did not finish in a minute, and was not completed.
