@@ -1,9 +1,10 @@
 package io.kestrel.core.acceptance;
 
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
-import io.kestrel.protocol.batch.CutId;
+
 /**
  * What a voter signs to accept a cut: the cut and its imports are on its disk, and it prepares the
  * barrier after {@code barrierHeight} only if that imports the cut. See {@link AcceptanceGate}.

@@ -1,38 +1,39 @@
 package io.kestrel.core.acceptance;
 
-import io.kestrel.protocol.crypto.PublicKey;
-import java.util.TreeSet;
-import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.core.acceptance.AcceptanceMessage.Votes;
 import io.kestrel.core.chain.Chain;
-import java.util.NavigableSet;
-import io.kestrel.core.merge.MergeRules;
-import io.kestrel.protocol.crypto.Domain;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.protocol.membership.SignatureSet;
+import io.kestrel.core.chain.ChainListener;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.chain.ChainListener;
-import java.util.HashMap;
-import io.kestrel.protocol.crypto.SigningContext;
-import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.pool.LeaderLocator;
+import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.batch.BatchHeader;
-import java.util.Map;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.protocol.batch.CutId;
-import java.util.List;
-import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.VerificationException;
-import io.kestrel.core.acceptance.AcceptanceMessage.Votes;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.SignatureSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Commits a cut once a majority of clusters has accepted it, each by a header or by a quorum of
  * votes.
  *
  * <p>Votes commit no cut that covers a command or the end of an epoch. Such a cut may end the
- * network epoch, after which no header would prove its commit to the replicas that missed the votes.
+ * network epoch, after which no header would prove its commit to the replicas that missed the
+ * votes.
  */
 public final class AcceptanceCollector implements ChainListener {
   /** The headers that accept a cut this far above the executed one arrive before its majority. */
@@ -145,7 +146,8 @@ public final class AcceptanceCollector implements ChainListener {
     if (executed.networkEpoch() != ledger.getTopology().networkEpoch()) {
       return;
     }
-    long majorityHeight = Math.min(findMajorityHeight(executed), executed.height() + MAX_CUTS_AHEAD);
+    long majorityHeight =
+        Math.min(findMajorityHeight(executed), executed.height() + MAX_CUTS_AHEAD);
     for (CutId cut = executed.withHeight(majorityHeight);
         cut.isAfter(executed) && cut.isAfter(committedCut);
         cut = cut.withHeight(cut.height() - 1)) {

@@ -1,20 +1,21 @@
 package io.kestrel.core.acceptance;
 
 import io.kestrel.core.chain.Chain;
-import io.kestrel.core.merge.MergeRules;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.core.chain.ChainListener;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.ImportRules;
+import io.kestrel.core.merge.MergeRules;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.batch.BatchHeader;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.protocol.batch.CutId;
-import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.genesis.Topology;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a voter's acceptance votes consistent with its prepare votes, so that the cluster's promise
  * of a later term covers every cut that a quorum has voted for. docs/protocol.md has the argument.
@@ -54,7 +55,9 @@ public final class AcceptanceGate implements ChainListener, ExecutionListener {
     this.importRules = new ImportRules(chains);
   }
 
-  /** Starts after the replay of the log, which holds every cut that an earlier process voted for. */
+  /**
+   * Starts after the replay of the log, which holds every cut that an earlier process voted for.
+   */
   public void start() {
     votedCut = findNewestHeldCut();
   }

@@ -1,12 +1,12 @@
 package io.kestrel.core.acceptance;
 
-import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.List;
-import io.kestrel.protocol.batch.CutId;
-import io.kestrel.core.runtime.Topic;
 
 /** A message of {@link Topic#ACCEPTANCES}. None is repeated, since the headers follow anyway. */
 public sealed interface AcceptanceMessage extends Encodable {
@@ -21,7 +21,8 @@ public sealed interface AcceptanceMessage extends Encodable {
   /** The leader's request to vote for {@code cut}, and to send the vote to {@code receivers}. */
   record VoteRequest(CutId cut, List<PublicKey> receivers) implements AcceptanceMessage {
     static final int MAX_RELAY_COUNT = 12;
-    static final int MAX_RECEIVER_COUNT = MAX_RELAY_COUNT + AcceptanceVoter.MAX_BROADCAST_VOTER_COUNT;
+    static final int MAX_RECEIVER_COUNT =
+        MAX_RELAY_COUNT + AcceptanceVoter.MAX_BROADCAST_VOTER_COUNT;
 
     @Override
     public void encode(ByteWriter writer) {
@@ -42,7 +43,8 @@ public sealed interface AcceptanceMessage extends Encodable {
     return switch (reader.readEnum(Type.values())) {
       case VOTE_REQUEST ->
           new VoteRequest(
-              CutId.decode(reader), reader.readList(VoteRequest.MAX_RECEIVER_COUNT, PublicKey::decode));
+              CutId.decode(reader),
+              reader.readList(VoteRequest.MAX_RECEIVER_COUNT, PublicKey::decode));
       case VOTES ->
           new Votes(reader.readList(AcceptanceVoter.MAX_VOTER_COUNT, AcceptanceVote::decode));
     };

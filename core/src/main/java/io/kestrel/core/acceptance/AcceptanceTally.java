@@ -1,10 +1,11 @@
 package io.kestrel.core.acceptance;
 
-import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.List;
 import io.kestrel.protocol.batch.CutId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * The newest verified vote of each voter of one cluster. A vote for a cut also counts for the
  * earlier cuts of its term.

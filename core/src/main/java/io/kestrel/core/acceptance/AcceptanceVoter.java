@@ -1,35 +1,34 @@
 package io.kestrel.core.acceptance;
 
-import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.membership.Voter;
-import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.protocol.batch.CertifiedBatch;
-import io.kestrel.core.chain.Chain;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.crypto.Domain;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.merge.CutExecutor;
-import java.util.concurrent.TimeUnit;
-import io.kestrel.protocol.crypto.PrivateKey;
-import java.util.function.Supplier;
-import io.kestrel.core.chain.ChainListener;
-import io.kestrel.protocol.crypto.SigningContext;
-import io.kestrel.protocol.membership.VoterSignature;
-import java.util.ArrayList;
-import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.chain.ReplicaLog;
-import io.kestrel.core.pool.LeaderLocator;
-import io.kestrel.core.chain.Peer;
-import java.util.function.LongSupplier;
-import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.batch.BatchHeader;
-import java.util.List;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.protocol.batch.CutId;
-import java.util.function.Function;
 import io.kestrel.core.acceptance.AcceptanceMessage.VoteRequest;
 import io.kestrel.core.acceptance.AcceptanceMessage.Votes;
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainListener;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.Peer;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.pool.LeaderLocator;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.VoterSignature;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Casts this replica's acceptance votes, which wait for no height and need no prepare phase.
@@ -37,7 +36,8 @@ import io.kestrel.core.acceptance.AcceptanceMessage.Votes;
  * <ol>
  *   <li>The leader requests votes for each new cut, in the same write that spreads the cut.
  *   <li>A voter that holds the cut and its imports syncs its log.
- *   <li>It sends its vote to the other regions' relays. If its own region's commit may wait for the vote, it also sends it to the leader or to all voters.
+ *   <li>It sends its vote to the other regions' relays. If its own region's commit may wait for the
+ *       vote, it also sends it to the leader or to all voters.
  * </ol>
  *
  * <p>Safety does not need the request. It ensures that a correct leader's next barrier imports what
@@ -50,7 +50,9 @@ public final class AcceptanceVoter implements ChainListener {
   /** Above this size the leader collects the votes for its cluster. */
   static final int MAX_BROADCAST_VOTER_COUNT = 7;
 
-  /** On a slower disk, the sync for a vote would delay the next lock by more than the vote gains. */
+  /**
+   * On a slower disk, the sync for a vote would delay the next lock by more than the vote gains.
+   */
   private static final long MAX_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final SigningContext signing;
@@ -140,7 +142,9 @@ public final class AcceptanceVoter implements ChainListener {
       List<PublicKey> receivers = new ArrayList<>(selectRelays(cut.clusterId()));
       if (cut.height() < executor.getExecutedCut().height() + AcceptanceCollector.MAX_CUTS_AHEAD) {
         receivers.addAll(
-            voters.size() <= MAX_BROADCAST_VOTER_COUNT ? voters : List.of(directory.getIdentityKey()));
+            voters.size() <= MAX_BROADCAST_VOTER_COUNT
+                ? voters
+                : List.of(directory.getIdentityKey()));
       }
       castVote(acceptance, receivers);
       collector.sendToOthers(voters, new VoteRequest(cut, receivers));
@@ -149,11 +153,14 @@ public final class AcceptanceVoter implements ChainListener {
 
   private boolean coversUnexecutedRecords(BatchHeader cut) {
     return cut.merge().acceptedCut().isAfter(executor.getExecutedCut())
-        && chains.getChains().stream().anyMatch(chain -> {
-              long height = cut.getCoveredHeight(chain.getClusterId());
-              return chain.holdsHeight(height)
-                  && chain.hasLedgerRecordsBetween(executor.getExecutedHeight(chain.getClusterId()), height);
-            });
+        && chains.getChains().stream()
+            .anyMatch(
+                chain -> {
+                  long height = cut.getCoveredHeight(chain.getClusterId());
+                  return chain.holdsHeight(height)
+                      && chain.hasLedgerRecordsBetween(
+                          executor.getExecutedHeight(chain.getClusterId()), height);
+                });
   }
 
   /** The coordinator gets no votes: its banks have the shortest path, and its load delays all. */
@@ -189,7 +196,8 @@ public final class AcceptanceVoter implements ChainListener {
     }
   }
 
-  private void sendVote(Acceptance acceptance, Configuration configuration, List<PublicKey> receivers) {
+  private void sendVote(
+      Acceptance acceptance, Configuration configuration, List<PublicKey> receivers) {
     PrivateKey key = roles.signingKeys().apply(configuration);
     if (key == null) {
       return;
@@ -200,7 +208,8 @@ public final class AcceptanceVoter implements ChainListener {
             signing.sign(key, Domain.ACCEPTANCE, acceptance));
     Votes votes = new Votes(List.of(new AcceptanceVote(acceptance, signature)));
     collector.sendToOthers(
-        receivers.stream().filter(receiver -> directory.findPeer(receiver) != null).toList(), votes);
+        receivers.stream().filter(receiver -> directory.findPeer(receiver) != null).toList(),
+        votes);
     collector.onVotes(directory.getIdentityKey(), votes);
   }
 

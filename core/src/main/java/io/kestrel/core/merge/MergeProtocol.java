@@ -50,7 +50,9 @@ public interface MergeProtocol {
   /** Reports that acceptance votes prove the commit of {@code cut}, which this replica holds. */
   default void recordVotedCut(CutId cut) {}
 
-  /** Returns the highest cut of the term of {@code term} that the cluster's headers accept, or 0. */
+  /**
+   * Returns the highest cut of the term of {@code term} that the cluster's headers accept, or 0.
+   */
   default long getAcceptedHeight(int clusterId, CutId term) {
     return 0;
   }

@@ -1,6 +1,5 @@
 package io.kestrel.core.merge;
 
-import java.util.function.IntToLongFunction;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
@@ -8,6 +7,7 @@ import io.kestrel.protocol.genesis.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Multi-Paxos (Lamport, "Paxos Made Simple") with clusters as acceptors and headers as messages.

@@ -1,6 +1,4 @@
-/**
- * The global order: consensus on cuts, computed from certified headers, and its execution.
- */
+/** The global order: consensus on cuts, computed from certified headers, and its execution. */
 @NullMarked
 package io.kestrel.core.merge;
 

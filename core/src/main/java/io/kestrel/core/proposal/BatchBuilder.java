@@ -1,7 +1,7 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.consensus.ChainTip;
+import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;

@@ -1,10 +1,10 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementHost;
 import io.kestrel.consensus.AgreementStatus;
 import io.kestrel.consensus.ChainTip;
+import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.BatchFetcher;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;

@@ -1,15 +1,15 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.acceptance.AcceptanceCollector;
-import io.kestrel.core.acceptance.AcceptanceVoter;
-import io.kestrel.core.acceptance.AcceptanceGate;
-import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.consensus.AgreementHost;
+import io.kestrel.core.acceptance.AcceptanceCollector;
+import io.kestrel.core.acceptance.AcceptanceGate;
+import io.kestrel.core.acceptance.AcceptanceVoter;
 import io.kestrel.core.chain.BatchFetcher;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.pool.AdmissionPolicy;

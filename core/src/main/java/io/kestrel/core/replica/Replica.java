@@ -336,7 +336,8 @@ public final class Replica {
     dispatcher.addRoute(Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     dispatcher.addRoute(Topic.READINESS, Senders.OWN_CLUSTER, readiness::onMessage);
     dispatcher.addRoute(Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
-    dispatcher.addRoute(Topic.ACCEPTANCES, Senders.KNOWN_PEERS, ordering.acceptanceVoter::onMessage);
+    dispatcher.addRoute(
+        Topic.ACCEPTANCES, Senders.KNOWN_PEERS, ordering.acceptanceVoter::onMessage);
     dispatcher.addRoute(Topic.EXCHANGE, Senders.KNOWN_PEERS, exchange::onMessage);
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {
       dispatcher.addRoute(

@@ -1,16 +1,18 @@
 package io.kestrel.testkit.byzantine;
 
-import io.kestrel.protocol.batch.BatchHeader;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.testkit.simulator.Simulation;
-import io.kestrel.protocol.batch.Payload;
-import java.util.List;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import io.kestrel.testkit.simulator.SimulationSettings;
-import io.kestrel.protocol.batch.RestartNonce;
-import io.kestrel.protocol.batch.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.batch.Batch;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.batch.RestartNonce;
+import io.kestrel.testkit.simulator.Simulation;
+import io.kestrel.testkit.simulator.SimulationSettings;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
 class BarrierOmissionTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

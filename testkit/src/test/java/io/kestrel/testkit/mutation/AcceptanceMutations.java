@@ -1,7 +1,8 @@
 package io.kestrel.testkit.mutation;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
+
 /** Bugs in the acceptance of cuts by votes. */
 final class AcceptanceMutations {
   private static final String GATE = "core.acceptance.AcceptanceGate";

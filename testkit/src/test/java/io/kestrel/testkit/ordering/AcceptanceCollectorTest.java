@@ -1,21 +1,22 @@
 package io.kestrel.testkit.ordering;
 
-import io.kestrel.protocol.batch.ChainHeights;
-import io.kestrel.protocol.batch.BatchHeader;
-import io.kestrel.core.acceptance.Acceptance;
-import io.kestrel.protocol.batch.EncodedCommand;
-import io.kestrel.core.acceptance.AcceptanceVote;
-import io.kestrel.protocol.batch.CutId;
-import io.kestrel.protocol.batch.Payload;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import io.kestrel.protocol.VerificationException;
-import io.kestrel.protocol.membership.VoterSignature;
-import java.util.TreeMap;
-import io.kestrel.testkit.disk.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.core.acceptance.Acceptance;
+import io.kestrel.core.acceptance.AcceptanceVote;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.membership.VoterSignature;
+import io.kestrel.testkit.disk.SimulatedDisk;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 class AcceptanceCollectorTest {
   private final SimulatedDisk disk = new SimulatedDisk();
@@ -26,7 +27,9 @@ class AcceptanceCollectorTest {
     CutId first = harness.appendCut(Payload.EMPTY);
     CutId second = harness.appendCut(Payload.EMPTY);
 
-    assertThat(harness.deliverVotes(signVote(0, 1, first), signVote(0, 1, second), signVote(1, 1, second)))
+    assertThat(
+            harness.deliverVotes(
+                signVote(0, 1, first), signVote(0, 1, second), signVote(1, 1, second)))
         .as("executed cut")
         .isEqualTo(CutId.GENESIS);
     assertThat(harness.deliverVotes(signVote(2, 1, first))).isEqualTo(first);
@@ -69,7 +72,8 @@ class AcceptanceCollectorTest {
   void verifiesNoVoteThatIsRepeatedLateOrFarAhead() {
     CutId cut = harness.appendCut(Payload.EMPTY);
 
-    harness.deliverVotes(signVote(0, 1, cut), signVote(0, 2, cut), signVote(1, 1, cut.withHeight(5)));
+    harness.deliverVotes(
+        signVote(0, 1, cut), signVote(0, 2, cut), signVote(1, 1, cut.withHeight(5)));
     deliverQuorum(cut);
     harness.deliverVotes(signVote(3, 1, cut));
 
@@ -81,7 +85,8 @@ class AcceptanceCollectorTest {
     CutId cut = deliverQuorum(harness.appendCut(Payload.EMPTY));
     assertThat(isNextBatchUrgent()).isTrue();
 
-    ChainHeights imports = ChainHeights.create(new TreeMap<>(Map.of(cut.clusterId(), cut.height())));
+    ChainHeights imports =
+        ChainHeights.create(new TreeMap<>(Map.of(cut.clusterId(), cut.height())));
     harness.replica.appendBatch(harness.replica.createBatch(2, imports, 0, Payload.EMPTY));
     assertThat(isNextBatchUrgent()).isFalse();
   }

@@ -1,19 +1,19 @@
 package io.kestrel.testkit.ordering;
 
-import io.kestrel.protocol.batch.BatchHeader;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.core.acceptance.Acceptance;
-import io.kestrel.protocol.batch.Payload;
-import org.junit.jupiter.api.Test;
-import io.kestrel.testkit.disk.SimulatedDisk;
-import io.kestrel.protocol.batch.MergeFields;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;
-import java.util.Map;
+import io.kestrel.protocol.batch.MergeFields;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.batch.RestartNonce;
+import io.kestrel.testkit.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class AcceptanceGateTest {
   private static final Payload PEER_NONCE =
       AcceptanceHarness.createNoncePayload(new RestartNonce(2, 2));
@@ -32,7 +32,10 @@ class AcceptanceGateTest {
   void preparesABarrierOnlyIfItImportsTheVotedCut(Barrier barrier) {
     CutId cut = voteForNewCut();
 
-    assertThat(harness.gate.tryPrepare(harness.createOwnBatch(0, Payload.EMPTY).getHeader(), Payload.EMPTY)).isTrue();
+    assertThat(
+            harness.gate.tryPrepare(
+                harness.createOwnBatch(0, Payload.EMPTY).getHeader(), Payload.EMPTY))
+        .isTrue();
     assertThat(tryPrepare(barrier, 0)).as("prepares without the voted cut").isFalse();
     assertThat(tryPrepare(barrier, cut.height())).isTrue();
   }

@@ -1,45 +1,45 @@
 package io.kestrel.testkit.ordering;
 
-import io.kestrel.protocol.batch.BatchHeader;
-import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.core.acceptance.Acceptance;
-import io.kestrel.core.runtime.NetworkListener;
-import io.kestrel.testkit.simulator.FastSignatureScheme;
-import io.kestrel.protocol.batch.Payload;
-import io.kestrel.core.acceptance.AcceptanceGate;
-import java.util.SplittableRandom;
 import io.kestrel.core.acceptance.AcceptanceCollector;
-import io.kestrel.testkit.disk.SimulatedDisk;
-import io.kestrel.core.acceptance.AcceptanceVote;
-import io.kestrel.testkit.simulator.EventQueue;
-import java.util.List;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.protocol.batch.Batch;
-import io.kestrel.protocol.batch.ChainHeights;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import io.kestrel.core.acceptance.AcceptanceVoter;
-import io.kestrel.protocol.crypto.Domain;
-import io.kestrel.testkit.simulator.SimulationLog;
-import io.kestrel.protocol.batch.CutId;
-import java.util.Map;
-import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.batch.RestartNonce;
-import io.kestrel.protocol.membership.VoterSignature;
-import io.kestrel.protocol.crypto.PrivateKey;
-import io.kestrel.protocol.crypto.Signature;
-import io.kestrel.core.runtime.Network;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.core.runtime.Topic;
-import io.kestrel.testkit.simulator.SimulatedProcess;
-import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.acceptance.AcceptanceMessage;
-import java.util.random.RandomGenerator;
 import io.kestrel.core.acceptance.AcceptanceMessage.VoteRequest;
 import io.kestrel.core.acceptance.AcceptanceMessage.Votes;
+import io.kestrel.core.acceptance.AcceptanceVote;
+import io.kestrel.core.acceptance.AcceptanceVoter;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.NetworkListener;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.batch.Batch;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.batch.MergeFields;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.batch.RestartNonce;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.VoterSignature;
+import io.kestrel.testkit.disk.SimulatedDisk;
+import io.kestrel.testkit.simulator.EventQueue;
+import io.kestrel.testkit.simulator.FastSignatureScheme;
+import io.kestrel.testkit.simulator.SimulatedProcess;
+import io.kestrel.testkit.simulator.SimulationLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** The acceptance classes of a follower in cluster 1 of 3, with scripted batches and peers. */
 final class AcceptanceHarness {
@@ -77,12 +77,26 @@ final class AcceptanceHarness {
     gate = new AcceptanceGate(chains, replica.ledger);
     AcceptanceCollector collector =
         new AcceptanceCollector(
-            SIGNING, chains, replica.executor, replica.ledger, directory, () -> LEADER, environment);
+            SIGNING,
+            chains,
+            replica.executor,
+            replica.ledger,
+            directory,
+            () -> LEADER,
+            environment);
     AcceptanceVoter.Roles roles =
         new AcceptanceVoter.Roles(() -> LEADER, _ -> getEpochKey(3), List::of, () -> 0);
     voter =
         new AcceptanceVoter(
-            SIGNING, gate, collector, chains, replica.executor, replica.log, directory, roles, environment);
+            SIGNING,
+            gate,
+            collector,
+            chains,
+            replica.executor,
+            replica.log,
+            directory,
+            roles,
+            environment);
     List.of(gate, collector, voter).forEach(chains::addListener);
     gate.start();
     gate.setRestartNonce(OWN_NONCE);
@@ -111,7 +125,9 @@ final class AcceptanceHarness {
     return appendCut(0, payload);
   }
 
-  /** Appends a cut that imports the third cluster's chain to {@code importedHeight}, held or not. */
+  /**
+   * Appends a cut that imports the third cluster's chain to {@code importedHeight}, held or not.
+   */
   CutId appendCut(long importedHeight, Payload payload) {
     BatchHeader parent = replica.getTipHeader(COORDINATOR_ID);
     CutId parentCut = parent.merge().acceptedCut();
@@ -147,7 +163,12 @@ final class AcceptanceHarness {
   }
 
   private static PublicKey getIdentityKey(int voterIndex) {
-    return GENESIS.getConfigurations().get(OWN_CLUSTER_ID).voters().get(voterIndex).getIdentityKey();
+    return GENESIS
+        .getConfigurations()
+        .get(OWN_CLUSTER_ID)
+        .voters()
+        .get(voterIndex)
+        .getIdentityKey();
   }
 
   private static PrivateKey getEpochKey(int voterIndex) {

@@ -1,19 +1,21 @@
 package io.kestrel.testkit.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.time.Duration;
-import io.kestrel.core.store.ReplicaStorage;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.client.Outcome;
-import java.util.HashSet;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.server.ServerHooks;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class AcceptanceVoteTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
   private static final int SINGAPORE = 1;
@@ -30,7 +32,9 @@ class AcceptanceVoteTest {
     startSimulation(4, voterCount, 4);
     simulation
         .getLinks()
-        .cutLinks((sender, receiver) -> !stalledClusterIds.isEmpty() && receiver.region().equals("sao-paulo"));
+        .cutLinks(
+            (sender, receiver) ->
+                !stalledClusterIds.isEmpty() && receiver.region().equals("sao-paulo"));
 
     awaitReceiptWithoutAgreement(SINGAPORE, Set.of(SINGAPORE), Duration.ofMillis(160));
 
@@ -64,13 +68,15 @@ class AcceptanceVoteTest {
   }
 
   /** Stops the agreement of {@code clusterIds} once the transfer's own batch is certified. */
-  private void awaitReceiptWithoutAgreement(int homeId, Set<Integer> clusterIds, Duration deadline) {
+  private void awaitReceiptWithoutAgreement(
+      int homeId, Set<Integer> clusterIds, Duration deadline) {
     CompletableFuture<Outcome> outcome =
         simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(homeId));
     simulation.runFor(Duration.ofMillis(40));
     stalledClusterIds.addAll(clusterIds);
 
-    assertThat(simulation.await("the receipt", outcome, deadline)).isInstanceOf(Outcome.Saved.class);
+    assertThat(simulation.await("the receipt", outcome, deadline))
+        .isInstanceOf(Outcome.Saved.class);
   }
 
   private void startSimulation(int... voterCounts) {
