@@ -100,19 +100,17 @@ public final class Chain {
     links.add(link);
   }
 
-  /** Compacts the links below {@code height}, whose payloads have been released. */
-  public void archiveBelow(long height) {
-    List<ChainLink> archived = listUnarchivedBelow(height);
+  /** Compacts the links below {@code height}, and returns the objects that it has replaced. */
+  List<ChainLink> archiveBelow(long height) {
+    List<ChainLink> archived = takeUnarchivedBelow(height);
     archived.forEach(archive::addLink);
-    archived.clear();
+    return archived;
   }
 
   /** Removes the links below {@code height}, and returns those that may have cached payloads. */
   List<ChainLink> removeBelow(long height) {
     archive.removeFirstLinks(Math.clamp(height - getBaseHeight(), 0, archive.getLinkCount()));
-    List<ChainLink> removed = new ArrayList<>(listUnarchivedBelow(height));
-    listUnarchivedBelow(height).clear();
-    return removed;
+    return takeUnarchivedBelow(height);
   }
 
   /** Returns the lowest log address that the batches above the base need. */
@@ -127,8 +125,10 @@ public final class Chain {
     return address;
   }
 
-  private List<ChainLink> listUnarchivedBelow(long height) {
-    return links.subList(
-        0, Math.clamp(height - links.getFirst().getHeader().height(), 0, links.size()));
+  private List<ChainLink> takeUnarchivedBelow(long height) {
+    int count = Math.clamp(height - links.getFirst().getHeader().height(), 0, links.size());
+    List<ChainLink> removed = new ArrayList<>(links.subList(0, count));
+    links.subList(0, count).clear();
+    return removed;
   }
 }

@@ -229,6 +229,11 @@ public final class ChainStore {
     return batch.decodePayload();
   }
 
+  /** Compacts the links below {@code executedHeight}, including any that a snapshot skipped. */
+  public void archiveLinks(Chain chain, long executedHeight) {
+    chain.archiveBelow(executedHeight).forEach(this::releasePayload);
+  }
+
   public void releasePayload(ChainLink link) {
     if (link.cachedPayload != null) {
       cachedBytes -= link.getLocation().payloadSizeBytes();

@@ -243,7 +243,7 @@ public final class CutExecutor implements ChainListener {
         executed.setValue(height);
         executedBytes += executeBatch(chain.getLink(height));
       }
-      chain.archiveBelow(executed.getValue());
+      chains.archiveLinks(chain, executed.getValue());
     }
     if (ledger.getRulesVersion() >= RulesVersions.V2) {
       dayHistory = dayHistory.appendCut(firstPosition, listExecutedTimesMillis());
