@@ -13,7 +13,7 @@ import javax.management.NotificationEmitter;
  */
 public final class HeapLimiter {
   /** Less would save little memory, and make full collections frequent. */
-  static final long MIN_LIMIT_BYTES = 320L << 20;
+  static final long MIN_LIMIT_BYTES = 192L << 20;
 
   private static final int LIMIT_TO_LIVE_RATIO = 2;
 
