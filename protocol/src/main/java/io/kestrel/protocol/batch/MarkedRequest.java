@@ -14,10 +14,13 @@ import java.util.BitSet;
  *     They get no entry. The caller must not change the set.
  */
 public record MarkedRequest(Request request, BitSet duplicates) implements Encodable {
+  /** Shared, because the collector copies each object of a batch that awaits its cut. */
+  private static final BitSet NO_DUPLICATES = new BitSet(0);
+
   public static MarkedRequest decode(ByteReader reader) {
     Request request = Request.decode(reader);
     int duplicateCount = reader.readShort();
-    BitSet duplicates = new BitSet(0);
+    BitSet duplicates = duplicateCount == 0 ? NO_DUPLICATES : new BitSet(0);
     for (int count = 0; count < duplicateCount; count++) {
       int index = reader.readShort();
       if (index < duplicates.length() || index >= request.getTransferCount()) {

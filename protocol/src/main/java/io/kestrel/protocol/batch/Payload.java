@@ -38,8 +38,6 @@ public record Payload(
   /** Has the fields of version 2, and stands for {@code startsTermHistory}. */
   private static final int VERSION_STARTING_TERM_HISTORY = 3;
 
-  private static final int USUAL_CONTROL_BYTES = 1024;
-
   public static final int MAX_SIZE_BYTES = 4 << 20;
   public static final int MAX_REQUEST_COUNT = 16_384;
   public static final int MAX_COMMAND_COUNT = 8;
@@ -121,16 +119,6 @@ public record Payload(
     if (getVersion() != VERSION) {
       writer.writeList(readinessProofs);
     }
-  }
-
-  /** Sizes the buffer for the requests, which would otherwise be copied at each doubling. */
-  @Override
-  public byte[] toBytes() {
-    int capacityBytes = USUAL_CONTROL_BYTES;
-    for (MarkedRequest marked : requests) {
-      capacityBytes += marked.request().getSizeBytes() + Short.BYTES;
-    }
-    return new ByteWriter(capacityBytes).write(this).toByteArray();
   }
 
   private int getVersion() {

@@ -11,6 +11,8 @@ public final class ByteWriter {
   private static final int GROWTH_MARGIN_BYTES = 512;
 
   private static final int DEFAULT_CAPACITY_BYTES = 256;
+  private static final int MAX_IDLE_CAPACITY_BYTES = 512 << 10;
+  private static final ThreadLocal<@Nullable ByteWriter> IDLE_WRITER = new ThreadLocal<>();
 
   private byte[] buffer;
   private int size;
@@ -21,6 +23,17 @@ public final class ByteWriter {
 
   public ByteWriter(int capacity) {
     buffer = new byte[capacity];
+  }
+
+  /** Encodes {@code value} in the thread's own buffer, so that only the result is allocated. */
+  static byte[] encodeValue(Encodable value) {
+    ByteWriter idle = IDLE_WRITER.get();
+    // A value may encode another one meanwhile.
+    IDLE_WRITER.set(null);
+    ByteWriter writer = idle == null ? new ByteWriter() : idle.reset();
+    byte[] bytes = writer.write(value).toByteArray();
+    IDLE_WRITER.set(writer.buffer.length <= MAX_IDLE_CAPACITY_BYTES ? writer : null);
+    return bytes;
   }
 
   /** Writes the low 8 bits of {@code value}. */

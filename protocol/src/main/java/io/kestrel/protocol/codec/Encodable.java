@@ -5,6 +5,6 @@ public interface Encodable {
   void encode(ByteWriter writer);
 
   default byte[] toBytes() {
-    return new ByteWriter().write(this).toByteArray();
+    return ByteWriter.encodeValue(this);
   }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.protocol.crypto;
 
-import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 
 /** Binds each signature to a domain and a network, so that it cannot be replayed in another. */
@@ -16,10 +15,7 @@ public record SigningContext(SignatureScheme scheme, Hash networkId) {
 
   /** Returns the input of the signature: the domain tag, the network ID and the message. */
   public byte[] getSignedBytes(Domain domain, Encodable message) {
-    return new ByteWriter()
-        .writeByte(domain.getTag())
-        .write(networkId)
-        .write(message)
-        .toByteArray();
+    Encodable input = writer -> writer.writeByte(domain.getTag()).write(networkId).write(message);
+    return input.toBytes();
   }
 }

@@ -2,7 +2,6 @@ package io.kestrel.server.datagram;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 
 /** Arithmetic in GF(256) on vectors that hold eight elements in each word, lowest byte first. */
@@ -48,8 +47,14 @@ final class GaloisField {
 
   static long[] toVector(byte[] bytes) {
     long[] vector = new long[Math.ceilDiv(bytes.length, Long.BYTES)];
-    byte[] padded = Arrays.copyOf(bytes, vector.length * Long.BYTES);
-    ByteBuffer.wrap(padded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(vector);
+    int wholeWordCount = bytes.length / Long.BYTES;
+    ByteBuffer.wrap(bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(vector, 0, wholeWordCount);
+    for (int index = wholeWordCount * Long.BYTES; index < bytes.length; index++) {
+      vector[wholeWordCount] |= (bytes[index] & 0xffL) << (index % Long.BYTES * Byte.SIZE);
+    }
     return vector;
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 public final class RecordFile implements AutoCloseable {
   private final DiskFile file;
   private final Object syncLock = new Object();
+  private ByteWriter buffer = new ByteWriter(0);
   private long size;
   private long syncedSize;
 
@@ -60,7 +61,8 @@ public final class RecordFile implements AutoCloseable {
 
   /** Appends records of about {@code expectedBytes} in one write, and returns their end offsets. */
   public synchronized long[] appendAll(List<? extends Encodable> records, int expectedBytes) {
-    ByteWriter buffer = new ByteWriter(expectedBytes);
+    buffer =
+        buffer.getBuffer().length < expectedBytes ? new ByteWriter(expectedBytes) : buffer.reset();
     long[] endOffsets = new long[records.size()];
     for (int index = 0; index < endOffsets.length; index++) {
       int offset = buffer.getSize();

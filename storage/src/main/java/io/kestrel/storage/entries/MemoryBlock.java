@@ -4,6 +4,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -118,9 +119,9 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   }
 
   byte[] copyEntry(long position) {
-    int offset = getEntryOffset(position);
-    ByteReader reader = new ByteReader(entries.getBuffer(), offset, entries.getSize() - offset);
-    return reader.readRaw((int) reader.readVarLong());
+    int endOffset = getEntryOffset(position + 1);
+    return Arrays.copyOfRange(
+        entries.getBuffer(), endOffset - entryLengths[(int) (position - start)], endOffset);
   }
 
   /** Returns a node, at most of the segment level, whose last entry is in this block. */

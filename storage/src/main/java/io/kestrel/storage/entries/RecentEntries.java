@@ -37,6 +37,10 @@ final class RecentEntries {
 
   private long size;
   private @Nullable MemoryBlock openBlock;
+
+  /** Saves a search per entry of a range. It is in {@link #blocksByStart}. */
+  private @Nullable MemoryBlock lastFoundBlock;
+
   private long writtenSize;
 
   /** The memory of the closed blocks that are not written, and of those that are. */
@@ -55,6 +59,7 @@ final class RecentEntries {
       synchronized (this) {
         frontier = newFrontier.copy();
         blocksByStart.clear();
+        lastFoundBlock = null;
         size = newFrontier.getSize();
         writtenSize = size;
         writtenBytes = 0;
@@ -136,6 +141,7 @@ final class RecentEntries {
     writtenBytes += block.getSizeBytes();
     while (writtenBytes > retainedBytes) {
       MemoryBlock evicted = blocksByStart.pollFirstEntry().getValue();
+      lastFoundBlock = null;
       writtenBytes -= evicted.getSizeBytes();
       if (spareBlocks.size() < MAX_SPARE_BLOCK_COUNT) {
         spareBlocks.add(evicted);
@@ -175,7 +181,12 @@ final class RecentEntries {
   }
 
   private @Nullable MemoryBlock findBlock(long position) {
-    Map.Entry<Long, MemoryBlock> floor = blocksByStart.floorEntry(position);
-    return floor != null && position < floor.getValue().getEnd() ? floor.getValue() : null;
+    MemoryBlock block = lastFoundBlock;
+    if (block == null || position < block.getStart() || position >= block.getEnd()) {
+      Map.Entry<Long, MemoryBlock> floor = blocksByStart.floorEntry(position);
+      block = floor != null && position < floor.getValue().getEnd() ? floor.getValue() : null;
+      lastFoundBlock = block;
+    }
+    return block;
   }
 }

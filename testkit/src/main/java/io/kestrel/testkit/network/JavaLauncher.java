@@ -32,7 +32,7 @@ final class JavaLauncher {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     if (replicaCount * FULL_HEAP_RESIDENT_BYTES > memoryBytes) {
-      options.addAll(List.of("-Xms192m", "-Xmn32m", "-XX:-AlwaysPreTouch"));
+      options.addAll(List.of("-Xms192m", "-Xmn32m", "-XX:SurvivorRatio=6", "-XX:-AlwaysPreTouch"));
     }
     command.addAll(ServerJvmOptions.listOptions(options));
     command.addAll(List.of("-cp", getAbsoluteClassPath()));
