@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Every replica computes a checkpoint after each cut that adds entries. All replicas execute
  *       the same cuts, so they compute the same checkpoints.
  *   <li>A replica that serves clients subscribes to its cluster. A replica signs a checkpoint only
- *       if it has subscribers, and sends the signature only to them.
+ *       if it has subscribers, and sends the signature only to them. An occasional read subscribes to a single checkpoint.
  *   <li>The subscriber verifies signatures only on a checkpoint that someone waits for, and stops
  *       at the threshold.
  * </ol>
@@ -46,6 +46,9 @@ final class CheckpointCertifier {
   /** How long after its last use a replica stays subscribed. */
   static final int DEMAND_TICKS = 20;
 
+  /** More single subscriptions in one tick would cost as many messages as a lasting one. */
+  static final int MAX_SINGLE_SUBSCRIPTIONS_PER_TICK = 8;
+
   /** How long a subscription lasts without renewal. */
   static final int SUBSCRIPTION_TICKS = 8;
 
@@ -58,6 +61,9 @@ final class CheckpointCertifier {
 
     long subscribedUntilTick;
     long ignoredUntilTick;
+
+    /** The {@code minSize} of its open single subscription. */
+    long singleMinSize = Long.MAX_VALUE;
   }
 
   private final SigningContext signing;
@@ -74,7 +80,12 @@ final class CheckpointCertifier {
   private @Nullable CheckpointRound newestRound;
   private @Nullable Certified<Checkpoint> certified;
   private long tick;
+
+  /** No open wait has a lower {@code minSize}. */
+  private long awaitedSize;
+
   private long demandUntilTick;
+  private int singleSubscriptionCount;
 
   CheckpointCertifier(
       SigningContext signing,
@@ -105,7 +116,8 @@ final class CheckpointCertifier {
     }
     peers.forEach(
         (peer, state) -> {
-          if (tick < state.subscribedUntilTick) {
+          if (tick < state.subscribedUntilTick || head.size() >= state.singleMinSize) {
+            state.singleMinSize = Long.MAX_VALUE;
             sendShare(peer, round);
           }
           while (!state.earlyShares.isEmpty()
@@ -114,6 +126,7 @@ final class CheckpointCertifier {
           }
         });
     certifyIfAwaited(round);
+    subscribeIfAwaited();
   }
 
   boolean isCurrentEpoch(long epoch) {
@@ -125,7 +138,7 @@ final class CheckpointCertifier {
     boolean subscribed = tick < demandUntilTick;
     demandUntilTick = tick + DEMAND_TICKS;
     if (!subscribed) {
-      sendSubscriptions();
+      renewSubscriptions();
     }
   }
 
@@ -138,7 +151,8 @@ final class CheckpointCertifier {
       callback.accept(certified);
       return () -> {};
     }
-    expectDemand();
+    boolean isFirstWait = waits.isEmpty();
+    awaitedSize = isFirstWait ? minSize : Math.min(awaitedSize, minSize);
     Cancellable wait =
         waits.add(
             checkpoint -> checkpoint.size() >= minSize,
@@ -148,7 +162,21 @@ final class CheckpointCertifier {
         break;
       }
     }
+    if (isFirstWait) {
+      subscribeIfAwaited();
+    }
     return wait;
+  }
+
+  private void subscribeIfAwaited() {
+    if (waits.isEmpty() || tick < demandUntilTick) {
+      return;
+    }
+    if (++singleSubscriptionCount > MAX_SINGLE_SUBSCRIPTIONS_PER_TICK) {
+      expectDemand();
+    } else {
+      sendSubscriptions(awaitedSize, /* single= */ true);
+    }
   }
 
   /** Handles a message from a member of this cluster. */
@@ -156,8 +184,12 @@ final class CheckpointCertifier {
     CheckpointMessage message = ByteReader.decode(bytes, CheckpointMessage::decode);
     PeerState state = peers.computeIfAbsent(sender, _ -> new PeerState());
     switch (message) {
-      case CheckpointMessage.Subscription(long minSize) -> {
-        state.subscribedUntilTick = tick + SUBSCRIPTION_TICKS;
+      case CheckpointMessage.Subscription(long minSize, boolean single) -> {
+        if (single) {
+          state.singleMinSize = minSize;
+        } else {
+          state.subscribedUntilTick = tick + SUBSCRIPTION_TICKS;
+        }
         if (newestRound != null && getNewestSize() >= minSize) {
           sendShare(sender, newestRound);
         }
@@ -170,12 +202,11 @@ final class CheckpointCertifier {
   void onTick() {
     tick++;
     peers.keySet().retainAll(localPeers.get());
-    if (!waits.isEmpty()) {
-      demandUntilTick = tick + DEMAND_TICKS;
-    }
+    singleSubscriptionCount = 0;
     if (tick < demandUntilTick) {
-      sendSubscriptions();
+      renewSubscriptions();
     }
+    subscribeIfAwaited();
   }
 
   private void onShare(PublicKey sender, PeerState state, SignedStatement<Checkpoint> share) {
@@ -243,9 +274,12 @@ final class CheckpointCertifier {
     }
   }
 
-  private void sendSubscriptions() {
-    long minSize = certified == null ? 0 : certified.statement().size() + 1;
-    byte[] message = new CheckpointMessage.Subscription(minSize).toBytes();
+  private void renewSubscriptions() {
+    sendSubscriptions(certified == null ? 0 : certified.statement().size() + 1, /* single= */ false);
+  }
+
+  private void sendSubscriptions(long minSize, boolean single) {
+    byte[] message = new CheckpointMessage.Subscription(minSize, single).toBytes();
     for (PublicKey peer : localPeers.get()) {
       sendToPeer.accept(peer, message);
     }

@@ -16,7 +16,7 @@ public sealed interface CheckpointMessage extends Encodable {
     reader.expectVersion("checkpoint message", VERSION);
     int tag = reader.readByte();
     return switch (tag) {
-      case Subscription.TAG -> new Subscription(reader.readNonNegativeLong("minSize"));
+      case Subscription.TAG -> new Subscription(reader.readNonNegativeLong("minSize"), reader.readBoolean());
       case Share.TAG -> new Share(SignedStatement.decode(reader, Checkpoint::decode));
       default -> throw new DecodeException("checkpoint message tag=" + tag + ", expected 1 or 2");
     };
@@ -25,13 +25,15 @@ public sealed interface CheckpointMessage extends Encodable {
   /**
    * Asks for the receiver's signatures on its next checkpoints, and on its newest one if that has
    * at least {@code minSize}. The sender repeats it for as long as it serves clients.
+   *
+   * @param single whether it ends with the next checkpoint that has at least {@code minSize}
    */
-  record Subscription(long minSize) implements CheckpointMessage {
+  record Subscription(long minSize, boolean single) implements CheckpointMessage {
     private static final int TAG = 1;
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(VERSION).writeByte(TAG).writeLong(minSize);
+      writer.writeByte(VERSION).writeByte(TAG).writeLong(minSize).writeBoolean(single);
     }
   }
 

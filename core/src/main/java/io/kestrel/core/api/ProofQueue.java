@@ -81,6 +81,7 @@ final class ProofQueue {
   void resume() {
     if (!busy && !ranges.isEmpty() && outbox.isWritable()) {
       busy = true;
+      certifier.expectDemand();
       var _ = certifier.awaitCheckpoint(ranges.getFirst().start() + 1, this::proveCoveredRanges);
     }
   }

@@ -116,6 +116,36 @@ final class CheckpointCertifierTest {
   }
 
   @Test
+  void endsTheSubscriptionOfAnOccasionalReadAfterOneCheckpoint() {
+    advanceAll(0, 10);
+    awaitCheckpoint(10);
+    deliverAll();
+    advanceAll(0, 20);
+    deliverAll();
+
+    advanceAll(0, 30);
+
+    assertCertified(0, 10);
+    assertThat(inFlight).isEmpty();
+  }
+
+  @Test
+  void staysSubscribedWhileReadsAreFrequent() {
+    for (int size = 1; size <= CheckpointCertifier.MAX_SINGLE_SUBSCRIPTIONS_PER_TICK + 1; size++) {
+      advanceAll(0, 10 * size - 1);
+      advanceAll(0, 10 * size);
+      awaitCheckpoint(10 * size);
+      deliverAll();
+    }
+    advanceAll(0, 1_000);
+    deliverAll();
+
+    advanceAll(0, 2_000);
+
+    assertThat(inFlight).hasSize(VOTER_COUNT - 1);
+  }
+
+  @Test
   void usesSharesThatArriveBeforeLocalExecution() {
     awaitCheckpoint(10);
     deliverAll();
