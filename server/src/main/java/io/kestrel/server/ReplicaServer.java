@@ -233,10 +233,13 @@ public final class ReplicaServer implements AutoCloseable {
     created
         .getApi()
         .setStatusDetails(
-            () ->
-                Json.format(
-                    Json.createTree(created.getStatus())
-                        .put("software_version", SoftwareVersion.getVersion())));
+            () -> {
+              ReplicaStatus status = created.getStatus();
+              return () ->
+                  Json.format(
+                      Json.createTree(status)
+                          .put("software_version", SoftwareVersion.getVersion()));
+            });
     created.setHostProbe(
         new HostProbe(ReplicaMetrics::getCollectorNanos, network::takePacketCounts));
     hooks.onReplicaCreated(created);

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Every replica computes a checkpoint after each cut that adds entries. All replicas execute
  *       the same cuts, so they compute the same checkpoints.
  *   <li>A replica that serves clients subscribes to its cluster. A replica signs a checkpoint only
- *       if it has subscribers, and sends the signature only to them. An occasional read subscribes to a single checkpoint.
+ *       if it has subscribers, and sends the signature only to them. An occasional read subscribes
+ *       to a single checkpoint.
  *   <li>The subscriber verifies signatures only on a checkpoint that someone waits for, and stops
  *       at the threshold.
  * </ol>
@@ -275,7 +276,8 @@ final class CheckpointCertifier {
   }
 
   private void renewSubscriptions() {
-    sendSubscriptions(certified == null ? 0 : certified.statement().size() + 1, /* single= */ false);
+    sendSubscriptions(
+        certified == null ? 0 : certified.statement().size() + 1, /* single= */ false);
   }
 
   private void sendSubscriptions(long minSize, boolean single) {

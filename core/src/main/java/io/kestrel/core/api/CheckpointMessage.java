@@ -16,7 +16,8 @@ public sealed interface CheckpointMessage extends Encodable {
     reader.expectVersion("checkpoint message", VERSION);
     int tag = reader.readByte();
     return switch (tag) {
-      case Subscription.TAG -> new Subscription(reader.readNonNegativeLong("minSize"), reader.readBoolean());
+      case Subscription.TAG ->
+          new Subscription(reader.readNonNegativeLong("minSize"), reader.readBoolean());
       case Share.TAG -> new Share(SignedStatement.decode(reader, Checkpoint::decode));
       default -> throw new DecodeException("checkpoint message tag=" + tag + ", expected 1 or 2");
     };

@@ -116,7 +116,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 directory,
                 backend.evidence(),
                 backend.epochChanges(),
-                backend.rulesReport()));
+                backend.rulesReport(),
+                steps));
     this.sessions =
         new SessionTable(
             directory.getIdentityKey(), signing, router, certifier, store, environment);
@@ -128,8 +129,11 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     scheduler.schedulePeriodically(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
   }
 
-  /** Sets the source of {@code OperatorStatus.details_json}, which runs on the replica thread. */
-  public void setStatusDetails(Supplier<String> statusDetails) {
+  /**
+   * Sets the source of {@code OperatorStatus.details_json}. It copies the status on the replica
+   * thread, and returns the task that formats it on a worker.
+   */
+  public void setStatusDetails(Supplier<Supplier<String>> statusDetails) {
     router.operatorReads().setStatusDetails(statusDetails);
   }
 

@@ -30,7 +30,8 @@ final class OperatorReads {
   private final EvidenceRecorder evidence;
   private final EpochChangeRules epochChanges;
   private final RulesReport rulesReport;
-  private Supplier<String> statusDetails = () -> "{}";
+  private final ReadSteps steps;
+  private Supplier<Supplier<String>> statusDetails = () -> () -> "{}";
 
   OperatorReads(
       ExecutedState state,
@@ -38,16 +39,18 @@ final class OperatorReads {
       PeerDirectory directory,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
-      RulesReport rulesReport) {
+      RulesReport rulesReport,
+      ReadSteps steps) {
     this.state = state;
     this.ledger = ledger;
     this.directory = directory;
     this.evidence = evidence;
     this.epochChanges = epochChanges;
     this.rulesReport = rulesReport;
+    this.steps = steps;
   }
 
-  void setStatusDetails(Supplier<String> statusDetails) {
+  void setStatusDetails(Supplier<Supplier<String>> statusDetails) {
     this.statusDetails = statusDetails;
   }
 
@@ -62,9 +65,12 @@ final class OperatorReads {
             .setState(state.describeReplica())
             .setLedgerRoot(FrameBytes.encode(state.getTreeHead().root()))
             .addAllAccusations(evidence.listAccusations().stream().map(FrameBytes::encode).toList())
-            .setRulesReport(FrameBytes.encode(rulesReport))
-            .setDetailsJson(statusDetails.get());
-    call.reply(ServerFrame.newBuilder().setOperatorStatus(status));
+            .setRulesReport(FrameBytes.encode(rulesReport));
+    steps.runOnWorker(
+        call,
+        statusDetails.get(),
+        details ->
+            call.reply(ServerFrame.newBuilder().setOperatorStatus(status.setDetailsJson(details))));
   }
 
   void listRegistry(Call call, Permissions permissions) {
