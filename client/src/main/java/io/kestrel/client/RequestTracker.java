@@ -52,7 +52,7 @@ final class RequestTracker {
   private final RequestWindow window;
   private Runnable capacityListener = () -> {};
   private long backlogLingerNanos;
-  private boolean clusterHasIdleCores;
+  private boolean clusterPrefersSmallRequests;
 
   /** When the newest request that has an outcome was signed. */
   private long newestFinishedNanos = Long.MIN_VALUE;
@@ -92,9 +92,9 @@ final class RequestTracker {
     return backlogLingerNanos;
   }
 
-  /** Returns whether a correct voter of the home cluster reports idle cores. */
-  boolean hasClusterIdleCores() {
-    return clusterHasIdleCores;
+  /** Returns whether a correct voter of the home cluster prefers small requests. */
+  boolean areSmallRequestsPreferred() {
+    return clusterPrefersSmallRequests;
   }
 
   /** Returns the voter that should get the bank's next request, or null if nothing may be sent. */
@@ -138,8 +138,9 @@ final class RequestTracker {
     window.resizeIfDue(scheduler.getMonotonicNanos(), requests.size());
     ClusterSession home = router.findHomeSession();
     backlogLingerNanos = 0;
-    clusterHasIdleCores =
-        home != null && home.computeLowerBound(state -> state.getIdleCores() ? 1 : 0) > 0;
+    clusterPrefersSmallRequests =
+        home != null
+            && home.computeLowerBound(state -> state.getPrefersSmallRequests() ? 1 : 0) > 0;
     if (home == null || requests.isEmpty()) {
       return;
     }

@@ -120,7 +120,7 @@ final class Submitter {
   private void pollInbox(boolean isFirstPoll) {
     long nowNanos = scheduler.getMonotonicNanos();
     long backlogLingerNanos = tracker.getBacklogLingerNanos();
-    double lingerShare = tracker.hasClusterIdleCores() ? IDLE_LINGER_SHARE : 1;
+    double lingerShare = tracker.areSmallRequestsPreferred() ? IDLE_LINGER_SHARE : 1;
     long lingerNanos =
         Math.max((long) (settings.linger().toNanos() * lingerShare), backlogLingerNanos);
     long intervalNanos = Math.min(lingerNanos / 2, MAX_POLL_INTERVAL_NANOS);

@@ -73,7 +73,7 @@ class SubmissionTest extends ScriptedTestBase {
   }
 
   @Test
-  void sendsSmallerRequestsWhileTheClusterHasIdleCores() {
+  void sendsSmallerRequestsWhileTheClusterPrefersThem() {
     RegionConnection connection = openConnection(createBuilder());
     BankClient bank = openActiveBank(connection);
     long contendedCount = countRequestsOfOneSecond(connection, bank);
@@ -83,7 +83,7 @@ class SubmissionTest extends ScriptedTestBase {
           frame ->
               frame.hasState()
                   ? frame.toBuilder()
-                      .setState(frame.getState().toBuilder().setIdleCores(true))
+                      .setState(frame.getState().toBuilder().setPrefersSmallRequests(true))
                       .build()
                   : frame);
     }

@@ -43,6 +43,10 @@ final class ExecutedState {
     return chains.getOwnClusterId();
   }
 
+  boolean isCoordinatingOtherClusters() {
+    return chains.isCoordinatingOtherClusters();
+  }
+
   long getSize() {
     return store.getSize();
   }

@@ -132,6 +132,7 @@ final class StatePusher {
             .setState(
                 current.toBuilder()
                     .setPushIntervalMillis(intervalMillis)
-                    .setIdleCores(workers.hasIdleCores())));
+                    .setPrefersSmallRequests(
+                        workers.hasIdleCores() && !state.isCoordinatingOtherClusters())));
   }
 }

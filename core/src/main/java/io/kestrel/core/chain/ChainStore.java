@@ -71,6 +71,15 @@ public final class ChainStore {
     return ownClusterId;
   }
 
+  /**
+   * Returns whether this replica's cluster makes the cuts of other clusters. Their transfers then
+   * wait for each of its agreements, while its own transfers have the shortest path.
+   */
+  public boolean isCoordinatingOtherClusters() {
+    Chain chain = findOwnChain();
+    return chain != null && chain.getTip().header().isCut() && chains.size() > 1;
+  }
+
   /** Returns the replica's own chain, or null while its cluster is not part of the network. */
   public @Nullable Chain findOwnChain() {
     return chains.get(ownClusterId);

@@ -151,6 +151,10 @@ public final class PeerDirectory implements ChainListener {
     }
   }
 
+  public boolean isCoordinatingOtherClusters() {
+    return chains.isCoordinatingOtherClusters();
+  }
+
   /** Returns whether {@code replica} had just started, or lagged behind, at the last status. */
   public boolean isCold(PublicKey replica) {
     Contact contact = contacts.get(replica);

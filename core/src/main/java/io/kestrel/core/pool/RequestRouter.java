@@ -69,8 +69,11 @@ public final class RequestRouter {
     relayIntervalNanos = () -> pacedIntervalNanos.getAsLong() / 3;
     relayQueue = new BundleQueue(scheduler, relayIntervalNanos, this::sendRelay);
     // Each shared bundle causes f + 1 messages to every voter, so those bundles are larger.
+    // So are the coordinator's, since every packet slows its agreements.
     LongSupplier bundleIntervalNanos =
-        () -> directory.scaleInterval(intervalNanos) / (checkers.isSharing() ? 1 : 3);
+        () ->
+            directory.scaleInterval(intervalNanos)
+                / (checkers.isSharing() || directory.isCoordinatingOtherClusters() ? 1 : 3);
     uncheckedQueue =
         new BundleQueue(
             scheduler,
