@@ -10,6 +10,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Why the agreement engine is our own](own-agreement-engine.md)
 - [Who collects the votes](vote-routing.md)
 - [Spending idle cores on fewer message delays](idle-cores.md)
+- [The tail at peak](tail-at-peak.md)
 - [Accepting a cut by votes](acceptance-votes.md)
 - [Proposals by digest](compact-proposals.md)
 - [One fsync per batch](one-fsync-per-batch.md)

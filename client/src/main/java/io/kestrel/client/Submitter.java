@@ -35,6 +35,9 @@ final class Submitter {
   /** With idle cores, larger requests gain nothing (journal/idle-cores.md). */
   private static final double IDLE_LINGER_SHARE = 0.4;
 
+  /** Up to this rate, a cluster with idle cores can check one signature for each transfer. */
+  private static final int MAX_UNBATCHED_TRANSFERS_PER_POLL = 32;
+
   /** Keeps a fast producer from starving the sockets. */
   private static final int MAX_TRANSFERS_PER_POLL = 4096;
 
@@ -126,7 +129,11 @@ final class Submitter {
     long intervalNanos = Math.min(lingerNanos / 2, MAX_POLL_INTERVAL_NANOS);
     int takenCount = drainInbox(nowNanos);
     // A transfer has spent up to one interval in the inbox.
-    long maxAgeNanos = isFirstPoll && backlogLingerNanos == 0 ? 0 : lingerNanos - intervalNanos;
+    boolean sendsAll =
+        isFirstPoll
+            || (tracker.areSmallRequestsPreferred()
+                && takenCount <= MAX_UNBATCHED_TRANSFERS_PER_POLL);
+    long maxAgeNanos = sendsAll && backlogLingerNanos == 0 ? 0 : lingerNanos - intervalNanos;
     while (!lingeringBanks.isEmpty()
         && nowNanos - lingeringBanks.element().getLingerStartNanos() >= maxAgeNanos) {
       BankQueue bank = lingeringBanks.remove();

@@ -89,7 +89,7 @@ class SubmissionTest extends ScriptedTestBase {
     }
     scheduler.advance(Duration.ofSeconds(1));
 
-    assertThat(countRequestsOfOneSecond(connection, bank)).isGreaterThan(2 * contendedCount);
+    assertThat(countRequestsOfOneSecond(connection, bank)).isGreaterThan(4 * contendedCount);
   }
 
   private long countRequestsOfOneSecond(RegionConnection connection, BankClient bank) {

@@ -1,0 +1,40 @@
+# The tail at peak
+
+**Problem.** On the reference set-up, `peak.toml` had a median of 331 ms and a p99 of 376 to 397 ms. Most seconds had a p99 near 345 ms, so a few seconds set the result.
+
+**Method.** A temporary build logged when each batch was proposed, locked, appended and executed, on every replica. It also sampled the replica thread's stack during each stall, and timed the wake-ups of an idle thread.
+Variants alternated every 5 s within one run of 60 s, with three replacements. Cells are medians in ms.
+
+## Causes
+
+| observation | cause | change |
+| --- | --- | --- |
+| One region stalled for 50 to 120 ms exactly 2 s *before* each replacement. | The runner asks for the status then, to find the leader. The first call loaded the JSON library on the replica thread of every voter at once. An operator's first `kestrel status` did the same. | A worker formats the status. The stall fell to under 40 ms; the rest is the runner's own JVMs, which share those machines. |
+| A third of all local packets were checkpoint signatures. | A current read sometimes takes its checkpoint from any voter. That voter then stayed subscribed for 5 s, so all 13 always were. | Such a read subscribes to one checkpoint. |
+| A local hop took 1.3 ms in Sydney and up to 2.9 ms in Frankfurt. | The delay grows with a machine's packets per second. | The coordinator's banks have 90 ms to spare, so they linger 10 ms, and its replicas bundle for 10 ms instead of 3. |
+| As root, the compiler threads ran at nice −4. | `ThreadPriorityPolicy=1` maps their default priority there. | They run at nice 0. Not measured alone. |
+| The worst region changed from run to run, and within a run. | About one machine in seven loses 5 to 40% of its time to other tenants. A leader or a client's replica on one doubles the p99 of `certification`. | [Such a voter drains](fast-failover.md). |
+
+## Variants
+
+| variant, cumulative | Singapore | São Paulo | Lagos | Sydney | Frankfurt's agreement |
+| --- | --- | --- | --- | --- | --- |
+| single subscriptions, and [acceptance votes](acceptance-votes.md) | 310 | 314 | 314 | 308 | 9.9 |
+| **larger bundles and requests in the coordinator** | 304 | 314 | 314 | 306 | 9.4 |
+| elsewhere, requests go to the leader alone, unbundled | 304 | 314 | 312 | 304 | 9.1 |
+| and the SDK sends all that one poll finds | 306 | 310 | 310 | 302 | 8.9 |
+
+The third row saves a wait of 2 ms, and loses it again: the voters then check the signatures after the proposal, which took 2.4 ms instead of 0.1. It was dropped.
+
+| variant, each alone, in a later run | Singapore | São Paulo | Lagos | Sydney |
+| --- | --- | --- | --- | --- |
+| none | 316 | 302 | 302 | 306 |
+| the replica, datagram and log threads at nice −10 | 316 | 300 | 302 | 308 |
+| a batch interval of 7 ms | 318 | 300 | 302 | 304 |
+| **the SDK sends all that one poll finds, up to 16,000 transfers/s** | 318 | 298 | 302 | 300 |
+
+## What failed
+
+- **A replica thread that never sleeps** gained 0 to 6 ms on one set of machines, for a whole core.
+- **A linger of 1 ms without bundling, in every region,** lost 8 to 12 ms. Packets cost more than those waits.
+- We first blamed the runner for the stalls before replacements, and almost warmed up its status call. The sampler had shown no stall of the replica thread, because the datagram thread fed the same heartbeat.
