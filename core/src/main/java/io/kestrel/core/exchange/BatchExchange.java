@@ -120,6 +120,12 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       case ExchangeMessage.Subscribe subscribe -> publisher.onSubscribe(sender, subscribe);
       case ExchangeMessage.Echo echo -> roundTrips.recordEcho(sender, echo.timestamp());
       case ExchangeMessage.Fetch fetch -> publisher.onFetch(sender, fetch);
+      case ExchangeMessage.Pin pin -> {
+        ChainFollower follower = findFollower(pin.clusterId());
+        if (follower != null && directory.isLocalPeer(sender)) {
+          follower.onPin(sender);
+        }
+      }
       case ExchangeMessage.FetchEnd end -> {
         ChainFollower follower = findFollower(end.clusterId());
         if (follower != null) {
@@ -278,7 +284,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
             this::countOpenFetches,
             this::scheduleRepair,
             environment),
-        new ChainRoles(clusterId, chains, directory, warmUp, payloads),
+        new ChainRoles(clusterId, chains, directory, warmUp, payloads, environment.scheduler()),
         new ChainVerifier(clusterId, signing, chains, policy, environment));
   }
 }

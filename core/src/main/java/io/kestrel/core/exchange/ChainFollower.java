@@ -16,6 +16,9 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +40,11 @@ final class ChainFollower {
   private final EarlyBatches earlyBatches = new EarlyBatches();
   private final LateImportDetector lateImports = new LateImportDetector();
 
+  /** The messages that spread batches above a gap, by height. The verifier's buffer bounds them. */
+  private final NavigableMap<Long, byte[]> unspreadMessages = new TreeMap<>();
+
   private long spreadHeight;
+  private long pinRenewalNanos = Long.MIN_VALUE;
 
   ChainFollower(int clusterId, ExchangeContext context, ChainRoles roles, ChainVerifier verifier) {
     Environment environment = context.environment();
@@ -98,6 +105,7 @@ final class ChainFollower {
   void onBatch(PublicKey sender, ExchangeMessage.BatchDelivery delivery) {
     long height = delivery.height();
     repairer.recordDelivery(sender, height);
+    subscriptions.recordCopy(sender);
     boolean held = verifier.holdsHeight(height);
     boolean catchingUp = repairer.isCatchingUp();
     boolean fetched = delivery.delivery() == ExchangeMessage.Delivery.FETCH;
@@ -129,6 +137,7 @@ final class ChainFollower {
     if (verifier.holdsHeight(height) && !local && !roles.isOwnChain() && !catchingUp) {
       spreadLocally(delivery, held, timely);
     }
+    sendUnspreadMessages();
   }
 
   void resolveDeferred() {
@@ -141,6 +150,10 @@ final class ChainFollower {
     }
   }
 
+  void onPin(PublicKey localPeer) {
+    roles.recordPin(localPeer);
+  }
+
   void onPeerCold(PublicKey peer) {
     subscriptions.onPeerCold(peer, chains.getHeight(clusterId));
   }
@@ -150,6 +163,7 @@ final class ChainFollower {
     verifier.resolveDeferred();
     Chain chain = chains.getChain(clusterId);
     earlyBatches.takeVerifiable(chain).forEach(this::retryBatch);
+    sendUnspreadMessages();
     int rank = roles.computeRank(directory.getIdentityKey());
     Content content = roles.selectContent(rank);
 
@@ -158,6 +172,18 @@ final class ChainFollower {
     }
     subscriptions.updateRoutes(chain, rank, content, timing);
     repairer.updateFetch(chain, rank);
+    if (rank == 0 && isRelaying() && !timing.isIdle() && subscriptions.isCapacityLimited()) {
+      renewPin();
+    }
+  }
+
+  private void renewPin() {
+    if (scheduler.getMonotonicNanos() >= pinRenewalNanos) {
+      pinRenewalNanos = scheduler.getMonotonicNanos() + timing.getPolicy().getRenewalNanos();
+      roles.recordPin(directory.getIdentityKey());
+      byte[] message = new ExchangeMessage.Pin(clusterId).toBytes();
+      directory.getLocalPeers().forEach(peer -> network.send(peer, Topic.EXCHANGE, message));
+    }
   }
 
   private void retryBatch(EarlyBatches.Entry entry) {
@@ -207,9 +233,21 @@ final class ChainFollower {
       return;
     }
     spreadHeight = Math.max(spreadHeight, delivery.height());
-    for (PublicKey peer : directory.getLocalPeers()) {
-      if (!lag.isPeerLagging(peer)) {
-        network.send(peer, Topic.EXCHANGE, message);
+    unspreadMessages.put(delivery.height(), message);
+  }
+
+  /**
+   * Spreads in height order. A batch above a gap would make local peers fetch the gap from this
+   * replica, penalize it for lacking the gap, and then fetch from other regions.
+   */
+  private void sendUnspreadMessages() {
+    while (!unspreadMessages.isEmpty()
+        && unspreadMessages.firstKey() <= chains.getHeight(clusterId)) {
+      byte[] message = Objects.requireNonNull(unspreadMessages.pollFirstEntry()).getValue();
+      for (PublicKey peer : directory.getLocalPeers()) {
+        if (!lag.isPeerLagging(peer)) {
+          network.send(peer, Topic.EXCHANGE, message);
+        }
       }
     }
   }

@@ -4,10 +4,14 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.ExchangeMessage.Content;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The coordinator's chain is ranked from the local leader, which accepts each cut in a proposal.
  * It so learns of the cut without a local message, and spreads it in the same write as the
  * proposal.
+ *
+ * <p>A change of coordinator therefore moves two relays, and each move sends batches twice. On a
+ * full link that would delay the new coordinator until it is replaced too, so there a relay
+ * <em>pins</em> its ranking.
  */
 final class ChainRoles {
   private final int clusterId;
@@ -27,19 +35,23 @@ final class ChainRoles {
   private final PeerDirectory directory;
   private final WarmUpTracker warmUp;
   private final WideAreaPayloads payloads;
+  private final Scheduler scheduler;
+  private final Map<PublicKey, Long> pinEndNanosByReplica = new HashMap<>();
 
   ChainRoles(
       int clusterId,
       ChainStore chains,
       PeerDirectory directory,
       WarmUpTracker warmUp,
-      WideAreaPayloads payloads) {
+      WideAreaPayloads payloads,
+      Scheduler scheduler) {
     this.clusterId = clusterId;
     this.ownClusterId = chains.getOwnClusterId();
     this.chains = chains;
     this.directory = directory;
     this.warmUp = warmUp;
     this.payloads = payloads;
+    this.scheduler = scheduler;
   }
 
   boolean isOwnChain() {
@@ -56,7 +68,7 @@ final class ChainRoles {
     if (warmUp.isAwaitingReports()) {
       return voters.size();
     }
-    int leaderIndex = findAcceptingLeaderIndex(voters);
+    int leaderIndex = findRelayingLeaderIndex(voters);
     int rank = 0;
     // The first pass counts the warm relays, and the second the cold ones.
     for (int step = 0; step < 2 * voters.size(); step++) {
@@ -71,6 +83,12 @@ final class ChainRoles {
       }
     }
     return rank;
+  }
+
+  void recordPin(PublicKey localReplica) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    pinEndNanosByReplica.values().removeIf(endNanos -> endNanos < nowNanos);
+    pinEndNanosByReplica.put(localReplica, nowNanos + TimingPolicy.DEFAULT.leaseNanos());
   }
 
   /** Returns what this replica, which has {@code rank}, subscribes to. */
@@ -104,11 +122,25 @@ final class ChainRoles {
         : senders.get(Math.floorMod(ownIndex + ownClusterId + attempt, senders.size()));
   }
 
-  /** Returns the local leader's index in {@code voters} if this is a chain of cuts, or -1. */
-  private int findAcceptingLeaderIndex(List<PublicKey> voters) {
+  /** Returns the local leader's index in {@code voters} if the ranking starts there, or -1. */
+  private int findRelayingLeaderIndex(List<PublicKey> voters) {
     Chain ownChain = chains.findOwnChain();
-    return ownChain == null || isOwnChain() || !chains.getChain(clusterId).getTip().header().isCut()
-        ? -1
-        : voters.indexOf(ownChain.getTip().getExpectedLeader());
+    int leaderIndex =
+        ownChain == null || isOwnChain()
+            ? -1
+            : voters.indexOf(ownChain.getTip().getExpectedLeader());
+    if (leaderIndex < 0) {
+      return -1;
+    }
+    boolean leaderPins = hasPinned(voters.get(leaderIndex));
+    boolean otherPins = hasPinned(voters.get(Math.floorMod(-1 - clusterId, voters.size())));
+    boolean leaderRelays =
+        leaderPins == otherPins ? chains.getChain(clusterId).getTip().header().isCut() : leaderPins;
+    return leaderRelays ? leaderIndex : -1;
+  }
+
+  private boolean hasPinned(PublicKey replica) {
+    return pinEndNanosByReplica.getOrDefault(replica, Long.MIN_VALUE)
+        >= scheduler.getMonotonicNanos();
   }
 }

@@ -54,6 +54,10 @@ final class ChainSubscriptions {
   private Content content = Content.NOTHING;
   private @Nullable PublicKey sender;
   private @Nullable PublicKey backup;
+
+  /** The voter that is asked for its heights while the sender of a stalled chain is silent. */
+  private @Nullable PublicKey candidate;
+
   private @Nullable PublicKey failedLeader;
   private boolean senderLeads;
   private boolean chainStalled;
@@ -63,6 +67,11 @@ final class ChainSubscriptions {
   private int coordinatorAttempt;
   private long senderStartNanos;
   private long senderDeliveryNanos = Long.MIN_VALUE;
+  private long senderSilentNanos = Long.MIN_VALUE;
+  private long senderBusyUntilNanos = Long.MIN_VALUE;
+  private long streamTimeoutNanos = Long.MAX_VALUE;
+  private long candidateStartNanos;
+  private long candidateSilentNanos;
   private long backupStartNanos;
   private long recoveryEndNanos = Long.MIN_VALUE;
   private long backupMinEndNanos = Long.MIN_VALUE;
@@ -114,12 +123,25 @@ final class ChainSubscriptions {
         || (sender != null && roundTrips.isCongested(sender));
   }
 
+  /** Returns whether a change of route would probably fill the link. */
+  boolean isCapacityLimited() {
+    return isRouteOverloaded() || roundTrips.wasRecentlyCongested(clusterId);
+  }
+
   /** A new sender's minimum round trip includes the queue, so the cluster's history counts too. */
   private boolean isLinkFull(PublicKey peer) {
     return roundTrips.isCongested(peer)
         || (chainBehind
             && directory.isResponsive(peer)
             && roundTrips.wasRecentlyCongested(clusterId));
+  }
+
+  /** Notes any batch from {@code peer}, also a duplicate. */
+  void recordCopy(PublicKey peer) {
+    if (peer.equals(sender)) {
+      senderBusyUntilNanos = scheduler.getMonotonicNanos() + POLICY.leaseNanos();
+      streamTimeoutNanos = scheduler.getMonotonicNanos() + POLICY.getScoringNanos();
+    }
   }
 
   /** Scores a copy of a batch that arrived no later, or barely later, than the first copy. */
@@ -229,9 +251,11 @@ final class ChainSubscriptions {
     }
     if (content == Content.NOTHING) {
       sender = null;
+      candidate = null;
     } else {
       detectStall(chain);
       selectSender(chain, rank);
+      restartBlockedStream();
     }
     sendSubscriptions(height, POLICY.getRenewalNanos() * (timing.isIdle() ? 2 : 1));
   }
@@ -240,6 +264,17 @@ final class ChainSubscriptions {
   void restartStream() {
     streamId++;
     renewalNanos = Long.MIN_VALUE;
+  }
+
+  /** A stream that stops on an idle link has a gap, above which its window is exhausted. */
+  private void restartBlockedStream() {
+    if (chainBehind
+        && scheduler.getMonotonicNanos() > streamTimeoutNanos
+        && sender != null
+        && roundTrips.isAnsweringPromptly(sender)) {
+      streamTimeoutNanos = Long.MAX_VALUE;
+      restartStream();
+    }
   }
 
   /** Ends the backup. A replica that is far behind could not use its batches. */
@@ -255,22 +290,59 @@ final class ChainSubscriptions {
     long arrivalNanos = Math.max(senderDeliveryNanos, chain.getLastLink().getArrivalNanos());
     if (nowNanos - arrivalNanos <= POLICY.leaseNanos()) {
       // A return to the leader would send the backlog twice.
-      chainStalled &= nowNanos < recoveryEndNanos;
+      chainStalled &= isCapacityLimited();
       stallBackoff.reset();
+      candidate = null;
       return;
     }
     recoveryEndNanos = nowNanos + POLICY.getShortPenaltyNanos();
-    if (sender != null
-        && !roundTrips.isCongested(sender)
-        && nowNanos - senderStartNanos > POLICY.leaseNanos()
-        && stallBackoff.isRetryDue(nowNanos)) {
-      stallBackoff.recordFailure(nowNanos);
-      // A stall may not be the leader's fault, so it is skipped only until the chain has recovered.
-      chainStalled = true;
-
-      senderLeads = false;
-      replaceSender();
+    if (sender == null || nowNanos - senderStartNanos <= POLICY.leaseNanos()) {
+      return;
     }
+    if (content == Content.BATCHES && roundTrips.isSilent(sender)) {
+      senderSilentNanos = nowNanos;
+      if (probeCandidate(chain, nowNanos)) {
+        replaceStalledSender();
+      }
+    } else if (!roundTrips.isCongested(sender)
+        && (nowNanos > senderBusyUntilNanos || isSetUp(Math.max(arrivalNanos, senderSilentNanos)))
+        && nowNanos > senderSilentNanos + POLICY.getScoringNanos()
+        && stallBackoff.isRetryDue(nowNanos)) {
+      replaceStalledSender();
+    }
+  }
+
+  /**
+   * Returns whether the next sender has been answering for a renewal interval. In an outage of the
+   * link none answers, and each that had been asked for batches would send the backlog afterwards.
+   */
+  private boolean probeCandidate(Chain chain, long nowNanos) {
+    if (candidate != null && !roundTrips.isSilent(candidate)) {
+      return nowNanos - candidateSilentNanos > POLICY.getRenewalNanos();
+    }
+    candidateSilentNanos = nowNanos;
+    if (candidate == null || nowNanos - candidateStartNanos > POLICY.leaseNanos()) {
+      senderAttempt += candidate == null ? 0 : 1;
+      candidate = selectFollower(chain, senderAttempt + 1);
+      candidateStartNanos = nowNanos;
+    }
+    return false;
+  }
+
+  private @Nullable PublicKey selectFollower(Chain chain, int attempt) {
+    PublicKey leader = chain.getTip().getExpectedLeader();
+    return roles.selectSender(
+        directory.getRelays(clusterId).stream().filter(relay -> !relay.equals(leader)).toList(),
+        attempt);
+  }
+
+  private void replaceStalledSender() {
+    stallBackoff.recordFailure(scheduler.getMonotonicNanos());
+    // A stall may not be the leader's fault, so it is skipped only until the chain has recovered.
+    chainStalled = true;
+
+    senderLeads = false;
+    replaceSender();
   }
 
   /** Rank 0 prefers the chain's leader, which has each certificate one message delay earlier. */
@@ -288,9 +360,10 @@ final class ChainSubscriptions {
         || !relays.contains(sender)
         || (sender.equals(leader) != senderLeads && !isLinkFull(sender))) {
       keepSenderAsBackup(chain.getHeight());
-      List<PublicKey> followers = relays.stream().filter(relay -> !relay.equals(leader)).toList();
-      sender = senderLeads ? leader : roles.selectSender(followers, senderAttempt);
+
+      sender = senderLeads ? leader : selectFollower(chain, senderAttempt);
       senderStartNanos = nowNanos;
+      streamTimeoutNanos = Long.MAX_VALUE;
       startScoring(chain.getHeight());
     }
   }
@@ -298,6 +371,10 @@ final class ChainSubscriptions {
   private void evaluateSender(long batchCount) {
     // On a full link another sender would be as late.
     if (sender == null || !isSetUp(senderStartNanos) || isLinkFull(sender)) {
+      return;
+    }
+    // After an outage, its first batches duplicate those that an earlier stream had queued.
+    if (scheduler.getMonotonicNanos() < Math.min(recoveryEndNanos, senderBusyUntilNanos)) {
       return;
     }
     if (content == Content.BATCHES
@@ -351,6 +428,7 @@ final class ChainSubscriptions {
       return false;
     }
     backup = source;
+
     backupFromCoordinator = false;
     backupStartNanos = scheduler.getMonotonicNanos();
     startScoring(height);
@@ -363,6 +441,7 @@ final class ChainSubscriptions {
 
   private void replaceSender() {
     diagnostics.countEvent("batch_sender_replaced");
+
     if (senderLeads) {
       if (!Objects.equals(sender, failedLeader)) {
         leaderBackoff.reset();
@@ -371,6 +450,7 @@ final class ChainSubscriptions {
       leaderBackoff.recordFailure(scheduler.getMonotonicNanos());
     }
     sender = null;
+    candidate = null;
     senderAttempt++;
   }
 
@@ -390,6 +470,9 @@ final class ChainSubscriptions {
   /** Sends a change at once, and again a tick later, since a subscription is one datagram. */
   private void sendSubscriptions(long height, long intervalNanos) {
     Map<PublicKey, Content> contents = new LinkedHashMap<>();
+    if (candidate != null) {
+      contents.put(candidate, Content.HEIGHTS);
+    }
     if (sender != null) {
       boolean mayPush = content != Content.STANDBY || hasSpareCapacity(sender);
       contents.put(sender, mayPush ? content : Content.HEIGHTS);

@@ -21,8 +21,8 @@ public sealed interface ExchangeMessage extends Encodable {
     FETCH,
     BATCH,
     FETCH_END,
-
-    ECHO
+    ECHO,
+    PIN
   }
 
   /** What a subscriber gets. */
@@ -95,6 +95,14 @@ public sealed interface ExchangeMessage extends Encodable {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(VERSION).writeEnum(Type.ECHO).writeLong(timestamp);
+    }
+  }
+
+  /** Asks local peers to leave the sender the relay of a chain for one lease. */
+  record Pin(int clusterId) implements ExchangeMessage {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(VERSION).writeEnum(Type.PIN).writeShort(clusterId);
     }
   }
 
@@ -210,6 +218,7 @@ public sealed interface ExchangeMessage extends Encodable {
               reader.readLong(),
               reader.readLong());
       case ECHO -> new Echo(reader.readLong());
+      case PIN -> new Pin(reader.readShort());
       case FETCH ->
           new Fetch(
               reader.readShort(),

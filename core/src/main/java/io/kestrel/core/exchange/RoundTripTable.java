@@ -31,7 +31,7 @@ final class RoundTripTable {
     final RoundTripEstimator estimator = new RoundTripEstimator();
     int clusterId;
     long baseNanos = Long.MAX_VALUE;
-    long expiryNanos;
+    long echoNanos;
 
     /** Until then its base may include a queue. */
     long settledNanos;
@@ -58,7 +58,7 @@ final class RoundTripTable {
     }
     entry.estimator.recordSample(sampleNanos);
     entry.clusterId = peer.clusterId();
-    entry.expiryNanos = nowNanos + POLICY.getShortPenaltyNanos();
+    entry.echoNanos = nowNanos;
     entry.baseNanos = Math.min(entry.baseNanos, sampleNanos);
     entry.baseNanos += (sampleNanos - entry.baseNanos) / BASE_DRIFT_SAMPLE_COUNT;
     if (sampleNanos <= entry.baseNanos + POLICY.getRemoteJitterNanos()) {
@@ -83,6 +83,19 @@ final class RoundTripTable {
   /** Returns whether {@code peer} has answered recently, so that a message needs no handshake. */
   boolean isMeasured(PublicKey peer) {
     return entriesByPeer.containsKey(peer);
+  }
+
+  /** Returns whether {@code peer} has answered none of the last three renewals. */
+  boolean isSilent(PublicKey peer) {
+    Entry entry = entriesByPeer.get(peer);
+    return entry == null
+        || scheduler.getMonotonicNanos() - entry.echoNanos > 3 * POLICY.getRenewalNanos();
+  }
+
+  /** Returns whether {@code peer} answers, and its last answer met no queue. */
+  boolean isAnsweringPromptly(PublicKey peer) {
+    Entry entry = entriesByPeer.get(peer);
+    return entry != null && !isSilent(peer) && entry.delayedSinceNanos == Long.MAX_VALUE;
   }
 
   RoundTripEstimator getEstimator(PublicKey peer) {
@@ -115,7 +128,11 @@ final class RoundTripTable {
   }
 
   void removeExpiredEntries() {
-    entriesByPeer.values().removeIf(entry -> entry.expiryNanos < scheduler.getMonotonicNanos());
+    entriesByPeer
+        .values()
+        .removeIf(
+            entry ->
+                entry.echoNanos + POLICY.getShortPenaltyNanos() < scheduler.getMonotonicNanos());
   }
 
   private boolean hasQueue(Entry entry) {
