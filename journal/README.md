@@ -28,6 +28,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Verifying only the certificates that something waits for](deferred-certificates.md)
 - [Peer transport](peer-transport.md)
 - [Datagrams with parity between regions](datagram-transport.md)
+- [Parity over many TCP connections when UDP is blocked](tcp-tunnels.md)
 - [Streams, standbys and hand-over in the exchange](exchange-streams.md)
 
 ## Membership and state transfer

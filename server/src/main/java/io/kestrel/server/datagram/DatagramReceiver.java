@@ -21,6 +21,10 @@ public final class DatagramReceiver {
   /** Bounds the decoding that one sender can cause: 3% loss at 200 Mbit/s. */
   private static final int MAX_EQUATIONS_PER_SECOND = 600;
 
+  /** The same for 0.1% loss at 70 Mbit/s and a round trip of 250 ms, with a margin. */
+  private static final int MAX_TUNNEL_EQUATIONS_PER_SECOND = 2_400;
+
+  private final PathType pathType;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final Consumer<byte[]> packetSink;
@@ -38,32 +42,45 @@ public final class DatagramReceiver {
   private long highestArrivalNanos;
   private long packetCount;
 
+  private long reportedNumber = -1;
+
+  /** The highest packet number in the last feedback but one. */
+  private long overdueNumber = -1;
+
   private long feedbackCount;
   private boolean feedbackScheduled;
 
   public DatagramReceiver(
+      PathType pathType,
       Scheduler scheduler,
       Diagnostics diagnostics,
       Consumer<byte[]> packetSink,
       BiConsumer<Topic, byte[]> messageSink) {
+    this.pathType = pathType;
     this.scheduler = scheduler;
     this.diagnostics = diagnostics;
     this.packetSink = packetSink;
     this.messageSink = messageSink;
-    this.equationBudget = new TokenBucket(scheduler, MAX_EQUATIONS_PER_SECOND);
+    this.equationBudget =
+        new TokenBucket(
+            scheduler,
+            pathType == PathType.TUNNEL
+                ? MAX_TUNNEL_EQUATIONS_PER_SECOND
+                : MAX_EQUATIONS_PER_SECOND);
   }
 
   /** Handles an authenticated packet, or throws {@link DecodeException}. */
   public void onPacket(byte[] bytes) {
     Packet packet = Packet.fromBytes(bytes);
 
-    if (!replayWindow.tryAccept(packet.number())) {
+    if (pathType == PathType.TUNNEL) {
+      // TLS prevents replays. An overdue packet still counts as lost, so that the parity adapts.
+      if (packet.number() > overdueNumber) {
+        tryRecordPacket(packet.number());
+      }
+    } else if (!tryRecordPacket(packet.number())) {
       diagnostics.countEvent("datagram_replayed");
       return;
-    }
-    packetCount++;
-    if (packet.number() == replayWindow.getHighestNumber()) {
-      highestArrivalNanos = scheduler.getMonotonicNanos();
     }
     switch (packet.body()) {
       case Packet.Source source -> {
@@ -80,6 +97,17 @@ public final class DatagramReceiver {
       feedbackScheduled = true;
       scheduler.schedule(FEEDBACK_DELAY_NANOS, this::sendFeedback);
     }
+  }
+
+  private boolean tryRecordPacket(long number) {
+    if (!replayWindow.tryAccept(number)) {
+      return false;
+    }
+    packetCount++;
+    if (number == replayWindow.getHighestNumber()) {
+      highestArrivalNanos = scheduler.getMonotonicNanos();
+    }
+    return true;
   }
 
   private void onParity(Packet.Parity parity) {
@@ -123,6 +151,8 @@ public final class DatagramReceiver {
 
   private void sendFeedback() {
     feedbackScheduled = false;
+    overdueNumber = reportedNumber;
+    reportedNumber = replayWindow.getHighestNumber();
     BitSet received = new BitSet();
     receivedIndexes.forEach(index -> received.set((int) (index - firstMissingIndex)));
     long delayMicros =

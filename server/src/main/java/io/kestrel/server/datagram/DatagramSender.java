@@ -1,14 +1,13 @@
 package io.kestrel.server.datagram;
 
 import io.kestrel.core.runtime.DeliveryMode;
+import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Sends messages to one {@link DatagramReceiver}. Used on its scheduler's thread.
@@ -18,7 +17,8 @@ import java.util.function.Consumer;
  *   <li>A message leaves as source symbols, which its parity follows at once. More parity follows
  *       over {@link ParityPolicy#SPAN_NANOS}, unless that of later messages does.
  *   <li>A symbol that the receiver still lacks after all that parity is sent again.
- *   <li>When feedback stops, the unacknowledged messages take the fallback, and step 1 applies.
+ *   <li>When feedback stops on UDP, the unacknowledged messages take the fallback, and step 1
+ *       applies.
  * </ol>
  */
 public final class DatagramSender {
@@ -27,14 +27,22 @@ public final class DatagramSender {
   /** Packets that the pacing rate allows within this time leave in one system call. */
   private static final long PACING_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Takes the messages that this sender's path cannot carry. */
+  public interface Fallback {
+    void sendMessage(Topic topic, byte[] message, DeliveryMode mode);
+  }
+
+  private final PathType pathType;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
-  private final Consumer<byte[]> packetSink;
-  private final BiConsumer<Topic, byte[]> fallback;
+  private final PacketSink packetSink;
+  private final Fallback fallback;
   private final SymbolQueue queue = new SymbolQueue();
   private final ParityEncoder encoder = new ParityEncoder();
   private final PathState path;
   private boolean pathConfirmed;
+  private boolean everConfirmed;
+  private long probeCount;
   private long abandonedIndex;
   private long nextProbeNanos = Long.MIN_VALUE;
   private long lastSendNanos;
@@ -48,20 +56,27 @@ public final class DatagramSender {
   private int ticksSinceProgress;
 
   public DatagramSender(
+      PathType pathType,
       Scheduler scheduler,
       Diagnostics diagnostics,
-      Consumer<byte[]> packetSink,
-      BiConsumer<Topic, byte[]> fallback) {
+      PacketSink packetSink,
+      Fallback fallback) {
+    this.pathType = pathType;
     this.scheduler = scheduler;
     this.diagnostics = diagnostics;
     this.packetSink = packetSink;
     this.fallback = fallback;
-    this.path = new PathState(scheduler.getMonotonicNanos());
+    this.path = new PathState(pathType, scheduler.getMonotonicNanos());
   }
 
   /** Returns whether messages leave as datagrams. */
   public boolean isPathConfirmed() {
     return pathConfirmed;
+  }
+
+  /** Returns whether the first probe has timed out, and no later one has been answered. */
+  public boolean isPathBlocked() {
+    return !everConfirmed && probeCount > 1;
   }
 
   public long getRoundTripNanos() {
@@ -75,7 +90,7 @@ public final class DatagramSender {
   public void send(Topic topic, byte[] message, DeliveryMode mode) {
     int fragmentCount = Fragment.countFragments(message);
     if (!pathConfirmed || fragmentCount > Fragment.MAX_COUNT_PER_MESSAGE) {
-      fallback.accept(topic, message);
+      fallback.sendMessage(topic, message, mode);
       probePath();
     } else if (mode == DeliveryMode.BEST_EFFORT && fragmentCount == 1) {
       sendPacket(new Packet.BestEffort(topic, message));
@@ -91,6 +106,7 @@ public final class DatagramSender {
     long nowNanos = scheduler.getMonotonicNanos();
     if (!pathConfirmed && nowNanos >= nextProbeNanos) {
       nextProbeNanos = nowNanos + path.getRoundTrip().getTimeoutNanos();
+      probeCount++;
       sendPacket(new Packet.Probe(abandonedIndex, Packet.MAX_SYMBOL_BYTES));
     }
   }
@@ -100,11 +116,13 @@ public final class DatagramSender {
     if (!(Packet.fromBytes(bytes).body() instanceof Packet.Feedback feedback)) {
       throw new DecodeException("a sender's packet, expected type=FEEDBACK");
     }
-    OptionalLong sentNanos = path.recordFeedback(feedback, scheduler.getMonotonicNanos());
+    OptionalLong sentNanos =
+        path.recordFeedback(
+            feedback, packetSink.countRetransmissions(), scheduler.getMonotonicNanos());
     if (sentNanos.isPresent()) {
       pathConfirmed = true;
-      boolean progressed =
-          queue.recordFeedback(feedback, sentNanos.getAsLong() - ParityPolicy.SPAN_NANOS);
+      everConfirmed = true;
+      boolean progressed = queue.recordFeedback(feedback, sentNanos.getAsLong() - getRepairNanos());
       // A path that drops only large packets answers the small ones, and has failed all the same.
       if (progressed || queue.isEmpty()) {
         ticksSinceProgress = 0;
@@ -122,7 +140,14 @@ public final class DatagramSender {
     dueParityCount = 0;
     encoder.clear();
     path.abandonPackets();
-    queue.drainTo(fallback);
+    queue.drainTo((topic, message) -> fallback.sendMessage(topic, message, DeliveryMode.UNORDERED));
+  }
+
+  /** Returns how long parity, and in a tunnel TCP's retransmission, may take to repair a loss. */
+  private long getRepairNanos() {
+    return pathType == PathType.TUNNEL
+        ? RoundTripEstimator.MAX_TIMEOUT_NANOS
+        : ParityPolicy.SPAN_NANOS;
   }
 
   private void flushQueue() {
@@ -132,6 +157,10 @@ public final class DatagramSender {
       long delayNanos = path.getPacingDelayNanos(nowNanos);
       if (delayNanos > PACING_QUANTUM_NANOS) {
         scheduleFlush(delayNanos - PACING_QUANTUM_NANOS / 2);
+        return;
+      }
+      if (packetSink.isFull()) {
+        scheduleFlush(PACING_QUANTUM_NANOS);
         return;
       }
       if (queue.hasLostSymbol()) {
@@ -145,9 +174,10 @@ public final class DatagramSender {
     }
   }
 
-  /** Each message gets a whole parity symbol, unless the link is short of capacity. */
+  /** On UDP each message gets a whole parity symbol, unless the link is short of capacity. */
   private boolean isParityDue() {
-    return dueParityCount >= 1 || (dueParityCount > 0 && !path.limitsParity(lastSendNanos));
+    return dueParityCount >= 1
+        || (dueParityCount > 0 && pathType == PathType.UDP && !path.limitsParity(lastSendNanos));
   }
 
   private void sendSource(Packet.Source source) {
@@ -156,17 +186,26 @@ public final class DatagramSender {
       encoder.clear();
       dueParityCount = 0;
     } else {
+      boolean firstUncovered = !encoder.needsParity(1);
       encoder.addSource(source);
-      dueParityCount += path.getParityPolicy().getRatio();
-      trailingParityNanos = lastSendNanos;
+      dueParityCount += path.getParityPolicy().getRatio(path.limitsParity(lastSendNanos));
+      if (pathType == PathType.UDP) {
+        trailingParityNanos = lastSendNanos;
+      } else if (firstUncovered) {
+        trailingParityNanos = lastSendNanos;
+        delayTrailingParity(lastSendNanos);
+      }
     }
   }
 
   private void sendParity(long nowNanos) {
-    int depth = path.getParityPolicy().getDepth();
-    sendPacket(encoder.createParity(depth));
+    sendPacket(encoder.createParity(path.getParityPolicy().getDepth()));
     dueParityCount = Math.max(0, dueParityCount - 1);
-    trailingParityNanos += ParityPolicy.SPAN_NANOS / depth;
+    delayTrailingParity(nowNanos);
+  }
+
+  private void delayTrailingParity(long nowNanos) {
+    trailingParityNanos += ParityPolicy.SPAN_NANOS / path.getParityPolicy().getTrailingCount();
     scheduleTrailingParity(nowNanos);
   }
 
@@ -183,7 +222,7 @@ public final class DatagramSender {
     if (nowNanos < trailingParityNanos) {
       scheduleTrailingParity(nowNanos);
     } else if (!path.limitsParity(nowNanos)
-        && encoder.needsParity(path.getParityPolicy().getDepth())) {
+        && encoder.needsParity(path.getParityPolicy().getTrailingCount())) {
       dueParityCount = 1;
       flushQueue();
     }
@@ -203,7 +242,7 @@ public final class DatagramSender {
 
   private void sendPacket(Packet.Body body) {
     lastSendNanos = scheduler.getMonotonicNanos();
-    packetSink.accept(path.encodePacket(body, lastSendNanos));
+    packetSink.sendPacket(path.encodePacket(body, lastSendNanos));
     scheduleTick();
   }
 
@@ -221,7 +260,9 @@ public final class DatagramSender {
     }
     long timeoutNanos = path.getRoundTrip().getTimeoutNanos();
     long silenceNanos = ++ticksSinceProgress * Scheduler.TICK_NANOS;
-    if (silenceNanos > Math.max(MIN_PATH_TIMEOUT_NANOS, 3 * timeoutNanos)) {
+    // The fallback of a tunnel is TCP too, so only its read timeout ends it.
+    if (pathType == PathType.UDP
+        && silenceNanos > Math.max(MIN_PATH_TIMEOUT_NANOS, 3 * timeoutNanos)) {
       diagnostics.countEvent("datagram_path_failed");
       abandonPath();
       return;

@@ -17,10 +17,24 @@ final class ParityPolicy {
   private static final int MAX_DEPTH = 32;
   private static final double DECAY_PACKET_COUNT = 8_192;
 
+  /** Enough for one blocked connection of a tunnel, and half as much again. */
+  private static final double MIN_TUNNEL_RATIO = 1.5 / PathType.TUNNEL_CONNECTION_COUNT;
+
+  private static final double MAX_LIMITED_TUNNEL_RATIO = 0.25;
+
+  /** The number of blocked connections rarely exceeds this multiple of its mean. */
+  private static final int TUNNEL_PARITY_PER_LOSS = 6;
+
+  private final PathType pathType;
+
   private double packetCount = 1;
   private double lostCount;
   private double burstCount;
   private int depth = MIN_DEPTH;
+
+  ParityPolicy(PathType pathType) {
+    this.pathType = pathType;
+  }
 
   void recordPackets(long newPacketCount, long newLostCount, long newBurstCount) {
     double decay = Math.exp(-newPacketCount / DECAY_PACKET_COUNT);
@@ -38,11 +52,28 @@ final class ParityPolicy {
 
   /** Returns how many parity symbols must cover each source symbol: the longest burst to repair. */
   int getDepth() {
-    return depth;
+    // The losses of a tunnel are evenly spaced, so its window is half of the matrix at any ratio.
+    return pathType == PathType.TUNNEL
+        ? (int) (getRatio(false) * Packet.Parity.MATRIX_SIZE / 4)
+        : depth;
   }
 
-  /** Returns the parity symbols per source symbol that reach the depth within half a window. */
-  double getRatio() {
+  /** Returns how many parity symbols follow the last source symbol within {@link #SPAN_NANOS}. */
+  int getTrailingCount() {
+    return pathType == PathType.TUNNEL ? 2 : depth;
+  }
+
+  /**
+   * Returns the parity symbols per source symbol that reach the depth within half a window.
+   *
+   * @param limited whether the link was recently full
+   */
+  double getRatio(boolean limited) {
+    if (pathType == PathType.TUNNEL) {
+      return Math.min(
+          limited ? MAX_LIMITED_TUNNEL_RATIO : 1,
+          MIN_TUNNEL_RATIO + TUNNEL_PARITY_PER_LOSS * getLossRate());
+    }
     return Math.min(1, 2.0 * depth / Packet.Parity.MATRIX_SIZE + 4 * getLossRate());
   }
 

@@ -15,14 +15,18 @@ final class PathState {
 
   private final ArrayDeque<SentPacket> flight = new ArrayDeque<>();
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
-  private ParityPolicy parityPolicy = new ParityPolicy();
+  private final PathType pathType;
   private final CongestionController congestion;
+  private ParityPolicy parityPolicy;
   private Packet.@Nullable Feedback previousFeedback;
+  private long previousRetransmissionCount;
   private long nextNumber;
   private long flightBytes;
   private long pacedUntilNanos;
 
-  PathState(long nowNanos) {
+  PathState(PathType pathType, long nowNanos) {
+    this.pathType = pathType;
+    parityPolicy = new ParityPolicy(pathType);
     congestion = new CongestionController(nowNanos);
     pacedUntilNanos = nowNanos;
   }
@@ -71,8 +75,10 @@ final class PathState {
 
   /**
    * Returns when the newest packet that {@code feedback} acknowledges left, unless it is outdated.
+   *
+   * @param retransmissionCount the result of {@link PacketSink#countRetransmissions}
    */
-  OptionalLong recordFeedback(Packet.Feedback feedback, long nowNanos) {
+  OptionalLong recordFeedback(Packet.Feedback feedback, long retransmissionCount, long nowNanos) {
     Packet.requireAtMost("highestNumber", feedback.highestNumber(), nextNumber - 1);
     SentPacket newest = null;
     while (!flight.isEmpty() && flight.getFirst().number() <= feedback.highestNumber()) {
@@ -93,15 +99,23 @@ final class PathState {
           packetCount - Math.max(0, feedback.packetCount() - previousFeedback.packetCount());
       long burstCount =
           Math.clamp(feedback.gapCount() - previousFeedback.gapCount(), -packetCount, packetCount);
-      congestion.recordFeedback(nowNanos, sampleNanos, packetCount, lostCount, burstCount);
+      if (pathType == PathType.TUNNEL) {
+        // One lost segment makes many packets late, so only TCP knows the link's loss.
+        long segmentCount = retransmissionCount - previousRetransmissionCount;
+        congestion.recordFeedback(
+            nowNanos, sampleNanos, packetCount + segmentCount, segmentCount, segmentCount);
+      } else {
+        congestion.recordFeedback(nowNanos, sampleNanos, packetCount, lostCount, burstCount);
+      }
       if (congestion.isLinkFull()) {
         // More parity would answer the losses of a full queue with more losses.
-        parityPolicy = new ParityPolicy();
+        parityPolicy = new ParityPolicy(pathType);
       } else {
         parityPolicy.recordPackets(packetCount, lostCount, burstCount);
       }
     }
     previousFeedback = feedback;
+    previousRetransmissionCount = retransmissionCount;
     return OptionalLong.of(newest.sentNanos());
   }
 

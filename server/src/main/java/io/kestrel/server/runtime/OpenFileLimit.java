@@ -22,6 +22,11 @@ public final class OpenFileLimit {
 
   private static final int CONNECTIONS_PER_PEER = 2;
 
+  /** What the tunnels leave for the storage, and for the other connections of 128 peers. */
+  private static final int NON_TUNNEL_FILE_COUNT = BASE_FILE_COUNT + 128 * CONNECTIONS_PER_PEER;
+
+  private static final int MAX_TUNNEL_CONNECTION_COUNT = 4_096;
+
   private OpenFileLimit() {}
 
   public static int computeClientConnectionLimit() {
@@ -35,6 +40,11 @@ public final class OpenFileLimit {
     return Math.clamp(readMaxFileCount() / 16, 1, MAX_PEER_HANDSHAKE_COUNT);
   }
 
+  public static int computeTunnelConnectionLimit() {
+    return Math.clamp(
+        countRemainingFiles() - NON_TUNNEL_FILE_COUNT, 0, MAX_TUNNEL_CONNECTION_COUNT);
+  }
+
   public static int computePageConnectionLimit() {
     return Math.clamp(readMaxFileCount() / 32, 1, MAX_PAGE_CONNECTION_COUNT);
   }
@@ -46,16 +56,20 @@ public final class OpenFileLimit {
     int voterCount =
         genesis.getConfigurations().stream().mapToInt(cluster -> cluster.voters().size()).sum();
     int requiredCount = BASE_FILE_COUNT + CONNECTIONS_PER_PEER * voterCount;
-    long remainingCount =
-        readMaxFileCount()
-            - computeClientConnectionLimit()
-            - computePeerHandshakeLimit()
-            - computePageConnectionLimit();
+    long remainingCount = countRemainingFiles();
     if (remainingCount < requiredCount) {
       throw new InputException(
           "the limit of %d open files leaves %d for storage and peers, expected at least %d; raise it to 65536 with 'ulimit -n' or LimitNOFILE"
               .formatted(readMaxFileCount(), remainingCount, requiredCount));
     }
+  }
+
+  /** Returns what the full shares of the open ports leave. */
+  private static long countRemainingFiles() {
+    return readMaxFileCount()
+        - computeClientConnectionLimit()
+        - computePeerHandshakeLimit()
+        - computePageConnectionLimit();
   }
 
   public static long readMaxFileCount() {

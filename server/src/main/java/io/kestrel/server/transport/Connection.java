@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +24,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void onMessage(Connection connection, Topic topic, byte[] message);
 
     /** Reports input whose complete messages have been delivered. */
-    void onInput(Connection connection, int inputBytes);
+    default void onInput(Connection connection, int inputBytes) {}
 
-    void onWritable();
+    default void onWritable() {}
 
     /** Called once, unless the owner closed the connection itself. */
     void onClosed(Connection connection, @Nullable Throwable cause);
@@ -74,6 +76,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return packets.takeCounts(channel);
   }
 
+  /** Registers the channel with {@code loop}, and calls one of the callbacks there. Thread-safe. */
+  void moveToLoop(EventLoop loop, Consumer<Connection> onRegistered, Consumer<String> onFailed) {
+    loop.execute(
+        () ->
+            loop.register(channel)
+                .addListener(
+                    registration -> {
+                      if (registration.isSuccess()) {
+                        onRegistered.accept(this);
+                      } else {
+                        onFailed.accept("the peer closed the connection after the handshake");
+                      }
+                    }));
+  }
+
   void start(Owner newOwner) {
     owner = newOwner;
     if (!channel.isActive()) {
@@ -93,6 +110,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (!queue.isEmpty() && channel.isWritable()) {
       write(queue.takeChunk(channel.alloc()));
     }
+  }
+
+  /** Writes one frame at once, or returns false if the socket's buffer is full. */
+  boolean tryWriteFrame(Topic topic, byte[] message) {
+    if (!channel.isWritable()) {
+      return false;
+    }
+    ByteBuf frame = channel.alloc().directBuffer(FrameFormat.HEADER_BYTES + message.length);
+    write(frame.writeInt(FrameFormat.encodeHeader(topic, message.length)).writeBytes(message));
+    return true;
   }
 
   /** Counts a tick without input, and returns how many have passed. */

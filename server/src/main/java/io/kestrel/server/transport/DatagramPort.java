@@ -43,8 +43,8 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
     this.datagramSink = datagramSink;
   }
 
-  /** Returns whether {@code address} could be bound. Called once, on another thread. */
-  boolean tryBind(InetSocketAddress address) {
+  /** Called once, on another thread. If it fails, the port drops every datagram. */
+  void bind(InetSocketAddress address) {
     ChannelFactory<Channel> channelFactory = () -> channel;
     Bootstrap bootstrap =
         new Bootstrap()
@@ -71,7 +71,6 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
           address,
           binding.cause());
     }
-    return binding.isSuccess();
   }
 
   /** Returns the size of all sent IP packets. Thread-safe. */
@@ -80,6 +79,9 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
   }
 
   void sendDatagram(byte[] datagram, InetSocketAddress destination) {
+    if (!channel.isActive()) {
+      return;
+    }
     if (!channel.isWritable()) {
       diagnostics.countEvent("peer_send_queue_full");
       return;

@@ -9,12 +9,12 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.server.datagram.DatagramReceiver;
 import io.kestrel.server.datagram.DatagramSender;
+import io.kestrel.server.datagram.PathType;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Carries live messages between regions as datagrams, on an event loop of its own, so that neither
  * encryption nor a flood delays ordering. Each direction between two peers has one {@link
  * DtlsSession}, whose client is the sender. Datagrams go only to a peer's registered address, never
- * to the source of a datagram, so the port reflects nothing.
+ * to the source of a datagram, so the port reflects nothing. If a new session gets no answer, UDP
+ * is blocked, and a {@link Tunnel} takes its place.
  */
 final class DatagramTransport implements DtlsHandshaker.Listener {
   /** Longer than the six round trips of connecting, both handshakes and the first probe. */
@@ -68,10 +69,11 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
   private final MessageSink receivedSink;
   private final DatagramPort port;
   private final DtlsHandshaker handshaker;
+  private final TunnelTable tunnels;
   private final Map<PublicKey, PeerState> peers = new HashMap<>();
   private final Map<Long, Route> routesBySessionId = new HashMap<>();
   private long tickCount;
-  private volatile boolean bound;
+
   private volatile DatagramStatistics statistics = new DatagramStatistics(0, 0, Map.of(), Map.of());
 
   /**
@@ -98,12 +100,14 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
         new DatagramPort(
             loop, diagnostics, datagram -> thread.dispatch(() -> onDatagram(datagram)));
     this.handshaker = new DtlsHandshaker(tls, diagnostics, this);
+    this.tunnels =
+        new TunnelTable(loop, thread, connector, diagnostics, connectionSink, receivedSink);
     var _ = thread.getTermination().whenComplete((_, failure) -> onFailure.accept(failure));
   }
 
-  /** Binds {@code address}. If that fails, every message takes the connection. */
+  /** Binds {@code address}. If that fails, the messages take tunnels. */
   void bind(InetSocketAddress address) {
-    bound = port.tryBind(address);
+    port.bind(address);
     thread.schedulePeriodically(TimeUnit.MILLISECONDS.toNanos(limits.tickMillis()), this::onTick);
   }
 
@@ -124,13 +128,21 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
           PeerState state = getPeerState(peer, address);
           state.lastSendTick = tickCount;
           if (state.sender == null) {
-            sendFallback(peer, topic, message);
+            sendFallback(peer, topic, message, mode);
           } else {
             state.sender.send(topic, message, mode);
             port.flushDatagrams();
+            if (state.sender.isPathBlocked()) {
+              tunnels.openTunnel(peer, address);
+            }
           }
           renewSessionIfNeeded(peer, state);
         });
+  }
+
+  /** See {@link TunnelTable#acceptConnection}. */
+  void acceptConnection(Connection connection, boolean knownPeer) {
+    tunnels.acceptConnection(connection, knownPeer);
   }
 
   /** Handles a flight that arrived on the connection of a known replica. Thread-safe. */
@@ -138,7 +150,7 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
     thread.execute(
         () -> {
           PeerState state = getPeerState(peer, address);
-          if (bound && state.flightBudget.tryAcquire()) {
+          if (state.flightBudget.tryAcquire()) {
             if (!flight.fromClient()) {
               state.handshakeDeadlineNanos =
                   thread.getMonotonicNanos() + MIN_HANDSHAKE_INTERVAL_NANOS;
@@ -185,8 +197,7 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
         && state.outbound != null
         && state.outbound.getRecordCount() < limits.maxRecordsPerKey()) {
       state.handshakeBackoff.reset();
-    } else if (bound
-        && nowNanos >= state.handshakeDeadlineNanos
+    } else if (nowNanos >= state.handshakeDeadlineNanos
         && state.handshakeBackoff.isRetryDue(nowNanos)) {
       state.handshakeBackoff.recordFailure(nowNanos);
       handshaker.startHandshake(peer);
@@ -210,10 +221,11 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
       state.outbound = session;
       state.sender =
           new DatagramSender(
+              PathType.UDP,
               thread,
               diagnostics,
-              packetSink,
-              (topic, message) -> sendFallback(peer, topic, message));
+              packetSink::accept,
+              (topic, message, mode) -> sendFallback(peer, topic, message, mode));
       state.sender.probePath();
       packetHandler = state.sender::onPacket;
     } else {
@@ -223,7 +235,9 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
             state.idleTicks = 0;
             receivedSink.accept(peer, topic, message);
           };
-      packetHandler = new DatagramReceiver(thread, diagnostics, packetSink, messageSink)::onPacket;
+      packetHandler =
+          new DatagramReceiver(PathType.UDP, thread, diagnostics, packetSink, messageSink)
+              ::onPacket;
     }
     routesBySessionId.put(session.getId(), new Route(peer, session, packetHandler));
   }
@@ -234,9 +248,9 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
     }
   }
 
-  private void sendFallback(PublicKey peer, Topic topic, byte[] message) {
+  private void sendFallback(PublicKey peer, Topic topic, byte[] message, DeliveryMode mode) {
     diagnostics.countEvent("datagram_fallback_message");
-    connectionSink.accept(peer, topic, message);
+    tunnels.sendMessage(peer, topic, message, mode);
   }
 
   private void sendPacket(DtlsSession session, byte[] packet, InetSocketAddress destination) {
@@ -272,23 +286,30 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
 
   private void onTick() {
     tickCount++;
+    tunnels.onTick(limits);
     int datagramCount = 0;
     int fallbackCount = 0;
     Map<String, Double> roundTripSeconds = new TreeMap<>();
     Map<String, Double> lossRates = new TreeMap<>();
-    for (Iterator<PeerState> iterator = peers.values().iterator(); iterator.hasNext(); ) {
-      PeerState state = iterator.next();
+    for (var iterator = peers.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<PublicKey, PeerState> entry = iterator.next();
+      PeerState state = entry.getValue();
       boolean sending = state.lastSendTick >= tickCount - limits.readTimeoutTicks();
       if (++state.idleTicks >= limits.idleTimeoutTicks()) {
         removeRoute(state.inbound);
         removeRoute(state.outbound);
+        tunnels.closeTunnel(entry.getKey());
         iterator.remove();
       } else if (sending && state.sender != null && state.sender.isPathConfirmed()) {
+        tunnels.closeTunnel(entry.getKey());
         datagramCount++;
         roundTripSeconds.put(state.address, state.sender.getRoundTripNanos() / 1e9);
         lossRates.put(state.address, state.sender.getLossRate());
       } else if (sending) {
         fallbackCount++;
+        tunnels
+            .findRoundTripNanos(entry.getKey())
+            .ifPresent(nanos -> roundTripSeconds.put(state.address, nanos / 1e9));
       }
     }
     statistics = new DatagramStatistics(datagramCount, fallbackCount, roundTripSeconds, lossRates);

@@ -46,7 +46,7 @@ final class FrameDecoder {
       return;
     }
     int topicCode = FrameFormat.getTopicCode(header);
-    if (topicCode >= TOPICS.length || TrafficClass.forTopic(TOPICS[topicCode]) != trafficClass) {
+    if (topicCode >= TOPICS.length || !trafficClass.carriesTopic(TOPICS[topicCode])) {
       throw new CorruptedFrameException(
           "topic=%d, expected a topic of %s".formatted(topicCode, trafficClass.getProtocolName()));
     }

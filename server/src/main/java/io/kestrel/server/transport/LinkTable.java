@@ -109,8 +109,8 @@ final class LinkTable {
 
   /** Adopts an accepted connection, whose peer has {@code address} if it is a known replica. */
   void accept(Connection connection, @Nullable String address) {
-    registerConnection(
-        connection,
+    connection.moveToLoop(
+        loop,
         _ -> {
           getOrCreateLink(connection.getPeer(), address).attach(connection);
           if (address == null) {
@@ -148,7 +148,7 @@ final class LinkTable {
         address,
         trafficClass,
         expectedPeer,
-        connection -> registerConnection(connection, onConnected, onFailed),
+        connection -> connection.moveToLoop(loop, onConnected, onFailed),
         error -> loop.execute(() -> onFailed.accept(error)));
   }
 
@@ -160,22 +160,6 @@ final class LinkTable {
     if (wasConnected) {
       listener.onConnected(connection.getPeer());
     }
-  }
-
-  /** Moves {@code connection} to this event loop. Thread-safe. */
-  private void registerConnection(
-      Connection connection, Consumer<Connection> onRegistered, Consumer<String> onFailed) {
-    loop.execute(
-        () ->
-            loop.register(connection.getChannel())
-                .addListener(
-                    registration -> {
-                      if (registration.isSuccess()) {
-                        onRegistered.accept(connection);
-                      } else {
-                        onFailed.accept("the peer closed the connection after the handshake");
-                      }
-                    }));
   }
 
   private Link getOrCreateLink(PublicKey peer, @Nullable String address) {

@@ -174,8 +174,12 @@ public final class NettyNetwork implements Network {
   }
 
   private void accept(Connection connection) {
-    LinkTable links = connection.getTrafficClass() == TrafficClass.BULK ? bulkLinks : orderingLinks;
-    links.accept(connection, getListener().findAddress(connection.getPeer()));
+    String address = getListener().findAddress(connection.getPeer());
+    switch (connection.getTrafficClass()) {
+      case ORDERING -> orderingLinks.accept(connection, address);
+      case BULK -> bulkLinks.accept(connection, address);
+      case TUNNEL -> datagrams.acceptConnection(connection, address != null);
+    }
   }
 
   private void deliverMessage(PublicKey peer, Topic topic, byte[] message) {

@@ -21,6 +21,9 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -35,8 +38,7 @@ public final class TlsContexts {
   private final PublicKey identityKey;
   private final TlsIdentity identity;
   private final SslContext acceptorContext;
-  private final SslContext orderingDialerContext;
-  private final SslContext bulkDialerContext;
+  private final Map<TrafficClass, SslContext> dialerContexts = new EnumMap<>(TrafficClass.class);
 
   public TlsContexts(SigningContext signingContext, PrivateKey identityKey) throws SSLException {
     this.signingContext = signingContext;
@@ -47,9 +49,11 @@ public final class TlsContexts {
             createServerBuilder().clientAuth(ClientAuth.REQUIRE),
             TrafficClass.ORDERING.getProtocolName(),
             TrafficClass.BULK.getProtocolName(),
+            TrafficClass.TUNNEL.getProtocolName(),
             TlsAddressProber.PEER_PROTOCOL_NAME);
-    orderingDialerContext = createDialerContext(TrafficClass.ORDERING.getProtocolName());
-    bulkDialerContext = createDialerContext(TrafficClass.BULK.getProtocolName());
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      dialerContexts.put(trafficClass, createDialerContext(trafficClass.getProtocolName()));
+    }
   }
 
   /** Returns the context of the gRPC endpoint. Clients authenticate inside their stream. */
@@ -70,8 +74,7 @@ public final class TlsContexts {
   }
 
   SslHandler createDialerHandler(TrafficClass trafficClass, ByteBufAllocator allocator) {
-    return (trafficClass == TrafficClass.BULK ? bulkDialerContext : orderingDialerContext)
-        .newHandler(allocator);
+    return Objects.requireNonNull(dialerContexts.get(trafficClass)).newHandler(allocator);
   }
 
   /** Returns a DTLS engine that accepts only {@code peer}. Its own context resumes no session. */

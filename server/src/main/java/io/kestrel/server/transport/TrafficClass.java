@@ -11,7 +11,8 @@ import io.kestrel.core.runtime.Topic;
  */
 enum TrafficClass {
   ORDERING("kestrel-ordering/2"),
-  BULK("kestrel-bulk/2");
+  BULK("kestrel-bulk/2"),
+  TUNNEL("kestrel-tunnel/2");
 
   private final String protocolName;
 
@@ -21,6 +22,10 @@ enum TrafficClass {
 
   static TrafficClass forTopic(Topic topic) {
     return topic.isBulk() ? BULK : ORDERING;
+  }
+
+  boolean carriesTopic(Topic topic) {
+    return this == TUNNEL ? topic == Topic.TRANSPORT : this == forTopic(topic);
   }
 
   String getProtocolName() {

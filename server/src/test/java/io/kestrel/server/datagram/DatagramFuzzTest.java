@@ -53,19 +53,21 @@ class DatagramFuzzTest {
   void parsersFailOnlyWithDecodeException(byte[] input) {
     if (input != null) {
       assertHandledOrRejected(Fragment::fromSymbol, input);
-      assertHandledOrRejected(createReceiver(_ -> {})::onPacket, input);
+      for (PathType pathType : PathType.values()) {
+        assertHandledOrRejected(createReceiver(pathType, _ -> {})::onPacket, input);
+      }
       timers.clear();
     }
   }
 
-  @Property(tries = 200)
-  void mutatedSessionsFailOnlyWithDecodeException(@ForAll long seed) {
+  @Property(tries = 400)
+  void mutatedSessionsFailOnlyWithDecodeException(@ForAll long seed, @ForAll PathType pathType) {
     SplittableRandom random = new SplittableRandom(seed);
     ArrayDeque<byte[]> senderPackets = new ArrayDeque<>();
     ArrayDeque<byte[]> receiverPackets = new ArrayDeque<>();
     DatagramSender sender =
-        new DatagramSender(scheduler, diagnostics, senderPackets::add, (_, _) -> {});
-    DatagramReceiver receiver = createReceiver(receiverPackets::add);
+        new DatagramSender(pathType, scheduler, diagnostics, senderPackets::add, (_, _, _) -> {});
+    DatagramReceiver receiver = createReceiver(pathType, receiverPackets::add);
     timers.clear();
     delivered.clear();
 
@@ -142,8 +144,12 @@ class DatagramFuzzTest {
   }
 
   private DatagramReceiver createReceiver(Consumer<byte[]> packetSink) {
+    return createReceiver(PathType.UDP, packetSink);
+  }
+
+  private DatagramReceiver createReceiver(PathType pathType, Consumer<byte[]> packetSink) {
     return new DatagramReceiver(
-        scheduler, diagnostics, packetSink, (_, message) -> delivered.add(message));
+        pathType, scheduler, diagnostics, packetSink, (_, message) -> delivered.add(message));
   }
 
   private static byte[] encodeFirstFragment(int index) {

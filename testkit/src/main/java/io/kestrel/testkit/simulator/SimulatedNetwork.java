@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedNetwork {
   /** TCP and TLS 1.3. */
-  private static final int CONNECTION_ROUND_TRIP_COUNT = 2;
+  static final int CONNECTION_ROUND_TRIP_COUNT = 2;
 
   private static final int DTLS_ROUND_TRIP_COUNT = 3;
 

@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import io.kestrel.testkit.emulation.PacketLink;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +26,11 @@ final class SimulatedStream {
   private final Host receiver;
   private final ArrayDeque<Segment> unsent = new ArrayDeque<>();
   private final ArrayDeque<Segment> undelivered = new ArrayDeque<>();
+  private BooleanSupplier isCut = () -> false;
   private double windowSegmentCount;
   private double plateauSegmentCount;
   private int flightBytes;
+  private long retransmissionCount;
   private long decreaseNanos = Long.MIN_VALUE;
 
   /** Creates a stream that carries nothing during the {@code setupNanos} of its handshakes. */
@@ -55,12 +58,34 @@ final class SimulatedStream {
     sendSegments();
   }
 
+  /** Loses every segment that is sent while {@code condition} holds. */
+  void setCutCondition(BooleanSupplier condition) {
+    isCut = condition;
+  }
+
+  /** Discards what has not been delivered. */
+  void close() {
+    unsent.clear();
+    undelivered.clear();
+  }
+
+  long getRetransmissionCount() {
+    return retransmissionCount;
+  }
+
+  boolean isWindowFull() {
+    return flightBytes >= windowSegmentCount * SEGMENT_BYTES;
+  }
+
   private void sendSegments() {
-    while (!unsent.isEmpty() && flightBytes < windowSegmentCount * SEGMENT_BYTES) {
+    while (!unsent.isEmpty() && !isWindowFull()) {
       Segment segment = unsent.removeFirst();
       flightBytes += segment.sizeBytes;
       long sentNanos = events.getNowNanos();
-      long queueNanos = links.admitPacket(sender, receiver, sentNanos, segment.sizeBytes, false);
+      long queueNanos =
+          isCut.getAsBoolean()
+              ? PacketLink.LOST
+              : links.admitPacket(sender, receiver, sentNanos, segment.sizeBytes, false);
       long oneWayNanos = links.drawDelayNanos(sender, receiver);
       if (queueNanos >= 0) {
         events.schedule(queueNanos + oneWayNanos, () -> onArrived(segment));
@@ -83,8 +108,9 @@ final class SimulatedStream {
 
   private void onFeedback(Segment segment, long sentNanos, long queueNanos) {
     flightBytes -= segment.sizeBytes;
-    if (queueNanos < 0) {
+    if (queueNanos < 0 && !undelivered.isEmpty()) {
       unsent.addFirst(segment);
+      retransmissionCount++;
     } else if (2.0 * flightBytes >= (windowSegmentCount - 2) * SEGMENT_BYTES) {
       double slowStartCount = windowSegmentCount + (double) segment.sizeBytes / SEGMENT_BYTES;
       windowSegmentCount =

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One stream of 24 kB every 16 ms, the largest chain at peak, over a round trip of 250 ms. */
 class DatagramPathTest {
@@ -71,6 +72,30 @@ class DatagramPathTest {
     assertThat(copyCount).isLessThan(maxCopyCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0.001, 3300, 40, 1.4",
+    "0.001, 24000, 40, 1.4",
+    "0.001, 100000, 40, 1.9",
+    "0.01, 24000, 150, 2.3"
+  })
+  void tunnelRepairsBlockedConnectionsWithoutARoundTrip(
+      double lossRate, int messageBytes, long maxP99Millis, double maxCopyCount) {
+    connect(new PacketConditions(lossRate, 1, 0, true));
+    sendStream(8, messageBytes);
+    addedMillis.clear();
+    long startBytes = getOfferedBytes();
+
+    sendStream(20, messageBytes);
+    runFor(1_000);
+
+    assertThat(sentNanosByMessage).isEmpty();
+    assertThat(fallbackCount).isZero();
+    assertThat(getPercentileMillis(0.99)).isLessThanOrEqualTo(maxP99Millis);
+    assertThat((double) (getOfferedBytes() - startBytes) / addedMillis.size() / messageBytes)
+        .isLessThan(maxCopyCount);
+  }
+
   @Test
   void smallMessageOvertakesPayload() {
     connect(PacketConditions.REFERENCE);
@@ -116,9 +141,11 @@ class DatagramPathTest {
     assertThat(fallbackCount).isZero();
   }
 
-  @Test
-  void backsOffOnFullLinkAndRecoversWithItsCapacity() {
-    connect(PacketConditions.REFERENCE.withCapacity(6));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backsOffOnFullLinkAndRecoversWithItsCapacity(boolean udpBlocked) {
+    PacketConditions conditions = PacketConditions.REFERENCE.withUdpBlocked(udpBlocked);
+    connect(conditions.withCapacity(6));
     sendStream(10, MESSAGE_BYTES);
     long startBytes = getOfferedBytes();
     addedMillis.clear();
@@ -128,13 +155,14 @@ class DatagramPathTest {
     double capacityBytes = 20 * 6e6 / 8;
     assertThat((getOfferedBytes() - startBytes) / capacityBytes).isLessThan(1.03);
     assertThat(addedMillis.size() / capacityBytes * MESSAGE_BYTES).isGreaterThan(0.85);
-    links.setPacketConditions(PacketConditions.REFERENCE);
+    links.setPacketConditions(conditions);
     assertDelayIsNormalAfter(8, MESSAGE_BYTES);
   }
 
-  @Test
-  void sharesFullLinkWithTcpFlow() {
-    connect(PacketConditions.REFERENCE.withCapacity(12));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharesFullLinkWithTcpFlow(boolean udpBlocked) {
+    connect(PacketConditions.REFERENCE.withCapacity(12).withUdpBlocked(udpBlocked));
     SimulatedStream tcp = new SimulatedStream(events, links, SENDER, RECEIVER, 0);
     AtomicInteger tcpMessageCount = new AtomicInteger();
     for (int index = 0; index < 4_000; index++) {
@@ -184,9 +212,14 @@ class DatagramPathTest {
   }
 
   private void connect(PacketConditions conditions) {
-    links.setPacketConditions(new PacketConditions(0, 1, 0, false));
+    links.setPacketConditions(new PacketConditions(0, 1, 0, conditions.udpBlocked()));
     session.completeHandshake();
+    if (conditions.udpBlocked()) {
+      sendStream(3, 100);
+      fallbackCount = 0;
+    }
     runFor(500);
+    addedMillis.clear();
     links.setPacketConditions(conditions);
   }
 

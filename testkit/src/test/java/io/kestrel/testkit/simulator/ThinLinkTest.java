@@ -18,7 +18,7 @@ class ThinLinkTest {
   private static final int TRANSFERS_PER_REQUEST = 48;
   private static final Duration PHASE = Duration.ofSeconds(2);
   private static final Duration OUTAGE = Duration.ofSeconds(3);
-  private static final int MAX_RECOVERY_PHASE_COUNT = 60;
+  private static final int MAX_RECOVERY_PHASE_COUNT = 20;
 
   static Stream<Arguments> listSeedsAndTransports() {
     return LongStream.rangeClosed(1, SEED_COUNT)
