@@ -133,8 +133,8 @@ final class CheckpointCertifierTest {
   void staysSubscribedWhileReadsAreFrequent() {
     for (int size = 1; size <= CheckpointCertifier.MAX_SINGLE_SUBSCRIPTIONS_PER_TICK + 1; size++) {
       advanceAll(0, 10 * size - 1);
-      advanceAll(0, 10 * size);
-      awaitCheckpoint(10 * size);
+      advanceAll(0, 10L * size);
+      awaitCheckpoint(10L * size);
       deliverAll();
     }
     advanceAll(0, 1_000);
