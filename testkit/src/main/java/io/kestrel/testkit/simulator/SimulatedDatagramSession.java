@@ -93,6 +93,7 @@ final class SimulatedDatagramSession {
     udp.sender.send(topic, message, mode);
     if (udp.sender.isPathBlocked() && !tunnelDialed && isReachable()) {
       tunnelDialed = true;
+      senderEnd.diagnostics().countEvent("tunnel_dialed");
       long roundTripNanos = 2 * links.drawDelayNanos(senderEnd.host(), receiverEnd.host());
       senderEnd
           .process()
