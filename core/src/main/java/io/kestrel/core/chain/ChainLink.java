@@ -2,7 +2,6 @@ package io.kestrel.core.chain;
 
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.protocol.batch.BatchHeader;
-import io.kestrel.protocol.batch.Payload;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,9 @@ public final class ChainLink {
   private final long arrivalNanos;
   private final boolean restored;
   private final long lastLedgerHeight;
-  @Nullable Payload cachedPayload;
+
+  /** Encoded, because the collector would copy four objects per request in every pause. */
+  byte @Nullable [] cachedPayload;
 
   ChainLink(
       ChainTip tip,

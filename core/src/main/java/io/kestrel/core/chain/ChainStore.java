@@ -9,6 +9,7 @@ import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
@@ -227,7 +228,7 @@ public final class ChainStore {
   /** Returns the payload of a batch above its chain's base, reading the log if it is not cached. */
   public Payload loadPayload(ChainLink link) {
     if (link.cachedPayload != null) {
-      return link.cachedPayload;
+      return ByteReader.decode(link.cachedPayload, Payload::decode);
     }
     Batch batch = log.readBatch(link.getLocation());
     if (batch == null) {
@@ -291,7 +292,7 @@ public final class ChainStore {
                 : chain.getLastLink().getLastLedgerHeight());
     if (cachedBytes + location.payloadSizeBytes() <= MAX_CACHED_BYTES) {
       cachedBytes += location.payloadSizeBytes();
-      link.cachedPayload = payload;
+      link.cachedPayload = batch.getPayloadBytes();
     }
     chain.append(link);
     recordImportedHashes(header, payload.importHashes());

@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.protocol.batch.ChainHeights;
-import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class LinkArchiveTest {
@@ -43,19 +49,28 @@ class LinkArchiveTest {
 
   @Test
   void archivingUnexecutedLinksFreesThePayloadCache() {
-    Payload payload =
-        new Payload(
-            List.of(),
-            Collections.nCopies(Payload.MAX_COMMAND_COUNT, new EncodedCommand(new byte[128 << 10])),
-            List.of(),
-            List.of(),
-            null);
+    Transfer transfer = new Transfer(new UUID(0, 1), 1, 2, 1, "EUR", new byte[0]);
+    Request request =
+        Request.create(
+            0,
+            0,
+            0,
+            0,
+            Collections.nCopies(RequestHeader.MAX_TRANSFER_COUNT, transfer),
+            _ -> Signature.fromBytes(new byte[Signature.SIZE]));
+    List<MarkedRequest> requests =
+        Collections.nCopies(24, new MarkedRequest(request, new BitSet()));
+    Payload payload = new Payload(requests, List.of(), List.of(), List.of(), null);
     for (int count = 0; count < 50; count++) {
       ChainLink link = appendBatch(payload);
 
-      assertThat(harness.chains.loadPayload(link)).isSameAs(harness.chains.loadPayload(link));
+      assertThat(loadPayloadBuffer(link)).isSameAs(loadPayloadBuffer(link));
       harness.chains.archiveLinks(chain, chain.getHeight());
     }
+  }
+
+  private byte[] loadPayloadBuffer(ChainLink link) {
+    return harness.chains.loadPayload(link).requests().getFirst().request().getBuffer();
   }
 
   private ChainLink appendBatch(Payload payload) {
