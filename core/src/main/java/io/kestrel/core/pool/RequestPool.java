@@ -201,6 +201,11 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return pending;
   }
 
+  public boolean hasStartedCheck(Request request) {
+    PendingRequest pending = table.find(request);
+    return pending != null && pending.getState() != RequestCheck.State.DEFERRED;
+  }
+
   private @Nullable PendingRequest findOrAddFromPeer(
       Request request, PublicKey peer, Origin origin, RelayBudgets.@Nullable Relay relay) {
     PendingRequest pending = table.find(request);

@@ -120,7 +120,8 @@ public final class RequestRouter {
 
   /** Returns the usual time from a request's arrival at the leader to the end of its checks. */
   long getCheckDelayNanos() {
-    return 2 * relayIntervalNanos.getAsLong();
+    // Attestations reach all voters when they reach the leader.
+    return checkers.isSharing() ? 0 : 2 * relayIntervalNanos.getAsLong();
   }
 
   /** Returns how much longer a request may wait for a batch because the network is large. */

@@ -3,6 +3,7 @@ package io.kestrel.core.proposal;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.verification.CheckCost;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;
@@ -46,6 +47,16 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   @Override
   public boolean isComplete() {
     return complete;
+  }
+
+  @Override
+  public long estimateUnstartedMicros() {
+    long micros = 0;
+    for (MarkedRequest request : marked) {
+      micros +=
+          pool.hasStartedCheck(request.request()) ? 0 : CheckCost.estimateMicros(request.request());
+    }
+    return micros;
   }
 
   /** Has the pool check every request that it does not hold. */

@@ -65,6 +65,9 @@ public final class RequestAttestations {
 
     /** Returns whether no duplicate check was skipped, so that others may rely on the result. */
     boolean isComplete();
+
+    /** Returns the cost of the requests whose checks {@link #resume} would have to start. */
+    long estimateUnstartedMicros();
   }
 
   public RequestAttestations(
@@ -122,7 +125,12 @@ public final class RequestAttestations {
       return attestingCheck;
     }
     boolean isSpare = directory.getIdentityKey().equals(checkers.spare());
-    boolean redundant = selection.isCheckingRedundantly();
+    // After shared verification a voter has almost all results, and need not wait for a message.
+    boolean redundant =
+        selection.isCheckingRedundantly()
+            || (selection.isSharing()
+                && ownCheck.estimateUnstartedMicros()
+                    <= checkMicros / configuration.voters().size());
     if (redundant && isSpare) {
       return attestingCheck;
     }

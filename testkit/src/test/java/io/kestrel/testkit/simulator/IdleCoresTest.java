@@ -12,6 +12,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,7 +27,15 @@ class IdleCoresTest {
   @ParameterizedTest
   @CsvSource({"false, 5", "true, 3"})
   void idleCoresSaveTheAttestationAndThePrepareCertificate(boolean idle, int expectedDelayCount) {
-    Simulation simulation = startSimulation(idle);
+    assertDelayCount(startSimulation(idle), expectedDelayCount);
+  }
+
+  @Test
+  void sharedVerificationSavesTheAttestation() {
+    assertDelayCount(startSimulation(false).setCheckCostFactor(100_000), 4);
+  }
+
+  private void assertDelayCount(Simulation simulation, int expectedDelayCount) {
 
     proposalCount = 0;
     for (int step = 0; step < 200; step++) {
