@@ -13,6 +13,7 @@ Variants alternated every 5 s within one run of 60 s, with three replacements. C
 | A third of all local packets were checkpoint signatures. | A current read sometimes takes its checkpoint from any voter. That voter then stayed subscribed for 5 s, so all 13 always were. | Such a read subscribes to one checkpoint. |
 | A local hop took 1.3 ms in Sydney and up to 2.9 ms in Frankfurt. | The delay grows with a machine's packets per second. | The coordinator's banks have 90 ms to spare, so they linger 10 ms, and its replicas bundle for 10 ms instead of 3. |
 | As root, the compiler threads ran at nice −4. | `ThreadPriorityPolicy=1` maps their default priority there. | They run at nice 0. Not measured alone. |
+| Each joiner paused for 35 to 70 ms about 2 s after its start, which is when it gets its vote. | The loaded classes passed the default threshold for a full collection. | `MetaspaceSize=128m` |
 | The worst region changed from run to run, and within a run. | About one machine in seven loses 5 to 40% of its time to other tenants. A leader or a client's replica on one doubles the p99 of `certification`. | [Such a voter drains](fast-failover.md). |
 
 ## Variants
