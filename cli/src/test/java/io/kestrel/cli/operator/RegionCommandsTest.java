@@ -1,0 +1,193 @@
+package io.kestrel.cli.operator;
+
+import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.receipt.Receipt;
+import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.server.config.GenesisFile;
+import io.kestrel.testkit.byzantine.Liar;
+import io.kestrel.testkit.workload.Action.Behavior;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Added and retired regions, with their receipts, backups and evidence. */
+class RegionCommandsTest extends OperatorTestBase {
+  @Test
+  void addsRegionThenRetiresItAndItsBankFollows() throws Exception {
+    addNairobi();
+    Path profile = admitBank("nairobi");
+    assertThat(submitTransfer(profile, "1")).contains("result ok");
+
+    network.runApprovedCommand("region", "retire", "nairobi", "--successor=lagos");
+
+    assertThat(runCommand(network.addProfile("region", "list")))
+        .containsPattern("nairobi +retired");
+    assertThat(submitTransfer(profile, "1")).contains("result ok");
+  }
+
+  @Test
+  void refusesRegionWithUnknownEngine() {
+    Path memberFile =
+        network.createReplica("nairobi", "nairobi-1", "--first-voter", "--cluster-id=1");
+    String key = network.createKey("nairobi");
+
+    assertFailure(
+        2,
+        "--engine=raft, expected one of",
+        network.addProfile(
+            "region",
+            "add",
+            "nairobi",
+            memberFile,
+            "--engine=raft",
+            "--operator",
+            key,
+            "--threshold=1"));
+  }
+
+  @Test
+  void exportsEvidenceOfAddedRegionThatVerifiesOfflineAndSurvivesRestarts() throws Exception {
+    addNairobi();
+    Path directory = network.getFile("evidence");
+    Object[] export =
+        network.addProfile(
+            "evidence", "export", "--region=nairobi", "--output-directory", directory);
+    assertThat(runCommand(export)).isEqualTo("No evidence was exported.");
+    Path memberFile = network.createReplica("nairobi", "nairobi-5", "--cluster-id=1");
+    network.startReplica("nairobi-5");
+    addNairobiVoter(memberFile);
+    Liar liar = new Liar(GenesisFile.read(network.getGenesisFile()), 1);
+    liar.setBehaviors(Set.of(Behavior.EQUIVOCATE));
+    network.stopReplica("nairobi-3");
+    network.startReplica("nairobi-3", liar);
+    // Only the leader collects votes, so the test learns which replica holds the evidence.
+    waitUntil(() -> findEvidenceHolder().isPresent());
+    String holder = findEvidenceHolder().orElseThrow();
+    network.stopReplica("nairobi-3");
+    network.stopReplica(holder);
+    network.startReplica(holder);
+
+    waitUntil(
+        () ->
+            CommandResult.runCommand(network.addProfile("status"))
+                .output()
+                .lines()
+                .anyMatch(line -> line.matches("nairobi +" + holder + " .* nairobi-3\\b.*")));
+    assertThat(fetchPage(holder, "/metrics").body()).contains("\nkestrel_equivocators 1\n");
+    assertThat(runCommand(export)).containsOnlyOnce("signed two");
+    Path file = directory.resolve("nairobi-3-1.evidence");
+    Object[] verify = {"evidence", "verify", file, "--genesis", network.getGenesisFile()};
+    assertThat(runCommand(verify))
+        .startsWith("Valid.")
+        .contains("nairobi-3 of nairobi", "epoch=1", "addition to the network is signed by lagos");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    assertFailure(1, "is not valid evidence", verify);
+  }
+
+  @Test
+  void newClientStartsFromStateFileOnceGenesisRegionsAreGone() throws Exception {
+    Path profile = admitBank("lagos");
+    replaceLagosWithNairobi();
+
+    Files.copy(network.getFile("operator.state"), network.getFile("bank.state"));
+    network.writeProfile("bank", "lagos", "bank_id = 7\nstate_file = 'bank.state'");
+    Path receipt = network.getFile("payment.receipt");
+    runCommand(
+        "transfer",
+        "submit",
+        "--from=1",
+        "--to=2",
+        "--currency=EUR",
+        "--amount=1",
+        "--profile",
+        profile,
+        "--receipt-file",
+        receipt);
+
+    assertThat(runCommand("receipt", "verify", receipt, "--genesis", network.getGenesisFile()))
+        .contains("Valid: 2 voters of nairobi", "addition to the network is signed by lagos");
+    ReceiptFile file = ByteReader.decode(Files.readAllBytes(receipt), ReceiptFile::decode);
+    ReceiptFile selfSigned =
+        new ReceiptFile(file.networkId(), file.receipt(), file.configurationProofs());
+    Receipt unsigned = new Receipt(file.receipt().checkpoint(), file.addition().receipt().range());
+    for (ReceiptFile addition :
+        Arrays.asList(null, selfSigned, file.addition().withReceipt(unsigned))) {
+      Files.write(
+          receipt,
+          new ReceiptFile(file.networkId(), file.receipt(), file.configurationProofs(), addition)
+              .toBytes());
+      assertFailure(
+          1,
+          "expected a cluster of the genesis",
+          "receipt",
+          "verify",
+          receipt,
+          "--genesis",
+          network.getGenesisFile());
+    }
+  }
+
+  @Test
+  void newReplicaStartsFromBackupOnceGenesisRegionsAreGone() throws Exception {
+    replaceLagosWithNairobi();
+    Path backup = network.getFile("backup");
+    runCommand("backup", "create", backup, "--config", network.getFile("nairobi-1"));
+    Path memberFile = network.createReplica("nairobi", "nairobi-5", "--cluster-id=1");
+    runCommand("backup", "restore", backup, "--config", network.getFile("nairobi-5"));
+    network.startReplica("nairobi-5");
+
+    assertThat(addNairobiVoter(memberFile)).contains("nairobi-5 is a voter");
+  }
+
+  private void replaceLagosWithNairobi() throws IOException {
+    addNairobi();
+    network.runApprovedCommand(
+        "region", "retire", "lagos", "--successor=nairobi", "--region=nairobi");
+    for (int number = 1; number <= 4; number++) {
+      network.stopReplica("lagos-" + number);
+    }
+    runCommand(network.addProfile("member", "history"));
+  }
+
+  private void addNairobi() throws IOException {
+    List<Object> arguments = new ArrayList<>(List.of("region", "add", "nairobi"));
+    for (int number = 1; number <= 4; number++) {
+      arguments.add(
+          network.createReplica("nairobi", "nairobi-" + number, "--first-voter", "--cluster-id=1"));
+      network.startReplica("nairobi-" + number);
+    }
+    arguments.addAll(List.of("--operator", network.createKey("nairobi"), "--threshold=1"));
+    assertThat(network.runApprovedCommand(arguments.toArray())).contains("nairobi is active");
+    runCommand(network.addProfile("status", "--wait=2m"));
+  }
+
+  private String addNairobiVoter(Path memberFile) {
+    return runCommand(
+        network.addProfile(
+            "member",
+            "add",
+            memberFile,
+            "--region=nairobi",
+            "--sign-with",
+            network.getFile("nairobi.key")));
+  }
+
+  private Optional<String> findEvidenceHolder() {
+    return Stream.of("nairobi-1", "nairobi-2", "nairobi-4", "nairobi-5")
+        .filter(name -> network.getFile(name + "/data/evidence/accusations").toFile().length() > 0)
+        .findFirst();
+  }
+}
