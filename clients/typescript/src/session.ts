@@ -115,15 +115,7 @@ export class Session {
       hello !== undefined && hello.identityKey.equals(identityKey),
       "the first frame is not a Hello with the certificate's identity key",
     );
-    const challenge = Buffer.concat([VERSION, identityKey, hello.challenge]);
-    const signature = context.sign(key.privateKey, Domain.Session, challenge);
-    const { bankId, keyId } = key;
-    await this.authenticate(
-      {
-        authenticate: { networkId: context.networkId, role: "ROLE_BANK", bankId, keyId, signature },
-      },
-      signal,
-    );
+    await this.authenticate(createAuthentication(context, key, hello), signal);
   }
 
   private async authenticate(call: ClientFrame, signal: AbortSignal): Promise<void> {
@@ -177,6 +169,20 @@ export class Session {
       timeoutMillis,
     );
   }
+}
+
+/** Returns the call that answers the challenge of a verified `hello`. */
+export function createAuthentication(
+  context: SigningContext,
+  key: BankKey,
+  hello: NonNullable<ServerFrame["hello"]>,
+): ClientFrame {
+  const challenge = Buffer.concat([VERSION, hello.identityKey, hello.challenge]);
+  const signature = context.sign(key.privateKey, Domain.Session, challenge);
+  const { bankId, keyId } = key;
+  return {
+    authenticate: { networkId: context.networkId, role: "ROLE_BANK", bankId, keyId, signature },
+  };
 }
 
 async function takeFirst(frames: AsyncGenerator<ServerFrame, never>): Promise<ServerFrame> {

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test, type TestContext } from "node:test";
 import { createClients, HOME_REGION, type Client, type Outcome } from "./conformance/clients.js";
-import { findFreeAddress, killProcess, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
+import { killProcess, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
 
 /** How often the last scenario replaces every voter. */
 const ROTATION_COUNT = Number(process.env.KESTREL_ROTATION_COUNT ?? 1);
@@ -46,23 +46,9 @@ function listReaders(): Client[] {
   return clients.filter((client) => "readBalance" in client);
 }
 
-function stopReplicas(region: string, numbers = [1, 2, 3, 4]): Promise<string> {
-  const names = numbers.map((number) => `${region}-${number}`).join();
-  return sandbox.runKestrel(`dev down --directory . --replica ${names}`);
-}
-
 async function waitUntilWritesAreRefused(): Promise<void> {
   const command = `status --region ${HOME_REGION} --profile clients/operator.toml`;
   while (await sandbox.runKestrel(command).catch(() => false));
-}
-
-async function createReplica(region: string, number: number, options = ""): Promise<void> {
-  const name = `${region}-${number}`;
-  let command = `init --directory ${name} --region ${region} --name ${name} --genesis genesis.toml`;
-  for (const kind of ["peer", "api", "metrics"]) {
-    command += ` --${kind}-address ${await findFreeAddress()}`;
-  }
-  await sandbox.runKestrel(command + options);
 }
 
 before(async () => {
@@ -109,7 +95,7 @@ test("a suspended bank is refused a new ID, but not one that another client paid
 });
 
 test("a read is current with one voter down, and has another client's receipt", async (context) => {
-  await stopReplicas(HOME_REGION, [4]);
+  await sandbox.stopReplicas(HOME_REGION, [4]);
   const { transfer } = await assertStatus(clients[1]!.submitTransfer(randomUUID(), 1), "saved");
   await runForEach(
     context,
@@ -123,7 +109,7 @@ test("a read is current with one voter down, and has another client's receipt", 
 });
 
 test("an outage refuses a new ID, and no ID that the client has sent", async (context) => {
-  await stopReplicas("lagos");
+  await sandbox.stopReplicas("lagos");
   await runForEach(context, async (client) => {
     // The home accepts writes for two more seconds, which a client may or may not reach.
     const id = randomUUID();
@@ -170,19 +156,9 @@ test("after the outage an unknown ID is saved, and a refused one is free", async
 });
 
 test("idle and new clients pay at once after every voter was replaced", async (context) => {
-  for (let first = 1; first <= 4 * ROTATION_COUNT; first += 4) {
-    const numbers = [0, 1, 2, 3].map((offset) => first + offset);
+  for (let rotationIndex = 0; rotationIndex < ROTATION_COUNT; rotationIndex++) {
     for (const region of REGIONS) {
-      await Promise.all(numbers.map((number) => createReplica(region, number + 4)));
-      await sandbox.runKestrel("dev up --directory .");
-      for (const number of numbers) {
-        const change = `${region}-${number} ${region}-${number + 4}/member.toml --region ${region}`;
-        await sandbox.runAsOperators(`region-${region}`, `member replace ${change}`);
-      }
-      await stopReplicas(region, numbers);
-      for (const number of numbers) {
-        rmSync(join(sandbox.directory, `${region}-${number}`), { recursive: true });
-      }
+      await sandbox.replaceVoters(region, rotationIndex);
     }
   }
   clients.push(...createClients(sandbox, "new"));
@@ -196,7 +172,9 @@ test("dev up, status and region add need no replica of the genesis", async () =>
   rmSync(join(sandbox.directory, "clients/operator.toml.state"));
   const numbers = [1, 2, 3, 4];
   await Promise.all(
-    numbers.map((number) => createReplica("nairobi", number, " --first-voter --cluster-id 2")),
+    numbers.map((number) =>
+      sandbox.createReplica("nairobi", number, " --first-voter --cluster-id 2"),
+    ),
   );
   await sandbox.runKestrel("dev up --directory .");
   await sandbox.runKestrel("status --profile clients/operator.toml");
@@ -223,7 +201,7 @@ test(
     const feed = sandbox.startProcess(LAUNCHER, `feed --follow ${payeeOptions}`.split(" "));
     const feedLines = createInterface(feed.stdout)[Symbol.asyncIterator]();
     await feedLines.next();
-    await stopReplicas("lagos", numbers);
+    await sandbox.stopReplicas("lagos", numbers);
     let lastId = "";
     for (const client of readers) {
       await client.killProcess();
@@ -237,8 +215,8 @@ test(
       }
     }
     await killProcess(feed);
-    await stopReplicas(HOME_REGION, numbers);
-    await stopReplicas("nairobi");
+    await sandbox.stopReplicas(HOME_REGION, numbers);
+    await sandbox.stopReplicas("nairobi");
     for (const number of numbers) {
       sandbox.startProcess(LAUNCHER, ["server", "--config", `lagos-${number}/replica.toml`]);
     }

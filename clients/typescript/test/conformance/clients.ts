@@ -45,6 +45,17 @@ export function createClients(sandbox: Sandbox, label: string): Client[] {
   ];
 }
 
+export function createBankClient(sandbox: Sandbox, bankId: number, region: string): BankClient {
+  return new BankClient({
+    genesis: parseGenesis(sandbox.readFile("genesis.toml")),
+    seedAddresses: parseBootstrapList(sandbox.readFile("bootstrap.txt")),
+    region,
+    bankId,
+    keyId: 0,
+    privateKey: createPrivateKey(sandbox.readFile(`clients/bank-${bankId}.key`)),
+  });
+}
+
 function writeProfile(sandbox: Sandbox, name: string): string {
   const path = join(sandbox.directory, "clients", `${name}.toml`);
   writeFileSync(path, sandbox.readFile("clients/bank-1.toml"));
@@ -150,14 +161,7 @@ function createTypeScriptClient(sandbox: Sandbox, name: string): Client {
   return {
     name,
     async submitTransfer(id, euros) {
-      client ??= new BankClient({
-        genesis: parseGenesis(sandbox.readFile("genesis.toml")),
-        seedAddresses: parseBootstrapList(sandbox.readFile("bootstrap.txt")),
-        region: HOME_REGION,
-        bankId: 1,
-        keyId: 0,
-        privateKey: createPrivateKey(sandbox.readFile(KEY_FILE)),
-      });
+      client ??= createBankClient(sandbox, 1, HOME_REGION);
       storedIds.add(id);
       const amount = BigInt(euros) * 100n;
       const transfers = [{ id, payerAccount: 1n, payeeAccount: 3n, amount, currency: "EUR" }];

@@ -1,6 +1,7 @@
 import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { rm } from "node:fs/promises";
 import { createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -25,6 +26,35 @@ export class Sandbox {
   runAsOperators(scope: string, command: string): Promise<string> {
     const keys = [1, 2].map((index) => `--sign-with operators/${scope}-${index}.key`).join(" ");
     return this.runKestrel(`${command} --profile clients/operator.toml ${keys}`);
+  }
+
+  async createReplica(region: string, number: number, options = ""): Promise<void> {
+    const name = `${region}-${number}`;
+    let command = `init --directory ${name} --region ${region} --name ${name} --genesis genesis.toml`;
+    for (const kind of ["peer", "api", "metrics"]) {
+      command += ` --${kind}-address ${await findFreeAddress()}`;
+    }
+    await this.runKestrel(command + options);
+  }
+
+  stopReplicas(region: string, numbers = [1, 2, 3, 4]): Promise<string> {
+    const names = numbers.map((number) => `${region}-${number}`).join();
+    return this.runKestrel(`dev down --directory . --replica ${names}`);
+  }
+
+  /** Replaces the four voters that `rotationIndex` earlier calls have left, and deletes them. */
+  async replaceVoters(region: string, rotationIndex: number): Promise<void> {
+    const numbers = [1, 2, 3, 4].map((number) => number + 4 * rotationIndex);
+    await Promise.all(numbers.map((number) => this.createReplica(region, number + 4)));
+    await this.runKestrel("dev up --directory .");
+    for (const number of numbers) {
+      const change = `${region}-${number} ${region}-${number + 4}/member.toml --region ${region}`;
+      await this.runAsOperators(`region-${region}`, `member replace ${change}`);
+    }
+    await this.stopReplicas(region, numbers);
+    for (const number of numbers) {
+      await rm(join(this.directory, `${region}-${number}`), { recursive: true });
+    }
   }
 
   startProcess(program: string, args: string[]) {
