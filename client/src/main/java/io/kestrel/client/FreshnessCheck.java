@@ -32,6 +32,9 @@ final class FreshnessCheck {
   /** Longer than a change of leader or coordinator, so that neither makes a read stale. */
   static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** A balance costs more the older its checkpoint is. Slow rounds still end this often. */
+  private static final long MAX_HEAD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private static final long MIN_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -44,6 +47,7 @@ final class FreshnessCheck {
   private final SentIds sentIds;
   private List<Reader> waitingReaders = new ArrayList<>();
   private @Nullable Checkpoint lastHead;
+  private long lastHeadNanos;
   private long nextRoundNanos;
   private int openRoundCount;
 
@@ -70,6 +74,24 @@ final class FreshnessCheck {
     openRoundCount++;
     new Round(List.of(reader), /* requiresDrained= */ true).runStep();
     return reader.result();
+  }
+
+  /**
+   * Returns a recent checkpoint for a read that got {@code head} at {@code headNanos} and has queued
+   * since. Any larger checkpoint is as current for that read, so another read's round will do.
+   */
+  CompletableFuture<Verified<Checkpoint>> refreshHead(
+      CallContext callContext, Verified<Checkpoint> head, long headNanos) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (nowNanos - headNanos <= MAX_HEAD_AGE_NANOS) {
+      return CompletableFuture.completedFuture(head);
+    }
+    if (lastHead != null
+        && nowNanos - lastHeadNanos <= MAX_HEAD_AGE_NANOS
+        && lastHead.size() >= head.value().size()) {
+      return CompletableFuture.completedFuture(new Verified<>(lastHead, lastHead, head.freshness()));
+    }
+    return readHead(callContext);
   }
 
   private void addReader(Reader reader) {
@@ -172,6 +194,7 @@ final class FreshnessCheck {
      */
     private void acceptConfirmation(ClusterSession home, Checkpoint head) {
       lastHead = head;
+      lastHeadNanos = scheduler.getMonotonicNanos();
       closePoll();
       if (!home.lacksLiveQuorum()) {
         complete(new Verified<>(head, head, Freshness.CURRENT));

@@ -50,9 +50,6 @@ final class LedgerReads {
   /** So many consecutive reads go to one voter, where they share system calls and a worker. */
   private static final int SPREAD_RUN_LENGTH = 16;
 
-  /** A balance costs more the older its checkpoint is, so a read that has queued gets a new one. */
-  private static final long MAX_HEAD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
   private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
@@ -88,11 +85,7 @@ final class LedgerReads {
               return window.runRead(
                   callContext,
                   () ->
-                      scheduler.getMonotonicNanos() - headNanos <= MAX_HEAD_AGE_NANOS
-                          ? readAtHead(head, read)
-                          : freshnessCheck
-                              .readHead(callContext)
-                              .thenCompose(newer -> readAtHead(newer, read)));
+freshnessCheck.refreshHead(callContext, head, headNanos).thenCompose(recent -> readAtHead(recent, read)));
             });
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
@@ -135,6 +136,33 @@ class ConcurrentReadTest extends ScriptedTestBase {
 
     assertThat(await(queued).value().balance()).isEqualTo(-22);
     assertThat(blockingReads).anyMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void readThatWaitedForTheWindowHoldsItThroughNoFurtherRound() {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection);
+    Set<ClientFrame.CallCase> failingCalls = EnumSet.of(ClientFrame.CallCase.GET_ENTRIES);
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> failingCalls.contains(call.getCallCase()) ? createFailure(ErrorCode.BEHIND) : null);
+    }
+    var blockingReads =
+        IntStream.range(0, ReadWindow.MAX_OPEN_COUNT_PER_PRINCIPAL)
+            .mapToObj(index -> bank.withTimeout(Duration.ofSeconds(1)).getEntry(0))
+            .toList();
+    CompletableFuture<Verified<BalanceStatement>> queued = bank.getBalance(PAYER);
+    scheduler.advance(Duration.ofMillis(970));
+    network.recordTransfer(BANK_ID, createTransfer(1));
+    await(openBank(connection, 2).getBalance(PAYEE));
+    assertThat(queued).isNotDone();
+
+    failingCalls.add(ClientFrame.CallCase.CONFIRM_PROGRESS);
+
+    Verified<BalanceStatement> answer = await(queued, Duration.ofMillis(150));
+    assertThat(answer.value().balance()).isEqualTo(-2);
+    assertThat(answer.freshness()).isEqualTo(Freshness.CURRENT);
+    assertThat(blockingReads).allMatch(CompletableFuture::isDone);
   }
 
   @Test
