@@ -12,10 +12,11 @@ export function openSampleBank(sandbox: Sandbox, bankId: number): BankClient {
   return createBankClient(sandbox, bankId, REGIONS[(bankId - 1) >> 1]!);
 }
 
-/** Returns a payment of 0.01 EUR from a sample bank to bank 6. */
+/** Returns a payment of 0.01 EUR between two sample banks. */
 export function createPayment(bankId: number): Transfer {
   const payerAccount = BigInt(2 * bankId - 1);
-  return { id: randomUUID(), payerAccount, payeeAccount: 11n, amount: 1n, currency: "EUR" };
+  const payeeAccount = bankId === 1 ? 3n : 1n;
+  return { id: randomUUID(), payerAccount, payeeAccount, amount: 1n, currency: "EUR" };
 }
 
 /** Sample banks that pay in turn, open loop. */

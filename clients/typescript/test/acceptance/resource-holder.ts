@@ -1,5 +1,6 @@
 // A process with which one bank fills its limits of sessions, feeds and unanswered reads at every
-// replica of the sandbox in the working directory, and reads no answer. It runs until it is killed.
+// replica of the sandbox in the working directory, and reads no answer. It prints a line once it has
+// sent all calls, and runs until it is killed.
 // Arguments: the bank ID, and the position from which the bank has a full page of entries.
 import { createPrivateKey } from "node:crypto";
 import { readFileSync } from "node:fs";
@@ -56,9 +57,9 @@ const streams = await Promise.all(
     Array.from({ length: SESSION_COUNT }, () => openUnreadSession(address)),
   ),
 );
-console.log(streams.length);
 streams.forEach((stream) => sendCall(stream, { subscribe: { bankId } }));
 for (let readCount = 0; readCount < UNANSWERED_READ_COUNT; readCount += SESSION_COUNT) {
   streams.forEach((stream) => sendCall(stream, { getEntries: { firstPosition, count: 1024 } }));
   await sleep((1_000 * SESSION_COUNT) / READS_PER_SECOND);
 }
+console.log("sent");
