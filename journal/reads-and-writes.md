@@ -45,4 +45,11 @@ The reads' p99 was 6.5 and 15 s in those two runs, and the transfers' 470 and 1,
 One cluster of 7, with 188 banks, 15,000 transfers and 20,000 reads a second, needed more than those cores: it refused no transfer, and answered 93% of the reads. The transfers' p99 was 522 ms, and 68 ms without reads.
 The reads added 3.5 cores, 1.4 of them in the clients. No replica thread passed 30%.
 
+**A backlog that did not drain.** On the reference set-up, `peak-reads.toml` answered every read, with a p99 of 8.6 s. A read that had queued for 50 ms waited for a new freshness round *inside* the window.
+The busiest bank makes about 3,400 reads a second, so its 256 slots allow 75 ms a read, and a round with its interval takes much of that. Once reads queued, each held its slot longer, which kept them queuing.
+A queued read now takes the checkpoint of the latest round that any read has completed: it is at least as large as its own, and so as current. The age limit went from 50 to 150 ms.
+
+With both changes, in one run of 40 s that replaced Frankfurt's leader, the reads' p99 was 73 to 150 ms in most seconds, and 665 ms in the worst. None failed. Frankfurt's transfers had a p99 of about 270 ms in the median second,
+against about 256 ms in another run without such reads. The read workers took 10 to 13% of a core per voter. The cause comes from reading: the old code was not run again, and the build had other speed work too.
+
 **Open.** A bank with its own connection and few concurrent reads pays for a whole freshness round per read: one signature by every voter.
