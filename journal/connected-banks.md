@@ -33,6 +33,6 @@ Putting every client on the second thread would be simpler, but would add two ha
 
 - With 10,000 sessions per voter, p99 is about 60 ms instead of 33 ms. How much of that is the second thread, and how much the virtual network's CPU on the same machine, was not separated.
 - The last two runs had a stall of 344 and 386 ms, where the two before had at most 94 ms. The replicas' CPU has matching spikes. The likely cause is the full collection of `HeapLimiter`, which came between them and must trace every
-  session. That is not confirmed.
+  session. With 3,750 sessions a replica has 1.8 million live objects, and a forced full collection paused it for 280 ms on busy cores, which supports that cause.
 - A restarted voter takes about 500 sessions a second, with cold code. Its second thread is then 80% busy.
 - The machines allowed a process 20,000 open files. So the workload has 4,800 banks, and 10,000 sessions per voter needed three further processes, which only read.

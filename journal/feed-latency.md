@@ -56,3 +56,18 @@ The cost of a proof was mostly hashing, and neighbouring proofs hash the same no
 **The collapse did not recur on a smaller network, with the old code either.** Two regions of 4 replicas on 8 cores carried 20,000 transfers/s with all 500 feeds, and the coordinator lost its quorum for 2 s.
 In three alternating rounds, the payees' worst p99 was within 90 ms of the payers' in both versions. The coordinator's payees had a median of 255 to 278 ms before and 239 to 261 ms after; the new version
 had the first and the third change, and other work on latency. The runner's CPU did not change, at 35 to 38 s. The run with 38 replicas at 40,000 transfers/s has not been repeated.
+
+## 10,000 feeds
+
+Each feed asks another voter for its newest entry once a second, to notice withheld pushes. Most answers are empty, yet each needed a fresh checkpoint, a consistency proof and a worker.
+With 3,750 connections in one process, verifying them took 23% of the clients' CPU, and every voter had to certify checkpoints. An empty page proves nothing, so the voter now only acknowledges such a probe.
+
+One run of `peak-feeds.toml` on the reference set-up switched between the two every 5 s. No transfer was refused; the promises were not checked. These are the payers' p99 in ms, over 25 s:
+
+| | Frankfurt | Singapore | São Paulo | Lagos | Sydney |
+| --- | --- | --- | --- | --- | --- |
+| certified empty pages | 300 | 374 | 374 | 354 | 374 |
+| acknowledgements | 282 | 372 | 366 | 348 | 362 |
+
+The payees' p99 fell by 2 to 16 ms. It was 310 to 428 ms from the batch's timestamp, between clocks that differ by tens of milliseconds, so only the difference is reliable. **The goal of 350 ms is missed.**
+A payee far from the coordinator waits for the payer's path to the coordinator and then its own region's wait for a majority, which can exceed any payer's latency.

@@ -250,7 +250,7 @@ final class FeedReader {
     CallContext callContext = new CallContext(principal, ++probeCount);
     probe = callContext;
     reads
-        .readLinkedPage(callContext, list, LinkedPage.NEWEST, buffer.getNextPosition(), 1)
+        .probeNewestEntry(callContext, list, buffer.getNextPosition())
         .whenComplete(
             (newest, failure) -> {
               callContext.finish();
@@ -258,7 +258,7 @@ final class FeedReader {
                 readResult.completeExceptionally(failure);
                 return;
               }
-              addProbedEntries(newest.value().entries());
+              addProbedEntries(newest);
               ensureSubscription();
               deliverEntries();
             });

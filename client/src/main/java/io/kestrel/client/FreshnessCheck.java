@@ -77,8 +77,9 @@ final class FreshnessCheck {
   }
 
   /**
-   * Returns a recent checkpoint for a read that got {@code head} at {@code headNanos} and has queued
-   * since. Any larger checkpoint is as current for that read, so another read's round will do.
+   * Returns a recent checkpoint for a read that got {@code head} at {@code headNanos} and has
+   * queued since. Any larger checkpoint is as current for that read, so another read's round will
+   * do.
    */
   CompletableFuture<Verified<Checkpoint>> refreshHead(
       CallContext callContext, Verified<Checkpoint> head, long headNanos) {
@@ -89,7 +90,8 @@ final class FreshnessCheck {
     if (lastHead != null
         && nowNanos - lastHeadNanos <= MAX_HEAD_AGE_NANOS
         && lastHead.size() >= head.value().size()) {
-      return CompletableFuture.completedFuture(new Verified<>(lastHead, lastHead, head.freshness()));
+      return CompletableFuture.completedFuture(
+          new Verified<>(lastHead, lastHead, head.freshness()));
     }
     return readHead(callContext);
   }

@@ -40,7 +40,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +84,9 @@ final class LedgerReads {
               return window.runRead(
                   callContext,
                   () ->
-freshnessCheck.refreshHead(callContext, head, headNanos).thenCompose(recent -> readAtHead(recent, read)));
+                      freshnessCheck
+                          .refreshHead(callContext, head, headNanos)
+                          .thenCompose(recent -> readAtHead(recent, read)));
             });
   }
 
@@ -174,6 +175,39 @@ freshnessCheck.refreshHead(callContext, head, headNanos).thenCompose(recent -> r
         });
   }
 
+  /** Asks one voter for a list's newest entry from {@code minPosition} on. It may conceal one. */
+  CompletableFuture<List<EntryReceipt>> probeNewestEntry(
+      CallContext callContext, EntryList list, long minPosition) {
+    ReadBasis basis = new ReadBasis(trustedState);
+    ClientFrame.Builder call =
+        ClientFrame.newBuilder()
+            .setGetLinkedEntries(
+                list.createCall()
+                    .setMinPosition(minPosition)
+                    .setMaxCount(1)
+                    .setAcknowledgeIfEmpty(true));
+    return FailoverCall.start(
+        scheduler,
+        callContext,
+        router::findReadSession,
+        FailoverCall.READ_TIMEOUT_NANOS,
+        new FailoverCall.Exchange<List<EntryReceipt>>() {
+          @Override
+          public ClientFrame.Builder createFrame(ClusterSession session) {
+            return basis.addLimits(call, session);
+          }
+
+          @Override
+          public List<EntryReceipt> verifyReply(ClusterSession session, ServerFrame reply) {
+            if (reply.hasAcknowledgement()) {
+              return List.of();
+            }
+            List<EntryReceipt> entries = basis.verifyEntries(session, reply.getEntries()).value();
+            return LinkedPage.verify(list, LinkedPage.NEWEST, entries).entries();
+          }
+        });
+  }
+
   /** Reads part of a list backward; {@code maxCount} 0 stands for the replica's page limit. */
   CompletableFuture<Verified<LinkedPage>> readLinkedPage(
       CallContext callContext,
@@ -182,10 +216,10 @@ freshnessCheck.refreshHead(callContext, head, headNanos).thenCompose(recent -> r
       long minPosition,
       int maxCount) {
     GetLinkedEntries.Builder call =
-        list.createCall().setMinPosition(minPosition).setMaxCount(maxCount);
-    if (newestPosition != LinkedPage.NEWEST) {
-      call.setNewestPosition(newestPosition);
-    }
+        list.createCall()
+            .setNewestPosition(newestPosition)
+            .setMinPosition(minPosition)
+            .setMaxCount(maxCount);
     return readEntries(
         callContext,
         ClientFrame.newBuilder().setGetLinkedEntries(call),

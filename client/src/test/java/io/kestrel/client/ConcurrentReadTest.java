@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
@@ -12,6 +11,7 @@ import io.kestrel.protocol.receipt.BalanceStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -145,7 +145,8 @@ class ConcurrentReadTest extends ScriptedTestBase {
     Set<ClientFrame.CallCase> failingCalls = EnumSet.of(ClientFrame.CallCase.GET_ENTRIES);
     for (ScriptedReplica voter : getHome().getVoters()) {
       voter.overrideCalls(
-          call -> failingCalls.contains(call.getCallCase()) ? createFailure(ErrorCode.BEHIND) : null);
+          call ->
+              failingCalls.contains(call.getCallCase()) ? createFailure(ErrorCode.BEHIND) : null);
     }
     var blockingReads =
         IntStream.range(0, ReadWindow.MAX_OPEN_COUNT_PER_PRINCIPAL)

@@ -188,6 +188,10 @@ public final class ScriptedSession {
       default ->
           reply.setEntries(proveEntries(0, call.getConsistencySize(), selectPositions(call)));
     }
+    if (call.getGetLinkedEntries().getAcknowledgeIfEmpty()
+        && reply.getEntries().getRangesCount() == 0) {
+      reply.setAcknowledgement(Acknowledgement.getDefaultInstance());
+    }
     return reply;
   }
 

@@ -82,6 +82,10 @@ final class EntryReads {
             ? requirePosition("newest_position", read.getNewestPosition())
             : list.newestPosition();
     long minPosition = Call.requireNonNegative("min_position", read.getMinPosition());
+    if (read.getAcknowledgeIfEmpty() && newestPosition < minPosition) {
+      call.acknowledge();
+      return;
+    }
     long callId = call.getFrame().getCallId();
     steps.replyWithPage(
         call,

@@ -109,9 +109,13 @@ final class ClientLoad implements AutoCloseable {
       if (plan.workload().traffic().readsPerSecond() > 0) {
         probes.add(new FreshnessProbe(plan.network(), table.getRegion(), firstBankId));
       }
-      IntStream.range(0, banks.size())
-          .filter(plan.workload().traffic()::hasFeed)
-          .forEach(rank -> followers.add(new FeedFollower(banks.get(rank), directory, ledgerSize)));
+      for (int rank = 0; rank < banks.size(); rank++) {
+        if (plan.workload().traffic().hasFeed(rank)) {
+          followers.add(new FeedFollower(banks.get(rank), directory, ledgerSize));
+          // Each feed probes once a second, and independent banks do not do that at one instant.
+          Thread.sleep(Duration.ofSeconds(1).dividedBy(banks.size()));
+        }
+      }
     }
   }
 

@@ -55,6 +55,20 @@ final class ApiReadTest extends ApiScenario {
   }
 
   @Test
+  void acknowledgesAProbeOnlyIfTheFeedHasNoNewerEntry() {
+    long position = settleTransfer(createTransfer(1, 5));
+    Function<Long, ServerFrame> probeFeed =
+        minPosition ->
+            bank.makeCall(
+                Calls.getLinkedEntries(
+                    call ->
+                        call.setBankId(0).setMinPosition(minPosition).setAcknowledgeIfEmpty(true)));
+
+    assertThat(probeFeed.apply(position).getEntries().getRangesCount()).isEqualTo(1);
+    assertThat(probeFeed.apply(position + 1).hasAcknowledgement()).isTrue();
+  }
+
+  @Test
   void readWaitsForItsMinimumSizeOrFails() {
     Checkpoint old = bank.verifyCheckpoint(bank.makeCall(Calls.getCheckpoint()).getEntries());
     long reachable =
