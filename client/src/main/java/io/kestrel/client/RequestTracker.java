@@ -13,6 +13,7 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +49,9 @@ final class RequestTracker {
   /** Oldest first; bounded by the limit on outstanding transfers. */
   private final Set<SentRequest> requests = new LinkedHashSet<>();
 
+  /** They load no queue of the cluster, and their outcomes may wait for a backfill. */
+  private final Set<SentRequest> expiredRequests = new HashSet<>();
+
   private final Consumer<SentRequest> finishListener = this::onRequestFinished;
   private final RequestWindow window;
   private Runnable capacityListener = () -> {};
@@ -81,7 +85,7 @@ final class RequestTracker {
   }
 
   boolean hasCapacity() {
-    return window.hasCapacity(requests.size());
+    return window.hasCapacity(countSendableRequests());
   }
 
   /**
@@ -135,7 +139,7 @@ final class RequestTracker {
 
   /** One scan per tick replaces two timers per request. */
   void onTick() {
-    window.resizeIfDue(scheduler.getMonotonicNanos(), requests.size());
+    window.resizeIfDue(scheduler.getMonotonicNanos(), countSendableRequests());
     ClusterSession home = router.findHomeSession();
     backlogLingerNanos = 0;
     clusterPrefersSmallRequests =
@@ -160,6 +164,7 @@ final class RequestTracker {
         replaceRequest(request, home);
       } else if (isExpired) {
         expired.add(request);
+        expiredRequests.add(request);
       } else {
 
         unexpired.add(request);
@@ -209,10 +214,19 @@ final class RequestTracker {
     }
   }
 
+  private int countSendableRequests() {
+    return requests.size() - expiredRequests.size();
+  }
+
   private void onRequestFinished(SentRequest request) {
     requests.remove(request);
     newestFinishedNanos = Math.max(newestFinishedNanos, request.getSignedNanos());
-    window.recordOutcome(scheduler.getMonotonicNanos() - request.getSignedNanos());
+    expiredRequests.remove(request);
+    long latencyNanos = scheduler.getMonotonicNanos() - request.getSignedNanos();
+    // A longer time is that of an outage, and not of a queue.
+    if (latencyNanos < TimeUnit.MILLISECONDS.toNanos(lifetimeMillis)) {
+      window.recordOutcome(latencyNanos);
+    }
     capacityListener.run();
   }
 

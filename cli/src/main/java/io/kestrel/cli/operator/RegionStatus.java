@@ -105,10 +105,11 @@ public record RegionStatus(
       if (!details.at("/ordering/voting").asBoolean(false)) {
         return "recovering";
       }
+      boolean isComplete = details.at("/sync/history_complete").asBoolean(true);
       if (details.at("/ordering/leading").asBoolean(false)) {
-        return "leader";
+        return isComplete ? "leader" : "leader, backfilling";
       }
-      return details.at("/sync/history_complete").asBoolean(true) ? "follower" : "backfilling";
+      return isComplete ? "follower" : "backfilling";
     }
   }
 

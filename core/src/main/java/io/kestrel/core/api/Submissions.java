@@ -63,6 +63,7 @@ final class Submissions {
     public void onAccepted(long[] positions) {
       for (int index = 0; index < positions.length; index++) {
         if (positions[index] != TransferIdIndex.ABSENT
+            && positions[index] != TransferIdIndex.UNKNOWN_POSITION
             && removeWait(request.getTransferKey(index), this)) {
           queueReceipt(session.earlierReceipts, positions[index]);
         }

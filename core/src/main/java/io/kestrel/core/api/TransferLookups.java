@@ -85,10 +85,11 @@ final class TransferLookups {
 
   private void replyWithStatuses(Call call, long[] positions, List<UUID> absentIds) {
     // After a restart the index may be ahead of execution; such an ID stays undecided.
+    // So does one with an unknown position.
     long size = state.getSize();
     long[] recorded =
         Arrays.stream(positions)
-            .filter(position -> position != TransferIdIndex.ABSENT && position < size)
+            .filter(position -> position >= 0 && position < size)
             .sorted()
             .distinct()
             .toArray();

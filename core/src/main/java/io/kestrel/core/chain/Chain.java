@@ -6,6 +6,7 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +14,19 @@ import org.jspecify.annotations.Nullable;
  * whose batch has executed, and every batch after it.
  */
 public final class Chain {
+  /** A live cluster certifies a batch at least once a second. */
+  private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Covers a connection attempt that began just before the return, and the next one. */
+  private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final int clusterId;
   private final LinkArchive archive = new LinkArchive();
 
   /** The links after the archived ones. The last link is always among them. */
   private final List<ChainLink> links = new ArrayList<>();
+
+  private long returnEndNanos = Long.MIN_VALUE;
 
   Chain(ChainLink base) {
     this.clusterId = base.getHeader().clusterId();
@@ -96,7 +105,15 @@ public final class Chain {
         && header.configurationHash().equals(parent.getChildConfigurationHash());
   }
 
+  /** Returns whether the chain has just resumed after an absence, so other regions may lack it. */
+  public boolean isReturning(long nowNanos) {
+    return nowNanos < returnEndNanos;
+  }
+
   void append(ChainLink link) {
+    if (link.getArrivalNanos() - getLastLink().getArrivalNanos() > ABSENCE_NANOS) {
+      returnEndNanos = link.getArrivalNanos() + RETURN_NANOS;
+    }
     links.add(link);
   }
 

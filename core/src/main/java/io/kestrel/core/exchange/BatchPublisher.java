@@ -33,6 +33,11 @@ final class BatchPublisher implements ChainListener {
 
   private static final int MAX_FETCH_BYTES = 4 << 20;
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
+  private static final int MAX_BYTES_BEFORE_JUMP = 256 << 10;
+
+  /** About five seconds at the default interval. */
+  private static final int MIN_JUMP_BATCH_COUNT = 500;
+
   static final int MAX_FETCHES_PER_PEER = 8;
   private static final long LOCAL_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -191,8 +196,9 @@ final class BatchPublisher implements ChainListener {
     }
     List<LoggedBatch> batches = new ArrayList<>();
     long outstandingBytes = 0;
+    int maxBytes = isJumpLikely(clusterId, lease) ? MAX_BYTES_BEFORE_JUMP : MAX_BACKLOG_BYTES;
     for (long height = lease.getHeldHeight() + 1;
-        height <= lastHeight && outstandingBytes < MAX_BACKLOG_BYTES;
+        height <= lastHeight && outstandingBytes < maxBytes;
         height++) {
       LoggedBatch batch = chains.findLoggedBatch(clusterId, height);
       if (batch == null) {
@@ -215,6 +221,14 @@ final class BatchPublisher implements ChainListener {
           lease.reading = false;
           messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message));
         });
+  }
+
+  /** A subscriber that is far behind will skip the backlog, which would only delay its snapshot. */
+  private boolean isJumpLikely(int clusterId, Lease lease) {
+    return chains.getHeight(clusterId) - lease.getHeldHeight()
+            > directory.scaleBatchCount(MIN_JUMP_BATCH_COUNT)
+        && scheduler.getMonotonicNanos() - lease.getStreamStartNanos()
+            < timing.getPolicy().getShortPenaltyNanos() / 2;
   }
 
   /** The previous leader may have stopped, and the other regions need time to reach the next. */

@@ -37,6 +37,7 @@ final class ChainFollower {
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
   private final GapRepairer repairer;
+  private final ReturnRoute returnRoute;
   private final EarlyBatches earlyBatches = new EarlyBatches();
   private final LateImportDetector lateImports = new LateImportDetector();
 
@@ -61,6 +62,7 @@ final class ChainFollower {
     this.subscriptions =
         new ChainSubscriptions(clusterId, roles, context.roundTrips(), directory, environment);
     this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions);
+    this.returnRoute = new ReturnRoute(context, roles, subscriptions);
   }
 
   /** Returns whether this replica brings the chain into its cluster. */
@@ -107,7 +109,8 @@ final class ChainFollower {
     repairer.recordDelivery(sender, height);
     subscriptions.recordCopy(sender);
     boolean held = verifier.holdsHeight(height);
-    boolean catchingUp = repairer.isCatchingUp();
+    boolean catchingUp =
+        repairer.isCatchingUp() && !returnRoute.isBacklogAwaited(chains.getChain(clusterId));
     boolean fetched = delivery.delivery() == ExchangeMessage.Delivery.FETCH;
     boolean local = directory.isLocalPeer(sender);
     if (catchingUp && local && !fetched && height > verifier.getReceivedHeight() + 1) {
@@ -171,6 +174,7 @@ final class ChainFollower {
       subscriptions.endBackup();
     }
     subscriptions.updateRoutes(chain, rank, content, timing);
+    returnRoute.updateRoute(chain, rank);
     repairer.updateFetch(chain, rank);
     if (rank == 0 && isRelaying() && !timing.isIdle() && subscriptions.isCapacityLimited()) {
       renewPin();

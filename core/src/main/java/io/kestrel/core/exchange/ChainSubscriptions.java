@@ -106,6 +106,11 @@ final class ChainSubscriptions {
     return requested.containsValue(Content.BATCHES);
   }
 
+  /** Returns whether the sender has delivered a timely copy since the last renewal was due. */
+  boolean isSenderDelivering() {
+    return senderDeliveryNanos > scheduler.getMonotonicNanos() - POLICY.getRenewalNanos();
+  }
+
   boolean isSubscribedTo(PublicKey peer) {
     return requested.containsKey(peer);
   }

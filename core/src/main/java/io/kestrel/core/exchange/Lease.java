@@ -26,6 +26,7 @@ final class Lease {
   private long heldHeight;
   private long sentHeight;
   private long streamId;
+  private long streamStartNanos;
   private long windowBatchCount;
   private long periodEndNanos = Long.MIN_VALUE;
   private long periodStartHeight;
@@ -42,6 +43,7 @@ final class Lease {
 
   void renewSubscription(ExchangeMessage.Subscribe subscribe, Chain chain, long nowNanos) {
     heldHeight = Math.min(subscribe.heldHeight(), chain.getHeight());
+    streamStartNanos = content == Content.BATCHES ? streamStartNanos : nowNanos;
     if (content != Content.BATCHES || subscribe.streamId() > streamId) {
       // A standby that gets batches has missed none.
       sentHeight = subscribe.resumes() && nowNanos >= pushEndNanos ? heldHeight : chain.getHeight();
@@ -70,6 +72,10 @@ final class Lease {
 
   Content getContent() {
     return content;
+  }
+
+  long getStreamStartNanos() {
+    return streamStartNanos;
   }
 
   long getHeldHeight() {

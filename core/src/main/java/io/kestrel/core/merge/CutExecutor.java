@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Executes committed cuts, oldest first. A cut contributes the batches that it covers and its
@@ -41,6 +42,7 @@ public final class CutExecutor implements ChainListener {
   private static final int STEP_BYTES = 512 << 10;
 
   private static final int BATCH_OVERHEAD_BYTES = 256;
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Hash networkId;
   private final ChainStore chains;
@@ -106,6 +108,25 @@ public final class CutExecutor implements ChainListener {
 
   public long getExecutedHeight(int clusterId) {
     return executedHeights.getOrDefault(clusterId, 0L);
+  }
+
+  /** Returns the age of the own chain's oldest certified batch that has not executed, or 0. */
+  public long getUnexecutedNanos() {
+    Chain chain = chains.findOwnChain();
+    long height = getExecutedHeight(chains.getOwnClusterId()) + 1;
+    return chain != null && chain.holdsHeight(height)
+        ? scheduler.getMonotonicNanos() - chain.getLink(height).getArrivalNanos()
+        : 0;
+  }
+
+  /** Returns whether {@code chain} resumes after an absence, while cuts commit without it. */
+  boolean isReturning(Chain chain) {
+    return chain.isReturning(scheduler.getMonotonicNanos()) && !isOwnChainOverdue();
+  }
+
+  /** Returns whether a batch of the own chain has waited longer than in any healthy network. */
+  public boolean isOwnChainOverdue() {
+    return getUnexecutedNanos() > OVERDUE_NANOS;
   }
 
   /** Returns when this replica last executed a cut or restored a snapshot. */

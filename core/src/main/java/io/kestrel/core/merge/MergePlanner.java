@@ -1,5 +1,6 @@
 package io.kestrel.core.merge;
 
+import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -17,9 +18,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whoever imports a header must first hold all that it imports. So outside the coordinator, and
  * while no term changes, a batch imports only the newest cut; the other chains are imported once
- * per heartbeat, which shows the other clusters that this one is healthy.
+ * per heartbeat, which shows the other clusters that this one is healthy. A chain that returns
+ * after an absence is left to the coordinator, which imports its backlog in parts.
  */
 final class MergePlanner {
+  /** At the default interval this is about 5 MB/s, which a new route carries at once. */
+  private static final int MAX_BACKLOG_BYTES = 48 << 10;
+
+  /** Exceeds what a chain adds per cut, so that a backlog of large batches shrinks too. */
+  private static final int MIN_BACKLOG_BATCH_COUNT = 3;
+
+  /** Keeps a backlog of heartbeats within the windows of the subscriptions. */
+  private static final int MAX_BACKLOG_BATCH_COUNT = 8;
+
   private final ChainStore chains;
   private final ImportRules importRules;
   private final CutExecutor executor;
@@ -43,23 +54,34 @@ final class MergePlanner {
     MergePlan full = createPlan(parent, topology, complainedTerm, _ -> true);
     MergeFields merge = full.merge();
     int coordinatorId = MergeRules.getCoordinatorId(topology, merge.term());
-    if (importAll || coordinatorId == parent.clusterId() || changesTerm(parent.merge(), merge)) {
+    if (coordinatorId == parent.clusterId() || changesTerm(parent.merge(), merge)) {
       return full;
     }
-    return createPlan(parent, topology, complainedTerm, clusterId -> clusterId == coordinatorId);
+    return createPlan(
+        parent,
+        topology,
+        complainedTerm,
+        clusterId ->
+            clusterId == coordinatorId
+                || (importAll && !executor.isReturning(chains.getChain(clusterId))));
   }
 
   private MergePlan createPlan(
       BatchHeader parent, Topology topology, long complainedTerm, IntPredicate isImported) {
     NavigableMap<Integer, Long> heights = new TreeMap<>();
     boolean full = true;
+    boolean leavesBacklog = false;
     for (int clusterId : topology.clusterIds()) {
       if (clusterId != parent.clusterId()) {
+        Chain chain = chains.getChain(clusterId);
         long height =
             Math.max(parent.imports().getHeight(clusterId), executor.getExecutedHeight(clusterId));
         if (isImported.test(clusterId)) {
-          height = importRules.findImportableHeight(chains.getChain(clusterId), height, topology);
-        } else {
+          long importableHeight = importRules.findImportableHeight(chain, height, topology);
+          height =
+              parent.isCut() ? limitBacklog(chain, height, importableHeight) : importableHeight;
+          leavesBacklog |= height < importableHeight;
+        } else if (!executor.isReturning(chain)) {
           full = false;
         }
         heights.put(clusterId, height);
@@ -74,8 +96,24 @@ final class MergePlanner {
             importRules.getImportedHeaders(imports),
             complainedTerm);
     boolean urgent =
-        changesTerm(parent.merge(), merge) || ordersLedgerRecords(parent, imports, merge, topology);
+        leavesBacklog
+            || changesTerm(parent.merge(), merge)
+            || ordersLedgerRecords(parent, imports, merge, topology);
     return new MergePlan(imports, merge, urgent, full);
+  }
+
+  /** Lowers {@code maxHeight} for a returning chain, so that no cut waits for its whole backlog. */
+  private long limitBacklog(Chain chain, long importedHeight, long maxHeight) {
+    if (!executor.isReturning(chain)) {
+      return maxHeight;
+    }
+    long height = importedHeight;
+    long sizeBytes = 0;
+    while (height < Math.min(maxHeight, importedHeight + MAX_BACKLOG_BATCH_COUNT)
+        && sizeBytes < MAX_BACKLOG_BYTES) {
+      sizeBytes += chain.getLink(++height).getLocation().payloadSizeBytes();
+    }
+    return Math.clamp(importedHeight + MIN_BACKLOG_BATCH_COUNT, height, maxHeight);
   }
 
   private static boolean changesTerm(MergeFields before, MergeFields after) {

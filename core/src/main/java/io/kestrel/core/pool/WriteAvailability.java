@@ -91,10 +91,7 @@ public final class WriteAvailability {
 
   /** Returns the age of the cluster's oldest certified batch that has not executed, or 0. */
   public long getUnorderedNanos() {
-    Chain chain = chains.findOwnChain();
-    return chain == null
-        ? 0
-        : getAgeNanos(chain, executor.getExecutedHeight(chain.getClusterId()) + 1);
+    return executor.getUnexecutedNanos();
   }
 
   /** Returns whether no majority of clusters is known to import the own chain's batches in time. */

@@ -129,18 +129,22 @@ public final class Replica {
                 signing, state.chains, storage.epochKeys(), readiness, addressProber, environment),
             storage,
             environment);
+    // The stored index alone may lack IDs that the index coverage counts as known.
+    ReplicaStorage coveredStorage = storage.withIdIndex(sync.getIdIndex());
     ordering =
         new Ordering(
             signing,
             settings,
             environment,
-            storage,
+            coveredStorage,
             state,
             exchange,
             sync.getIndexCoverage(),
             readiness,
             membership::areEndedKeysErased);
-    api = new ClientService(signing, createApiBackend(signing, identityKey), storage, environment);
+    api =
+        new ClientService(
+            signing, createApiBackend(signing, identityKey), coveredStorage, environment);
     divergence =
         new DivergenceMonitor(
             signing,
@@ -221,6 +225,10 @@ public final class Replica {
   /** Returns the executed state, for reading on the replica thread. */
   public Ledger getLedger() {
     return state.ledger;
+  }
+
+  public StateSync getStateSync() {
+    return sync;
   }
 
   public void addChainListener(ChainListener listener) {

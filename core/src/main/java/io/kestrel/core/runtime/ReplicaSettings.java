@@ -44,7 +44,7 @@ public record ReplicaSettings(
         TimeUnit.MILLISECONDS.toNanos(500),
         TimeUnit.MILLISECONDS.toNanos(750),
         TimeUnit.MILLISECONDS.toNanos(1400),
-        250_000_000,
+        400_000_000,
         false,
         WideAreaPayloads.ONE_COPY);
   }

@@ -1,5 +1,6 @@
 package io.kestrel.core.store;
 
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleNodeSource;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -46,6 +47,14 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
    */
   List<byte[]> readEntries(PositionRange range, int maxBytes);
 
+  /**
+   * Does what {@link #readEntries} does, for bulk reads. The result is valid only until the calling
+   * thread's next such read.
+   */
+  default PackedEntries readPackedEntries(PositionRange range, int maxBytes) {
+    return PackedEntries.copyOf(readEntries(range, maxBytes));
+  }
+
   /** Returns the missing ranges in ascending order, split at segment boundaries. Thread-safe. */
   List<PositionRange> getMissingRanges();
 
@@ -57,6 +66,15 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
    *     that they are hashed only once. If it throws, nothing is stored.
    */
   void fillMissingRange(long start, List<byte[]> entries, Consumer<MerkleNodeSource> verifier);
+
+  /** Returns the number of entries in a whole segment. */
+  int getSegmentEntryCount();
+
+  /**
+   * Offers a verified node. If it stands for missing segments, the store keeps it, and can then
+   * prove the segments beside it. Blocks; thread-safe.
+   */
+  void addProvedNode(int level, long index, Hash node);
 
   /**
    * Treats as damaged the files above the longest prefix that {@code frontier} proves, and returns

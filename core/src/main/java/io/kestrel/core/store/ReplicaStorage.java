@@ -9,4 +9,10 @@ public record ReplicaStorage(
     SnapshotStore snapshots,
     ConfigurationProofStore proofs,
     EpochKeyStore epochKeys,
-    EvidenceStore evidence) {}
+    EvidenceStore evidence) {
+
+  public ReplicaStorage withIdIndex(TransferIdIndex newIdIndex) {
+    return new ReplicaStorage(
+        log, entries, newIdIndex, balanceIndex, snapshots, proofs, epochKeys, evidence);
+  }
+}

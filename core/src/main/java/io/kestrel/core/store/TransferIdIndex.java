@@ -10,6 +10,9 @@ import java.util.List;
 public interface TransferIdIndex {
   long ABSENT = -1;
 
+  /** The position of a recorded ID whose entry a snapshot skipped, until that is backfilled. */
+  long UNKNOWN_POSITION = -2;
+
   /**
    * Maps {@code keys} to consecutive positions, which every later look-up sees. Waits for the disk
    * only when it is far behind.

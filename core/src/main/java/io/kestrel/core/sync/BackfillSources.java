@@ -1,5 +1,6 @@
 package io.kestrel.core.sync;
 
+import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
@@ -32,6 +33,7 @@ final class BackfillSources {
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final Ledger ledger;
+  private final ChainStore chains;
   private final CutExecutor executor;
   private final Scheduler scheduler;
   private final Runnable onCapacityAvailable;
@@ -43,6 +45,7 @@ final class BackfillSources {
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       Ledger ledger,
+      ChainStore chains,
       CutExecutor executor,
       Scheduler scheduler,
       Runnable onCapacityAvailable) {
@@ -52,16 +55,35 @@ final class BackfillSources {
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.ledger = ledger;
+    this.chains = chains;
     this.executor = executor;
     this.scheduler = scheduler;
     this.onCapacityAvailable = onCapacityAvailable;
   }
 
-  /** Returns the peer for the next request, or null if none may be sent now. */
-  @Nullable PublicKey selectPeer(PeerSelector peers) {
+  /** Returns whether a request may be sent now. */
+  boolean hasCapacity() {
     boolean orderingLags =
         scheduler.getMonotonicNanos() - executor.getLastProgressNanos() > YIELD_AFTER_NANOS;
-    if (budget.getDelayNanos() > 0 || (orderingLags && inFlightCount > 0)) {
+    return budget.getDelayNanos() <= 0 && !(orderingLags && inFlightCount > 0);
+  }
+
+  /** Divides the segments among the responsive followers, or returns null if there is none. */
+  @Nullable SegmentAssignment assignSegments(int segmentEntryCount) {
+    PublicKey leader = leaderLocator.findLeader();
+    List<PublicKey> followers =
+        directory.getVoters(chains.getOwnClusterId()).stream()
+            .filter(voter -> directory.isResponsive(voter) && !voter.equals(leader))
+            .toList();
+    return followers.isEmpty()
+        ? null
+        : new SegmentAssignment(
+            followers, directory.getIdentityKey(), segmentEntryCount, scheduler);
+  }
+
+  /** Returns the peer for the next request, or null if none may be sent now. */
+  @Nullable PublicKey selectPeer(PeerSelector peers) {
+    if (!hasCapacity()) {
       return null;
     }
     PublicKey leader = leaderLocator.findLeader();
@@ -73,21 +95,29 @@ final class BackfillSources {
             .filter(voter -> !directory.isLocalPeer(voter))
             .filter(voter -> !voter.equals(directory.getIdentityKey()))
             .toList();
+    List<PublicKey> leaders =
+        chains.getChains().stream().map(chain -> chain.getTip().getExpectedLeader()).toList();
     return peers.selectPeer(
         List.of(
             localPeers.stream().filter(peer -> !peer.equals(leader)).toList(),
             localPeers.stream().filter(peer -> peer.equals(leader)).toList(),
-            remoteVoters));
+            remoteVoters.stream().filter(voter -> !leaders.contains(voter)).toList(),
+            remoteVoters.stream().filter(leaders::contains).toList()));
   }
 
   boolean isLocal(PublicKey peer) {
     return directory.isLocalPeer(peer);
   }
 
-  /** Sends a request as {@link PeerSelector#sendRequest} does, and charges its response. */
+  /**
+   * Sends a request as {@link PeerSelector#sendRequest} does, and charges its response.
+   *
+   * @param sharerCount how many replicas divide the rate, because they fetch over the same links
+   */
   <T> void sendRequest(
       PeerSelector peers,
       PublicKey peer,
+      int sharerCount,
       SyncRequest request,
       Function<SyncResponse, T> verifier,
       Consumer<RequestOutcome<T>> onOutcome) {
@@ -100,7 +130,11 @@ final class BackfillSources {
           inFlightCount--;
           if (outcome instanceof RequestOutcome.Verified<T> verified) {
             budget.charge(
-                (int) (verified.sizeBytes() / throttle.getBytesPerSecond() * MICROS_PER_SECOND));
+                (int)
+                    (verified.sizeBytes()
+                        / throttle.getBytesPerSecond()
+                        * MICROS_PER_SECOND
+                        * sharerCount));
           }
           onOutcome.accept(outcome);
           scheduler.schedule(budget.getDelayNanos(), onCapacityAvailable);

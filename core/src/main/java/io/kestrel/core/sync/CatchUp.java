@@ -1,15 +1,20 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this replica jumps to a certified snapshot, and fetches it. A jump leaves a gap in
- * the ID index, so a member jumps only while its execution stands still: a peer's claim to be
- * ahead, or to have pruned its log, never suffices. Used on the replica thread.
+ * Decides when this replica jumps to a certified snapshot, and fetches it. Used on the replica
+ * thread.
+ *
+ * <p>A jump may leave a gap in the ID index, so it is <em>required</em> only while execution stands
+ * still: a peer's claim to be ahead, or to have pruned its log, never suffices. From such a stall
+ * until the own chain executes in time again, a long jump that leaves no ID unknown is
+ * <em>optional</em>, and is made because it is faster than the log.
  */
 final class CatchUp {
   /** Ticks, and not a clock, measure a stall, so that a pause of the process does not count. */
@@ -23,6 +28,9 @@ final class CatchUp {
 
   private static final int FAST_SEARCH_TICK_COUNT = 50;
 
+  /** The rounds that follow a reconnection at once. They outlast the writing of its snapshot. */
+  private static final int MAX_EARLY_ROUND_COUNT = 10;
+
   /** How long a voter with an empty disk searches its own cluster alone. */
   private static final int EMPTY_DISK_LOCAL_TICK_COUNT = 25;
 
@@ -35,8 +43,13 @@ final class CatchUp {
   private final PeerDirectory directory;
   private final BooleanSupplier isMember;
   private final BooleanSupplier isBehindPrunedLog;
+  private final BooleanSupplier isOwnChainOverdue;
+  private final Ledger ledger;
+  private boolean recoveringFromStall;
+  private long lastAttemptedSequence;
   private int stalledTickCount;
   private int searchTickCount;
+  private int earlyRoundCount;
   private int chunkTimeoutTickCount = MIN_CHUNK_TIMEOUT_TICK_COUNT;
   private int chunkWaitTickCount;
   private int receivedChunkCount;
@@ -54,6 +67,7 @@ final class CatchUp {
    *
    * @param isMember whether the executed ledger lists this replica
    * @param isBehindPrunedLog whether a peer claims to have pruned batches that this replica needs
+   * @param isOwnChainOverdue whether a certified batch of the own chain has long been unexecuted
    */
   CatchUp(
       SnapshotRestorer restorer,
@@ -61,13 +75,17 @@ final class CatchUp {
       PeerSelector peers,
       PeerDirectory directory,
       BooleanSupplier isMember,
-      BooleanSupplier isBehindPrunedLog) {
+      BooleanSupplier isBehindPrunedLog,
+      BooleanSupplier isOwnChainOverdue,
+      Ledger ledger) {
     this.restorer = restorer;
     this.schedule = schedule;
     this.peers = peers;
     this.directory = directory;
     this.isMember = isMember;
     this.isBehindPrunedLog = isBehindPrunedLog;
+    this.isOwnChainOverdue = isOwnChainOverdue;
+    this.ledger = ledger;
   }
 
   boolean isFetchingSnapshot() {
@@ -80,16 +98,26 @@ final class CatchUp {
 
   void onTick(SnapshotLocator locator) {
     stalledTickCount = Math.min(stalledTickCount + 1, STALL_TICK_COUNT);
-    if (!isSnapshotNeeded()) {
+    recoveringFromStall =
+        (recoveringFromStall || isSnapshotNeeded()) && isOwnChainOverdue.getAsBoolean();
+    if (!isSnapshotNeeded() && !recoveringFromStall) {
       searchTickCount = 0;
+      earlyRoundCount = 0;
       chunkTimeoutTickCount = MIN_CHUNK_TIMEOUT_TICK_COUNT;
       newestCertified = null;
       download = null;
       return;
     }
     detectStalledDownload(locator);
-    if (searchTickCount < FAST_SEARCH_TICK_COUNT || searchTickCount % SLOW_ROUND_TICK_COUNT == 0) {
-      locator.runRound(!mayUseOtherClusters());
+    // Either shows that the other regions are reachable again.
+    boolean isReconnected = !isSnapshotNeeded() || isBehindPrunedLog.getAsBoolean();
+    boolean expectsDownload =
+        isReconnected && !isFetchingSnapshot() && earlyRoundCount < MAX_EARLY_ROUND_COUNT;
+    earlyRoundCount += expectsDownload ? 1 : 0;
+    if (expectsDownload
+        || searchTickCount < FAST_SEARCH_TICK_COUNT
+        || searchTickCount % SLOW_ROUND_TICK_COUNT == 0) {
+      locator.runRound(!mayUseOtherClusters(), expectsDownload);
     }
     searchTickCount++;
     advanceDownload();
@@ -141,12 +169,18 @@ final class CatchUp {
         || !isMember.getAsBoolean();
   }
 
+  private boolean isFasterThanLog(SnapshotManifest manifest) {
+    return recoveringFromStall
+        && manifest.sequence() > lastAttemptedSequence
+        && manifest.ledgerSize() - ledger.getSize() >= schedule.getMinJumpEntryCount();
+  }
+
   private void advanceDownload() {
     CertifiedSnapshot newest = newestCertified;
     if (installing
         || newest == null
         || newest.manifest().sequence() <= schedule.getSequence()
-        || !isSnapshotNeeded()) {
+        || !(isSnapshotNeeded() || isFasterThanLog(newest.manifest()))) {
       download = null;
       return;
     }
@@ -164,7 +198,8 @@ final class CatchUp {
     if (current.isFinished()) {
       download = null;
       installing = true;
-      restorer.install(current, () -> installing = false);
+      lastAttemptedSequence = current.getManifest().sequence();
+      restorer.install(current, !isSnapshotNeeded(), () -> installing = false);
     }
   }
 

@@ -8,7 +8,11 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the entries that the store lacks, because a snapshot skipped them or a segment was
@@ -26,6 +30,12 @@ final class EntryBackfill {
    */
   private static final int LOCAL_REQUEST_ENTRY_COUNT = 2048;
 
+  /**
+   * A new wide-area connection needs nine round trips for 1 MiB, which exceeds the timeout. So the
+   * requests start at this size, and grow fourfold with each timely response.
+   */
+  private static final int FIRST_REMOTE_ENTRY_COUNT = 512;
+
   /** {@code hasConflict} tells that the range's proof refuted stored nodes before it. */
   private record StoredRange(PositionRange range, boolean hasConflict) {}
 
@@ -33,12 +43,21 @@ final class EntryBackfill {
   private final HistoryIndexer indexer;
   private final BackfillSources sources;
   private final PeerSelector peers;
+
+  /** Rates the assignees anew, since they failed {@link #peers} while they lacked the gap too. */
+  private final PeerSelector assignees;
+
   private final Diagnostics diagnostics;
 
   /** The missing ranges without a request in flight. Each lies within one segment. */
   private final ArrayDeque<PositionRange> unrequestedRanges = new ArrayDeque<>();
 
   private final RangeSet missingPositions = new RangeSet();
+  private @Nullable SegmentAssignment assignment;
+
+  /** How many missing ranges the assignment gives to this replica. */
+  private long ownSegmentCount;
+
   private int inFlightCount;
   private long fetchedBytes;
   private boolean replayCompared;
@@ -53,12 +72,14 @@ final class EntryBackfill {
       EntryStore entries,
       HistoryIndexer indexer,
       BackfillSources sources,
-      PeerSelector peers,
+      Supplier<PeerSelector> selectorFactory,
       Diagnostics diagnostics) {
     this.entries = entries;
     this.indexer = indexer;
     this.sources = sources;
-    this.peers = peers;
+    this.peers = selectorFactory.get();
+    this.assignees = selectorFactory.get();
+    assignees.limitBackoff();
     this.diagnostics = diagnostics;
   }
 
@@ -94,6 +115,12 @@ final class EntryBackfill {
     return fetchedBytes;
   }
 
+  /** {@code isRegionWide} tells that the local peers probably have the same gap. */
+  void onRestored(boolean isRegionWide) {
+    assignment = isRegionWide ? sources.assignSegments(entries.getSegmentEntryCount()) : null;
+    reloadMissingRanges();
+  }
+
   /**
    * Reads the missing ranges from the store: after a restore, and periodically to notice damage.
    */
@@ -108,6 +135,8 @@ final class EntryBackfill {
     if (!reloadPending) {
       unrequestedRanges.clear();
       unrequestedRanges.addAll(ranges);
+      ownSegmentCount =
+          assignment == null ? 0 : ranges.stream().filter(assignment::isAssignedHere).count();
       if (!ranges.isEmpty() && ranges.getLast().end() > trustedTree.size()) {
         trustedTree = entries.copyFrontier().getTreeHead();
       }
@@ -119,26 +148,59 @@ final class EntryBackfill {
     if (inFlightCount == 0 && (reloadPending || unrequestedRanges.isEmpty())) {
       reloadMissingRanges();
     }
-    while (!reloadPending && !unrequestedRanges.isEmpty() && inFlightCount < MAX_IN_FLIGHT_COUNT) {
-      PublicKey peer = sources.selectPeer(peers);
-      if (peer == null) {
-        return;
-      }
-      requestRange(peer, unrequestedRanges.remove());
+    if (assignment != null && (missingPositions.isEmpty() || assignment.hasExpired())) {
+      assignment = null;
+    }
+    boolean isSent = true;
+    while (isSent
+        && !reloadPending
+        && !unrequestedRanges.isEmpty()
+        && inFlightCount < MAX_IN_FLIGHT_COUNT
+        && sources.hasCapacity()) {
+      isSent = assignment == null ? requestFirstRange(_ -> true) : requestAssigned(assignment);
     }
   }
 
-  private void requestRange(PublicKey peer, PositionRange range) {
+  /** Sends one request to the best source, and returns whether it could. */
+  private boolean requestFirstRange(Predicate<PositionRange> condition) {
+    return requestFirstRange(peers, sources.selectPeer(peers), condition);
+  }
+
+  private boolean requestFirstRange(
+      PeerSelector selector, @Nullable PublicKey peer, Predicate<PositionRange> condition) {
+    for (Iterator<PositionRange> ranges = unrequestedRanges.iterator();
+        peer != null && ranges.hasNext(); ) {
+      PositionRange range = ranges.next();
+      if (condition.test(range)) {
+        ranges.remove();
+        requestRange(selector, peer, range);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean requestAssigned(SegmentAssignment current) {
+    if (ownSegmentCount > 0) {
+      return requestFirstRange(current::isAssignedHere);
+    }
+    PublicKey peer = assignees.selectPeer(List.of(current.listOtherAssignees(unrequestedRanges)));
+    return requestFirstRange(assignees, peer, range -> current.getAssignee(range).equals(peer));
+  }
+
+  private void requestRange(PeerSelector selector, PublicKey peer, PositionRange range) {
     inFlightCount++;
     TreeHead tree = trustedTree;
-    long alignedEnd = (range.start() / LOCAL_REQUEST_ENTRY_COUNT + 1) * LOCAL_REQUEST_ENTRY_COUNT;
-    PositionRange prefix =
+    long maxCount =
         sources.isLocal(peer)
-            ? new PositionRange(range.start(), Math.min(range.end(), alignedEnd))
-            : range;
+            ? LOCAL_REQUEST_ENTRY_COUNT
+            : (long) FIRST_REMOTE_ENTRY_COUNT << (2 * (selector.getWindowSize(peer) - 1));
+    long alignedEnd = (range.start() / maxCount + 1) * maxCount;
+    PositionRange prefix = new PositionRange(range.start(), Math.min(range.end(), alignedEnd));
     sources.sendRequest(
-        peers,
+        selector,
         peer,
+        assignment == null || sources.isLocal(peer) ? 1 : assignment.getAssigneeCount(),
         new SyncRequest.GetEntries(prefix, tree.size()),
         response -> storeEntries(prefix, tree, response),
         outcome -> onOutcome(range, outcome));
@@ -162,6 +224,10 @@ final class EntryBackfill {
         received.entries(),
         nodes ->
             received.proof().verifyRange(tree, range.start(), received.entries().size(), nodes));
+    received
+        .proof()
+        .forEachOuterNode(
+            tree.size(), range.start(), received.entries().size(), entries::addProvedNode);
     return new StoredRange(new PositionRange(range.start(), end), hasConflict);
   }
 
@@ -177,6 +243,10 @@ final class EntryBackfill {
     missingPositions.remove(stored);
     if (stored.end() < range.end()) {
       unrequestedRanges.addFirst(new PositionRange(stored.end(), range.end()));
+    }
+    if (assignment != null) {
+      assignment.recordStored(range, stored.equals(range), unrequestedRanges);
+      ownSegmentCount -= stored.equals(range) && assignment.isAssignedHere(range) ? 1 : 0;
     }
     if (verified.value().hasConflict()) {
       recordConflict(diagnostics, range.start());

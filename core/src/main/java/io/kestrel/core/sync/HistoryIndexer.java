@@ -4,21 +4,22 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.EntryKind;
-import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -39,7 +40,12 @@ final class HistoryIndexer implements IndexCoverage {
   private final PublicKey identityKey;
   private final Workers workers;
   private final RangeSet runningPositions = new RangeSet();
+  private final SkippedIdIndex skippedIds;
   private IndexGaps gaps = new IndexGaps();
+
+  /** The sources whose gaps have no IDs other than {@link #skippedIds}. */
+  private List<Integer> coveredSourceIds = List.of();
+
   private int taskCount;
 
   /** Whether the index may hold positions of a diverged execution. Workers set it. */
@@ -59,11 +65,17 @@ final class HistoryIndexer implements IndexCoverage {
     this.chains = chains;
     this.identityKey = identityKey;
     this.workers = workers;
+    this.skippedIds = new SkippedIdIndex(storage.idIndex());
+  }
+
+  /** Returns the index to which {@link #isComplete} refers. */
+  TransferIdIndex getIdIndex() {
+    return skippedIds;
   }
 
   @Override
   public boolean isOwnClusterComplete() {
-    return !isInvalid && gaps.isComplete(chains.getOwnClusterId());
+    return !isInvalid && holdsAllIds(chains.getOwnClusterId());
   }
 
   /** A bank that moved here may have IDs in the entries of any retired predecessor. */
@@ -72,7 +84,11 @@ final class HistoryIndexer implements IndexCoverage {
     Bank bank = ledger.findBank(bankId);
     return (bank == null || bank.movedPosition() == Entry.NO_POSITION)
         ? isOwnClusterComplete()
-        : !isInvalid && listSources().stream().allMatch(gaps::isComplete);
+        : !isInvalid && listSources().stream().allMatch(this::holdsAllIds);
+  }
+
+  private boolean holdsAllIds(int sourceClusterId) {
+    return gaps.isComplete(sourceClusterId) || coveredSourceIds.contains(sourceClusterId);
   }
 
   /**
@@ -126,6 +142,7 @@ final class HistoryIndexer implements IndexCoverage {
         && taskCount == 0
         && storage.entries().getMissingRanges().isEmpty()) {
       gaps = new IndexGaps();
+      coveredSourceIds = List.of();
       updateSources();
       isInvalid = false;
       // Only an insert after a flush replaces a position.
@@ -137,6 +154,49 @@ final class HistoryIndexer implements IndexCoverage {
   long loadCoverage() {
     gaps = IndexGaps.decode(storage.idIndex().readCoverage());
     return gaps.getStoredSize();
+  }
+
+  /** Returns whether the gaps are from jumps that skipped only own batches that were held. */
+  boolean hasCoveredGaps() {
+    return !coveredSourceIds.isEmpty();
+  }
+
+  /** Returns whether the own chain has every batch that a jump to {@code point} would skip. */
+  boolean holdsOwnBatches(ExecutionPoint point) {
+    Long height = point.getHeights().get(chains.getOwnClusterId());
+    return height != null && chains.getHeight(chains.getOwnClusterId()) >= height;
+  }
+
+  /**
+   * Keeps the IDs of the own batches that a jump to {@code point} is about to skip. No other batch
+   * can add to a source that is complete now, since the other sources are retired.
+   */
+  void retainSkippedIds(CutExecutor executor, ExecutionPoint point) {
+    long executedHeight = executor.getExecutedHeight(chains.getOwnClusterId());
+    coveredSourceIds = listSources().stream().filter(this::holdsAllIds).toList();
+    if (coveredSourceIds.isEmpty()
+        || !holdsOwnBatches(point)
+        || !skippedIds.tryAddSkipped(listSkippedKeys(executedHeight, point))) {
+      // The IDs of earlier jumps stay, since a look-up that has begun relies on them.
+      coveredSourceIds = List.of();
+    }
+  }
+
+  /** Stops once there are more keys than {@link #skippedIds} accepts. */
+  private List<TransferKey> listSkippedKeys(long executedHeight, ExecutionPoint point) {
+    Chain chain = chains.getChain(chains.getOwnClusterId());
+    long lastHeight = point.getHeights().getOrDefault(chain.getClusterId(), 0L);
+    List<TransferKey> keys = new ArrayList<>();
+    for (long height = executedHeight + 1;
+        height <= lastHeight && keys.size() <= SkippedIdIndex.MAX_SKIPPED_ID_COUNT;
+        height++) {
+      for (MarkedRequest marked : chains.loadPayload(chain.getLink(height)).requests()) {
+        for (int index = 0; index < marked.request().getTransferCount(); index++) {
+          keys.add(marked.request().getTransferKey(index));
+        }
+      }
+    }
+    return keys;
   }
 
   /**
@@ -199,6 +259,12 @@ final class HistoryIndexer implements IndexCoverage {
           taskCount--;
           runningPositions.remove(range);
           gaps.recordIndexed(sources, indexed);
+          if (coveredSourceIds.stream().allMatch(gaps::isComplete)) {
+            coveredSourceIds = List.of();
+          }
+          if (gaps.isComplete(chains.getOwnClusterId())) {
+            skippedIds.clearSkipped();
+          }
           // A short result means damage, which has to become a missing range before a retry.
           if (indexed.equals(range)) {
             indexStoredEntries(missing);
@@ -208,27 +274,19 @@ final class HistoryIndexer implements IndexCoverage {
 
   /** Runs on a worker, and returns the prefix of {@code range} that it could read. */
   private PositionRange indexRange(PositionRange range, List<Integer> sourceClusterIds) {
-    BitSet sources = new BitSet();
-    sourceClusterIds.forEach(sources::set);
-    List<TransferKey> keys = new ArrayList<>();
-    long[] positions = new long[(int) (range.end() - range.start())];
-    long position = range.start();
-    while (position < range.end()) {
-      List<byte[]> entries =
-          storage.entries().readEntries(new PositionRange(position, range.end()), READ_SIZE_BYTES);
+    IdCollector ids = new IdCollector(range, sourceClusterIds);
+    while (ids.getPosition() < range.end()) {
+      PackedEntries entries =
+          storage
+              .entries()
+              .readPackedEntries(
+                  new PositionRange(ids.getPosition(), range.end()), READ_SIZE_BYTES);
       if (entries.isEmpty()) {
         break;
       }
-      for (byte[] entry : entries) {
-        if (EntryLayout.getKind(entry) == EntryKind.TRANSFER
-            && sources.get(EntryLayout.getClusterId(entry))) {
-          positions[keys.size()] = position;
-          keys.add(EntryLayout.getTransferKey(entry));
-        }
-        position++;
-      }
+      entries.visitEntries(0, entries.size(), ids);
     }
-    storage.idIndex().insertAll(keys, Arrays.copyOf(positions, keys.size()));
-    return new PositionRange(range.start(), position);
+    ids.insertInto(storage.idIndex());
+    return new PositionRange(range.start(), ids.getPosition());
   }
 }

@@ -72,6 +72,9 @@ final class PeerSelector {
 
     /** It has answered late, and gets the next request even if the active range has moved. */
     boolean retryDue;
+
+    /** Its last response was whole and within the timeout, so its connection's window is open. */
+    boolean warm;
   }
 
   /** The usable peers of one list, and the index of the last request to any peer of that list. */
@@ -91,6 +94,7 @@ final class PeerSelector {
   private final LinkedHashMap<PublicKey, PeerState> states = new LinkedHashMap<>(16, 0.75f, true);
 
   private long requestCount;
+  private long maxBackoffNanos = MAX_BACKOFF_NANOS;
 
   PeerSelector(Scheduler scheduler, RandomGenerator random, SyncClient client) {
     this.scheduler = scheduler;
@@ -125,6 +129,7 @@ final class PeerSelector {
       if (!candidates.isEmpty()) {
         candidates.sort(
             Comparator.comparing((PublicKey peer) -> !getState(peer).retryDue)
+                .thenComparing(peer -> !getState(peer).warm)
                 .thenComparingLong(peer -> getState(peer).lastRequestIndex));
         candidatesByPriority.add(
             new CandidateList(candidates, findLastRequestIndex(peersByPriority.get(index))));
@@ -168,7 +173,7 @@ final class PeerSelector {
           switch (outcome) {
             case RequestOutcome.Verified<T> verified -> {
               state.rate.recordRequest(verified.usefulBytes(), verified.responseTimeNanos());
-              recordSuccess(state, verified.responseTimeNanos());
+              recordSuccess(state, verified.usefulBytes(), verified.responseTimeNanos());
             }
             case RequestOutcome.Failed<T> failed -> {
               state.rate.recordRequest(0, scheduler.getMonotonicNanos() - startNanos);
@@ -184,6 +189,16 @@ final class PeerSelector {
         });
   }
 
+  /** Retries often, for peers that are known to be fetching the data themselves. */
+  void limitBackoff() {
+    maxBackoffNanos = 2 * MIN_BACKOFF_NANOS;
+  }
+
+  /** Returns how many requests {@code peer} may have in flight, from 1. */
+  int getWindowSize(PublicKey peer) {
+    return getState(peer).windowSize;
+  }
+
   private long findLastRequestIndex(List<PublicKey> peers) {
     return peers.stream().mapToLong(peer -> getState(peer).lastRequestIndex).max().orElse(0);
   }
@@ -197,12 +212,19 @@ final class PeerSelector {
         .toList();
   }
 
-  private void recordSuccess(PeerState state, long responseTimeNanos) {
+  private void recordSuccess(PeerState state, int usefulBytes, long responseTimeNanos) {
     rotationExpiryNanos = scheduler.getMonotonicNanos() + MEASUREMENT_INTERVAL_NANOS;
-    if (responseTimeNanos < FAST_RESPONSE_NANOS) {
+    boolean wasWarm = state.warm;
+    state.warm =
+        usefulBytes >= SnapshotManifest.CHUNK_SIZE_BYTES && responseTimeNanos < MIN_TIMEOUT_NANOS;
+    // The first response includes the handshakes.
+    if (responseTimeNanos < FAST_RESPONSE_NANOS || (state.warm && !wasWarm)) {
       state.windowSize = Math.min(state.windowSize + 1, MAX_WINDOW_SIZE);
       state.timeoutNanos = MIN_TIMEOUT_NANOS;
       state.backoffNanos = MIN_BACKOFF_NANOS;
+    } else if (state.warm) {
+      state.windowSize = Math.max(state.windowSize - 1, 1);
+      extendTimeout(state, responseTimeNanos);
     } else {
       state.windowSize = 1;
       excludePeer(state, responseTimeNanos);
@@ -244,6 +266,7 @@ final class PeerSelector {
       rotation = random.nextInt(MAX_TRACKED_PEER_COUNT);
     }
     state.windowSize = 1;
+    state.warm = false;
     switch (cause) {
       case INVALID -> excludePeer(state, INVALID_RESPONSE_BACKOFF_NANOS);
       case UNAVAILABLE -> excludePeer(state, state.backoffNanos);
@@ -252,7 +275,7 @@ final class PeerSelector {
         excludeIfSlow(state, state.timeoutNanos);
       }
     }
-    state.backoffNanos = Math.min(2 * state.backoffNanos, MAX_BACKOFF_NANOS);
+    state.backoffNanos = Math.min(2 * state.backoffNanos, maxBackoffNanos);
   }
 
   private void excludePeer(PeerState state, long durationNanos) {

@@ -97,6 +97,7 @@ final class ProofBackfill {
     sources.sendRequest(
         peers,
         peer,
+        /* sharerCount= */ 1,
         new SyncRequest.GetProofs(configuration.clusterId(), configuration.epoch()),
         response -> importer.importSequentially(configuration, response),
         outcome -> {

@@ -58,6 +58,7 @@ final class SnapshotLocator {
   private final List<PublicKey> seedPeers = new ArrayList<>();
 
   private int roundIndex;
+  private boolean expectsDownload;
 
   /** Limits each peer to one open request of a type for a cluster. */
   private record PendingQuery(PublicKey peer, SyncMessage.Type type, int clusterId) {}
@@ -107,8 +108,15 @@ final class SnapshotLocator {
     tallies.replaceAll((_, tally) -> new OfferTally(tally.getConfiguration()));
   }
 
-  /** Runs one round. {@code ownClusterOnly} has no effect while the ledger does not list that. */
-  void runRound(boolean ownClusterOnly) {
+  /**
+   * Runs one round.
+   *
+   * @param ownClusterOnly has no effect while the ledger does not list that cluster
+   * @param expectsDownload whether to ask enough remote voters at once, and on the connections of
+   *     the download. That saves five wide-area round trips.
+   */
+  void runRound(boolean ownClusterOnly, boolean expectsDownload) {
+    this.expectsDownload = expectsDownload;
     roundIndex++;
     votersPolledInRound.clear();
     if (!settings.seedAddresses().isEmpty()) {
@@ -137,7 +145,9 @@ final class SnapshotLocator {
   private void pollCluster(int clusterId, int pollIndex) {
     OfferTally tally = getTally(clusterId);
     List<PublicKey> voters = listOtherVoters(tally);
-    for (int step = 0; step < POLLED_VOTER_COUNT; step++) {
+    int polledCount =
+        expectsDownload ? tally.getConfiguration().getQuorumSize() : POLLED_VOTER_COUNT;
+    for (int step = 0; step < polledCount; step++) {
       requestOffer(selectInRotation(voters, pollIndex * POLLED_VOTER_COUNT + step), tally);
     }
     requestProofs(selectInRotation(voters, pollIndex), clusterId);
@@ -228,7 +238,7 @@ final class SnapshotLocator {
     if (pendingQueries.add(query)) {
       client.sendRequest(
           query.peer(),
-          Topic.SYNC,
+          expectsDownload && !directory.isLocalPeer(query.peer()) ? Topic.BULK_SYNC : Topic.SYNC,
           request,
           REQUEST_TIMEOUT_NANOS,
           verifier,

@@ -13,8 +13,8 @@ import java.util.List;
  *
  * @param sequence counts the network's snapshots from 1
  */
-public record SnapshotManifest(long sequence, int sizeBytes, List<Hash> chunkHashes)
-    implements Encodable {
+public record SnapshotManifest(
+    long sequence, long ledgerSize, int sizeBytes, List<Hash> chunkHashes) implements Encodable {
   public static final int CHUNK_SIZE_BYTES = 256 << 10;
   private static final int MAX_CHUNK_COUNT = 4096;
 
@@ -22,18 +22,19 @@ public record SnapshotManifest(long sequence, int sizeBytes, List<Hash> chunkHas
     chunkHashes = List.copyOf(chunkHashes);
   }
 
-  static SnapshotManifest compute(long sequence, byte[] buffer, int sizeBytes) {
+  static SnapshotManifest compute(long sequence, long ledgerSize, byte[] buffer, int sizeBytes) {
     List<Hash> chunkHashes = new ArrayList<>();
     for (int offset = 0; offset < sizeBytes; offset += CHUNK_SIZE_BYTES) {
       int length = Math.min(CHUNK_SIZE_BYTES, sizeBytes - offset);
       chunkHashes.add(Hash.compute(Domain.SNAPSHOT_CHUNK, buffer, offset, length));
     }
-    return new SnapshotManifest(sequence, sizeBytes, chunkHashes);
+    return new SnapshotManifest(sequence, ledgerSize, sizeBytes, chunkHashes);
   }
 
   static SnapshotManifest decode(ByteReader reader) {
     return new SnapshotManifest(
         reader.readNonNegativeLong("sequence"),
+        reader.readNonNegativeLong("ledgerSize"),
         reader.readNonNegativeInt("sizeBytes"),
         reader.readList(MAX_CHUNK_COUNT, Hash::decode));
   }
@@ -56,6 +57,6 @@ public record SnapshotManifest(long sequence, int sizeBytes, List<Hash> chunkHas
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeLong(sequence).writeInt(sizeBytes).writeList(chunkHashes);
+    writer.writeLong(sequence).writeLong(ledgerSize).writeInt(sizeBytes).writeList(chunkHashes);
   }
 }

@@ -44,9 +44,10 @@ final class SnapshotRestorer {
     for (long sequence : storage.snapshots().listSequences().reversed()) {
       byte[] bytes = storage.snapshots().read(sequence);
       if (bytes != null) {
+        Snapshot snapshot = Snapshot.fromBytes(bytes);
         restore(
-            Snapshot.fromBytes(bytes),
-            SnapshotManifest.compute(sequence, bytes, bytes.length),
+            snapshot,
+            SnapshotManifest.compute(sequence, snapshot.frontier().getSize(), bytes, bytes.length),
             indexedSize);
         return;
       }
@@ -61,14 +62,21 @@ final class SnapshotRestorer {
    * Jumps to a finished download, unless execution reaches it first. A restart never executes what
    * precedes its newest snapshot, so the cuts that the log holds become durable entries before the
    * snapshot is stored.
+   *
+   * @param isOptional whether execution advances without the jump. It is then made only if this
+   *     replica can go on checking IDs.
    */
-  void install(SnapshotDownload download, Runnable onFinished) {
+  void install(SnapshotDownload download, boolean isOptional, Runnable onFinished) {
     environment
         .workers()
         .submit(
             Workers.Pool.MAINTENANCE,
             () -> Snapshot.fromBytes(download.assembleSnapshot()),
             snapshot -> {
+              if (isOptional && !indexer.holdsOwnBatches(snapshot.point())) {
+                onFinished.run();
+                return;
+              }
               executor.executeHeldCuts(snapshot.point());
               writer.flushStores(() -> storeAndRestore(snapshot, download, onFinished));
             });
@@ -91,6 +99,7 @@ final class SnapshotRestorer {
             },
             manifest -> {
               if (snapshot.sequence() > schedule.getSequence()) {
+                indexer.retainSkippedIds(executor, snapshot.point());
                 restore(snapshot, manifest, storage.entries().getSize());
                 environment
                     .diagnostics()

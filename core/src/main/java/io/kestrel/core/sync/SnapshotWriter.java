@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotWriter {
   private static final long BASE_SPREAD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A region refuses writes while it waits for a snapshot, so that one has a shorter delay. */
+  private static final int RETURN_SPREAD_DIVISOR = 8;
+
   /** The writes of a larger snapshot are spread over 2 s per MB. */
   private static final long SPREAD_NANOS_PER_BYTE = 2_000;
 
@@ -114,6 +117,9 @@ final class SnapshotWriter {
 
   private long computeSpreadNanos() {
     long baseNanos = Math.min(BASE_SPREAD_NANOS, schedule.getDurationNanos() / 8);
+    if (schedule.isForReturningCluster()) {
+      return baseNanos / RETURN_SPREAD_DIVISOR;
+    }
     return schedule.isAwaited()
         ? baseNanos
         : Math.clamp(
@@ -122,6 +128,7 @@ final class SnapshotWriter {
 
   private void encodeSnapshot(Snapshot snapshot, long writeNanos) {
     long sequence = snapshot.sequence();
+    long ledgerSize = snapshot.frontier().getSize();
     ExecutionPoint point = snapshot.point();
     environment
         .workers()
@@ -130,7 +137,8 @@ final class SnapshotWriter {
             () -> encoded.reset().write(snapshot),
             _ -> {
               ledger.releaseSnapshot(snapshot.ledgerState());
-              delayStep(writeNanos, () -> flushStores(() -> submitWrite(sequence, point)));
+              delayStep(
+                  writeNanos, () -> flushStores(() -> submitWrite(sequence, ledgerSize, point)));
             });
   }
 
@@ -157,7 +165,7 @@ final class SnapshotWriter {
     storage.log().sync(() -> storage.entries().flush(() -> indexer.flush(onDurable)));
   }
 
-  private void submitWrite(long sequence, ExecutionPoint point) {
+  private void submitWrite(long sequence, long ledgerSize, ExecutionPoint point) {
     environment
         .workers()
         .submit(
@@ -165,7 +173,8 @@ final class SnapshotWriter {
             () -> {
               storage.proofs().flush();
               storage.snapshots().write(sequence, encoded.getBuffer(), encoded.getSize());
-              return SnapshotManifest.compute(sequence, encoded.getBuffer(), encoded.getSize());
+              return SnapshotManifest.compute(
+                  sequence, ledgerSize, encoded.getBuffer(), encoded.getSize());
             },
             manifest -> {
               environment.diagnostics().countEvent("snapshot_taken");

@@ -17,8 +17,10 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -45,6 +47,8 @@ public final class StateSync implements ExecutionListener {
 
   private final Genesis genesis;
   private final Ledger ledger;
+  private final ChainStore chains;
+  private final CutExecutor executor;
   private final Scheduler scheduler;
   private final SyncClient client;
   private final SyncServer server;
@@ -79,6 +83,8 @@ public final class StateSync implements ExecutionListener {
       LeaderLocator leaderLocator) {
     this.genesis = genesis;
     this.ledger = ledger;
+    this.chains = chains;
+    this.executor = executor;
     scheduler = environment.scheduler();
     Workers workers = environment.workers();
     PublicKey identityKey = directory.getIdentityKey();
@@ -120,7 +126,9 @@ public final class StateSync implements ExecutionListener {
             selectorFactory.get(),
             directory,
             () -> ledger.findMember(settings.clusterId(), identityKey) != null,
-            exchange::isBehindPrunedLog);
+            exchange::isBehindPrunedLog,
+            executor::isOwnChainOverdue,
+            ledger);
     locator =
         new SnapshotLocator(
             settings,
@@ -138,12 +146,13 @@ public final class StateSync implements ExecutionListener {
             directory,
             leaderLocator,
             ledger,
+            chains,
             executor,
             scheduler,
             this::continueBackfill);
     entryBackfill =
         new EntryBackfill(
-            storage.entries(), indexer, sources, selectorFactory.get(), environment.diagnostics());
+            storage.entries(), indexer, sources, selectorFactory, environment.diagnostics());
     scrubber =
         new EntryScrubber(storage.entries(), entryBackfill.getMissingPositions(), environment);
     proofBackfill = new ProofBackfill(ledger, importer, sources, selectorFactory.get(), workers);
@@ -176,6 +185,11 @@ public final class StateSync implements ExecutionListener {
   /** Stops making claims about its own state. Peers verify all else that this replica serves. */
   public void serveOnlyVerifiableData() {
     server.serveOnlyVerifiableData();
+  }
+
+  /** Returns the index for duplicate checks, which may answer with an unknown position. */
+  public TransferIdIndex getIdIndex() {
+    return indexer.getIdIndex();
   }
 
   public IndexCoverage getIndexCoverage() {
@@ -220,6 +234,15 @@ public final class StateSync implements ExecutionListener {
     locator.onPeerDisconnected(peer);
   }
 
+  /** Replicas upgrade from different snapshots, so returns count once the term history starts. */
+  @Override
+  public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
+    BatchHeader parent = chains.getChain(header.clusterId()).getHeader(header.height() - 1);
+    if (executor.hasTermHistory() && !header.imports().equals(parent.imports())) {
+      schedule.recordNewImports(header.clusterId());
+    }
+  }
+
   @Override
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     catchUp.onProgress();
@@ -239,7 +262,7 @@ public final class StateSync implements ExecutionListener {
     catchUp.onProgress();
     handover.recordRole();
     throttle.restart();
-    entryBackfill.reloadMissingRanges();
+    entryBackfill.onRestored(/* isRegionWide= */ indexer.hasCoveredGaps());
     proofBackfill.onRestored();
   }
 

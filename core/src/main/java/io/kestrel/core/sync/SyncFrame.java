@@ -53,7 +53,10 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
         message instanceof SyncResponse.Entries entries
             ? new ByteWriter(HEADER_BYTES + entries.computeSizeBytes())
             : new ByteWriter();
-    return writer.write(this).toByteArray();
+    writer.write(this);
+    return writer.getSize() == writer.getBuffer().length
+        ? writer.getBuffer()
+        : writer.toByteArray();
   }
 
   @Override

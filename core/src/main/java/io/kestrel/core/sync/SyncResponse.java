@@ -1,12 +1,11 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.runtime.Network;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.merkle.MerkleProof;
 import java.util.List;
@@ -89,21 +88,19 @@ public sealed interface SyncResponse extends SyncMessage {
   }
 
   /** One or more consecutive entries with their range proof. */
-  record Entries(List<byte[]> entries, MerkleProof proof) implements SyncResponse {
+  record Entries(PackedEntries entries, MerkleProof proof) implements SyncResponse {
     static final int MAX_ENTRY_COUNT = 1 << 16;
 
+    public Entries(List<byte[]> entries, MerkleProof proof) {
+      this(PackedEntries.copyOf(entries), proof);
+    }
+
     static Entries decode(ByteReader reader) {
-      return new Entries(
-          reader.readList(MAX_ENTRY_COUNT, entry -> entry.readBytes(Network.MAX_MESSAGE_BYTES)),
-          MerkleProof.decode(reader));
+      return new Entries(PackedEntries.decode(reader, MAX_ENTRY_COUNT), MerkleProof.decode(reader));
     }
 
     int computeSizeBytes() {
-      int sizeBytes = 2 * Integer.BYTES + proof.hashes().size() * Hash.SIZE;
-      for (byte[] entry : entries) {
-        sizeBytes += Integer.BYTES + entry.length;
-      }
-      return sizeBytes;
+      return entries.getEncodedSizeBytes() + proof.toBytes().length;
     }
 
     @Override
@@ -113,7 +110,7 @@ public sealed interface SyncResponse extends SyncMessage {
 
     @Override
     public int countUsefulBytes(SyncRequest request) {
-      int sizeBytes = entries.stream().mapToInt(entry -> entry.length).sum();
+      int sizeBytes = entries.getEncodedSizeBytes();
       boolean whole =
           request instanceof SyncRequest.GetEntries(PositionRange range, _)
               && range.start() + entries.size() == range.end();
@@ -122,9 +119,7 @@ public sealed interface SyncResponse extends SyncMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeInt(entries.size());
-      entries.forEach(writer::writeBytes);
-      writer.write(proof);
+      writer.write(entries).write(proof);
     }
   }
 

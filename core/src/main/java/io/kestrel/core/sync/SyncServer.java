@@ -3,6 +3,7 @@ package io.kestrel.core.sync;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.ConfigurationProof;
@@ -140,10 +141,10 @@ final class SyncServer {
 
   private SyncResponse readEntries(PositionRange range, long treeSize) {
     long entryCount = Math.min(range.end() - range.start(), SyncResponse.Entries.MAX_ENTRY_COUNT);
-    List<byte[]> entries =
+    PackedEntries entries =
         storage
             .entries()
-            .readEntries(
+            .readPackedEntries(
                 new PositionRange(range.start(), range.start() + entryCount), MAX_ENTRIES_BYTES);
     if (entries.isEmpty()) {
       return new SyncResponse.Unavailable();

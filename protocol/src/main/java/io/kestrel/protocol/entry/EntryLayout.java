@@ -28,11 +28,20 @@ public final class EntryLayout {
   }
 
   public static EntryKind getKind(byte[] entry) {
-    return EntryKind.getByTag(entry[KIND_OFFSET] & 0xff);
+    return getKind(entry, 0);
+  }
+
+  public static EntryKind getKind(byte[] buffer, int entryOffset) {
+    return EntryKind.getByTag(buffer[entryOffset + KIND_OFFSET] & 0xff);
   }
 
   public static int getClusterId(byte[] entry) {
-    return (entry[CLUSTER_ID_OFFSET] & 0xff) << 8 | (entry[CLUSTER_ID_OFFSET + 1] & 0xff);
+    return getClusterId(entry, 0);
+  }
+
+  public static int getClusterId(byte[] buffer, int entryOffset) {
+    int offset = entryOffset + CLUSTER_ID_OFFSET;
+    return (buffer[offset] & 0xff) << 8 | (buffer[offset + 1] & 0xff);
   }
 
   /** Returns the submitting bank of a transfer entry. */
@@ -42,8 +51,12 @@ public final class EntryLayout {
 
   /** Returns where the transfer of a transfer entry starts, for {@link TransferLayout}. */
   public static int getTransferOffset(byte[] entry) {
-    int timestampOffset = skipVarLong(entry, EPOCH_OFFSET);
-    return skipVarLong(entry, timestampOffset) + Integer.BYTES;
+    return getTransferOffset(entry, 0);
+  }
+
+  private static int getTransferOffset(byte[] buffer, int entryOffset) {
+    int timestampOffset = skipVarLong(buffer, entryOffset + EPOCH_OFFSET);
+    return skipVarLong(buffer, timestampOffset) + Integer.BYTES;
   }
 
   /** Returns {@link TransferLinks#payeeBankId} of a transfer entry. */
@@ -61,11 +74,15 @@ public final class EntryLayout {
 
   /** Returns the key of a transfer entry, and allocates nothing else. */
   public static TransferKey getTransferKey(byte[] entry) {
-    int offset = getTransferOffset(entry);
+    return getTransferKey(entry, 0);
+  }
+
+  public static TransferKey getTransferKey(byte[] buffer, int entryOffset) {
+    int offset = getTransferOffset(buffer, entryOffset);
     return new TransferKey(
-        getBankId(entry),
-        TransferLayout.getIdHigh(entry, offset),
-        TransferLayout.getIdLow(entry, offset));
+        BigEndian.getInt(buffer, offset - Integer.BYTES),
+        TransferLayout.getIdHigh(buffer, offset),
+        TransferLayout.getIdLow(buffer, offset));
   }
 
   private static int skipVarLong(byte[] entry, int offset) {

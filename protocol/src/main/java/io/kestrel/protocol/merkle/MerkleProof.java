@@ -89,6 +89,15 @@ public record MerkleProof(List<Hash> hashes) implements Encodable {
     return new ProofVerifier(hashes).extractPrefix(treeSize, firstIndex, entryCount);
   }
 
+  /**
+   * Visits the perfect subtrees outside the range, as this range proof claims them. They are proved
+   * once {@code verifyRange} accepts the range.
+   */
+  public void forEachOuterNode(
+      long treeSize, long firstIndex, int entryCount, MerkleFrontier.NodeVisitor visitor) {
+    new ProofVerifier(hashes).forEachOuterNode(treeSize, firstIndex, entryCount, visitor);
+  }
+
   public void verifyInclusion(TreeHead tree, long index, Hash leafHash) {
     new ProofVerifier(hashes).verifyRange(tree, index, List.of(leafHash));
   }

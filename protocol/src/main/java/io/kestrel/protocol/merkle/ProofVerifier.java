@@ -8,7 +8,6 @@ import io.kestrel.protocol.crypto.Hash;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Consumes the hashes of one proof in the order in which {@link ProofBuilder} collects them. */
 final class ProofVerifier {
@@ -17,7 +16,7 @@ final class ProofVerifier {
 
   private final List<Hash> hashes;
   private final ParentHashCache parents;
-  private Consumer<Hash> leftHashListener = hash -> {};
+  private MerkleFrontier.NodeVisitor outerNodeVisitor = (level, index, hash) -> {};
   private int consumedCount;
 
   ProofVerifier(List<Hash> hashes) {
@@ -45,11 +44,25 @@ final class ProofVerifier {
 
   /** Returns the hashes that a range proof lists for the entries before its range, unverified. */
   MerkleFrontier extractPrefix(long treeSize, long firstIndex, int entryCount) {
-    checkRange(treeSize, firstIndex, entryCount);
     Deque<Hash> leftHashes = new ArrayDeque<>();
-    leftHashListener = leftHashes::add;
-    computeRangeRoot(0, treeSize, firstIndex, firstIndex + entryCount, (level, index) -> Hash.ZERO);
+    forEachOuterNode(
+        treeSize,
+        firstIndex,
+        entryCount,
+        (level, index, hash) -> {
+          if (index << level < firstIndex) {
+            leftHashes.add(hash);
+          }
+        });
     return MerkleFrontier.load((level, index) -> leftHashes.remove(), firstIndex);
+  }
+
+  /** Visits the perfect subtrees that a range proof lists, unverified. */
+  void forEachOuterNode(
+      long treeSize, long firstIndex, int entryCount, MerkleFrontier.NodeVisitor visitor) {
+    checkRange(treeSize, firstIndex, entryCount);
+    outerNodeVisitor = visitor;
+    computeRangeRoot(0, treeSize, firstIndex, firstIndex + entryCount, (level, index) -> Hash.ZERO);
   }
 
   void verifyConsistency(TreeHead oldTree, TreeHead newTree) {
@@ -90,14 +103,13 @@ final class ProofVerifier {
     long split = findSplitIndex(start, end);
     if (firstIndex >= split) {
       Hash right = computeRangeRoot(split, end, firstIndex, endIndex, rangeNodes);
-      Hash left = consumeHash();
-      leftHashListener.accept(left);
+      Hash left = consumeOuterHash(start, split);
       return parents.hashChildren(split - start, left, right);
     }
     Hash left = computeRangeRoot(start, split, firstIndex, endIndex, rangeNodes);
     Hash right =
         endIndex <= split
-            ? consumeHash()
+            ? consumeOuterHash(split, end)
             : computeRangeRoot(split, end, firstIndex, endIndex, rangeNodes);
     return parents.hashChildren(split - start, left, right);
   }
@@ -115,6 +127,15 @@ final class ProofVerifier {
     Roots right = computeConsistencyRoots(split, end, oldTree);
     Hash left = consumeHash();
     return new Roots(hashChildren(left, right.oldRoot()), hashChildren(left, right.newRoot()));
+  }
+
+  private Hash consumeOuterHash(long start, long end) {
+    Hash hash = consumeHash();
+    if (Long.bitCount(end - start) == 1) {
+      int level = Long.numberOfTrailingZeros(end - start);
+      outerNodeVisitor.visitNode(level, start >>> level, hash);
+    }
+    return hash;
   }
 
   private Hash consumeHash() {

@@ -17,20 +17,26 @@ record ChannelFile(Path path, FileChannel channel) implements DiskFile {
 
   @Override
   public byte[] read(long fileOffset, int length) {
+    byte[] bytes = new byte[length];
+    int readLength = readInto(fileOffset, bytes, length);
+    return readLength == length ? bytes : Arrays.copyOf(bytes, readLength);
+  }
+
+  @Override
+  public int readInto(long fileOffset, byte[] bytes, int length) {
     return FileOperation.call(
         "read",
         path,
         () -> {
-          byte[] bytes = new byte[length];
           int offset = 0;
           while (offset < length) {
             int count = channel.read(wrapSlice(bytes, offset, length), fileOffset + offset);
             if (count < 0) {
-              return Arrays.copyOf(bytes, offset);
+              break;
             }
             offset += count;
           }
-          return bytes;
+          return offset;
         });
   }
 

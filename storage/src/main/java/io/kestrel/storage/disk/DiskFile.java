@@ -14,6 +14,13 @@ public interface DiskFile extends AutoCloseable {
   /** Returns {@code length} bytes, or fewer if the file ends first. */
   byte[] read(long fileOffset, int length);
 
+  /** Does what {@link #read} does at the start of {@code buffer}, and returns the byte count. */
+  default int readInto(long fileOffset, byte[] buffer, int length) {
+    byte[] bytes = read(fileOffset, length);
+    System.arraycopy(bytes, 0, buffer, 0, bytes.length);
+    return bytes.length;
+  }
+
   /** Writes the first {@code length} bytes of {@code buffer}. */
   void write(long fileOffset, byte[] buffer, int length);
 

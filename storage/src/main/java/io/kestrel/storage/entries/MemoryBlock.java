@@ -5,7 +5,6 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Consecutive entries up to a block boundary, with every in-segment Merkle node that they complete.
@@ -14,7 +13,6 @@ import java.util.List;
  */
 final class MemoryBlock implements MerkleFrontier.NodeListener {
   private static final int EXPECTED_ENTRY_BYTES = 192;
-  private static final int USUAL_LENGTH_BYTES = 2;
 
   private final SegmentLayout layout;
 
@@ -29,32 +27,13 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   private int hashedCount;
 
   MemoryBlock(SegmentLayout layout, long start) {
-    this(layout, start, EXPECTED_ENTRY_BYTES << layout.blockLevel());
-  }
-
-  private MemoryBlock(SegmentLayout layout, long start, int expectedBytes) {
     this.layout = layout;
     this.start = start;
     int capacity = 1 << layout.blockLevel();
-    entries = new ByteWriter(expectedBytes);
+    entries = new ByteWriter(EXPECTED_ENTRY_BYTES * capacity);
     entryOffsets = new int[capacity + 1];
     entryLengths = new int[capacity];
     nodes = new ByteWriter((2 * capacity + layout.segmentLevel()) * Hash.SIZE);
-  }
-
-  /** Returns a block with just the memory for {@code entries}, which it appends to the frontier. */
-  static MemoryBlock create(
-      SegmentLayout layout, long start, List<byte[]> entries, MerkleFrontier frontier) {
-    int sizeBytes = 0;
-    for (byte[] entry : entries) {
-      sizeBytes += USUAL_LENGTH_BYTES + entry.length;
-    }
-    MemoryBlock block = new MemoryBlock(layout, start, sizeBytes);
-    for (byte[] entry : entries) {
-      block.append(entry, 0, entry.length);
-    }
-    block.createHashingTask(frontier, block.getEnd()).run();
-    return block;
   }
 
   /** Empties the block, which nobody reads any more, for the entries from {@code newStart}. */

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The Merkle nodes that no segment file holds, in memory and in one file: those above the segment
- * level (one per segment), and the frontiers of snapshots, which stand in for missing entries. All
- * can be recomputed from a complete ledger. Thread-safe.
+ * level (one per segment), and those of snapshots and range proofs, which stand in for missing
+ * entries. All can be recomputed from a complete ledger. Thread-safe.
  */
 final class PinnedNodes implements AutoCloseable {
   private static final String FILE_NAME = "nodes";

@@ -6,6 +6,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
+import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
 import io.kestrel.storage.entries.SegmentIndex.BlockLocation;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,12 +97,20 @@ final class SegmentFiles implements AutoCloseable {
    * file's next blocks with entries below {@code end}, within {@code maxBytes}.
    */
   List<StoredBlock> readBlocks(long position, long end, long maxBytes) {
+    return readBlocks(position, end, maxBytes, byte[]::new);
+  }
+
+  /** Does the same in a buffer from {@code allocator}, which may be longer than requested. */
+  List<StoredBlock> readBlocks(
+      long position, long end, long maxBytes, IntFunction<byte[]> allocator) {
     List<StoredBlock> blocks =
         readFromFile(
             position,
             (file, index) ->
                 readBlockFrames(
-                    file, index.findBlocks(position, end, Math.min(maxBytes, MAX_READ_BYTES))));
+                    file,
+                    index.findBlocks(position, end, Math.min(maxBytes, MAX_READ_BYTES)),
+                    allocator));
     return blocks == null ? List.of() : blocks;
   }
 
@@ -120,6 +130,10 @@ final class SegmentFiles implements AutoCloseable {
     }
     addRanges(ranges, position, size);
     return ranges;
+  }
+
+  boolean holdsPosition(long position) {
+    return findFile(position) != null;
   }
 
   /** Returns a counter that changes whenever a block that was read earlier may be obsolete. */
@@ -269,12 +283,17 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** Returns the blocks before the first damaged one, or null if there is none. */
-  private @Nullable List<StoredBlock> readBlockFrames(SegmentFile file, BlockLocation location) {
+  private @Nullable List<StoredBlock> readBlockFrames(
+      SegmentFile file, BlockLocation location, IntFunction<byte[]> allocator) {
     try (DiskFile diskFile = directory.openForReading(file.getName())) {
       if (diskFile == null) {
         return null;
       }
-      byte[] bytes = diskFile.read(location.fileOffset(), location.length());
+      byte[] bytes = allocator.apply(location.length());
+      int length = diskFile.readInto(location.fileOffset(), bytes, location.length());
+      // No frame starts with zeros, so nothing that an earlier read left is decoded.
+      Arrays.fill(
+          bytes, length, Math.min(bytes.length, location.length() + Frames.HEADER_BYTES), (byte) 0);
       List<StoredBlock> blocks = new ArrayList<>();
       RecordFile.visitRecords(
           bytes, location.fileOffset(), frame -> blocks.add(StoredBlock.decode(frame)));

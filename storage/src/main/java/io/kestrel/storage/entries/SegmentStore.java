@@ -3,6 +3,7 @@ package io.kestrel.storage.entries;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.crypto.Hash;
@@ -48,6 +49,9 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   /** An entry, the lowest nodes of its proof, and its neighbors all come from one block. */
   @SuppressWarnings("ThreadLocalUsage") // There is one store per replica.
   private final ThreadLocal<EntryCursor> proofCursors = ThreadLocal.withInitial(EntryCursor::new);
+
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<BulkBuffers> bulkBuffers = ThreadLocal.withInitial(BulkBuffers::new);
 
   /** Opens the store, which keeps {@code recentBytes} of written entries and nodes in memory. */
   public SegmentStore(
@@ -135,6 +139,35 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
+  public PackedEntries readPackedEntries(PositionRange range, int maxBytes) {
+    BulkBuffers buffers = bulkBuffers.get();
+    PackedEntries.Builder entries = new PackedEntries.Builder(buffers.packedEntries);
+    // Above the written size, a file may hold entries of an earlier execution.
+    long end = Math.min(range.end(), recentEntries.getWrittenSize());
+    long position = range.start();
+    while (position < end && buffers.packedEntries.getSize() < maxBytes) {
+      List<StoredBlock> blocks =
+          files.readBlocks(
+              position, end, maxBytes - buffers.packedEntries.getSize(), buffers::getReadBuffer);
+      if (blocks.isEmpty()) {
+        break;
+      }
+      for (StoredBlock block : blocks) {
+        long blockEnd = Math.min(end, block.getEnd());
+        while (position < blockEnd && buffers.packedEntries.getSize() < maxBytes) {
+          block.visitEntry(position++, entries);
+        }
+      }
+    }
+    for (byte[] entry :
+        readEntries(
+            new PositionRange(position, range.end()), maxBytes - buffers.packedEntries.getSize())) {
+      entries.append(entry, 0, entry.length);
+    }
+    return entries.build();
+  }
+
+  @Override
   public Hash getNode(int level, long index) {
     if (level < 0 || level >= Long.SIZE || index < 0 || index >= getSize() >>> level) {
       throw new MissingNodeException(level, index);
@@ -162,12 +195,14 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     if (frontier == null) {
       return;
     }
+    PackedEntries packed = PackedEntries.copyOf(entries);
     NavigableMap<Long, MemoryBlock> blocksByStart = new TreeMap<>();
     for (long position = start; position < end; ) {
       long blockEnd = Math.min(end, layout.getBlockEnd(position));
-      List<byte[]> blockEntries =
-          entries.subList((int) (position - start), (int) (blockEnd - start));
-      blocksByStart.put(position, MemoryBlock.create(layout, position, blockEntries, frontier));
+      MemoryBlock block = bulkBuffers.get().getBlock(blocksByStart.size(), layout, position);
+      packed.visitEntries((int) (position - start), (int) (blockEnd - start), block::append);
+      block.createHashingTask(frontier, blockEnd).run();
+      blocksByStart.put(position, block);
       position = blockEnd;
     }
     verifier.accept(
@@ -176,6 +211,23 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
                 .getValue()
                 .getNode(level, index));
     files.writeBlocks(blocksByStart.values());
+  }
+
+  @Override
+  public int getSegmentEntryCount() {
+    return 1 << layout.segmentLevel();
+  }
+
+  /** A node that ends in a file is not pinned, since it would hide that the file has diverged. */
+  @Override
+  public void addProvedNode(int level, long index, Hash node) {
+    long lastPosition = SegmentLayout.getLastPosition(level, index);
+    if (level >= layout.segmentLevel()
+        && lastPosition < recentEntries.getWrittenSize()
+        && !files.holdsPosition(lastPosition)
+        && pinnedNodes.findNode(level, index) == null) {
+      pinnedNodes.addNode(level, index, node);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.EntrySink;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import java.util.Arrays;
@@ -40,6 +41,11 @@ record StoredBlock(long start, byte[] buffer, int[] entryBounds, byte[] nodes) {
 
   long getEnd() {
     return start + entryBounds.length / 2;
+  }
+
+  void visitEntry(long position, EntrySink visitor) {
+    int index = 2 * (int) (position - start);
+    visitor.append(buffer, entryBounds[index], entryBounds[index + 1] - entryBounds[index]);
   }
 
   byte[] getEntry(long position) {

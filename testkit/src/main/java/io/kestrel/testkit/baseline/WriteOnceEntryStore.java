@@ -110,6 +110,15 @@ public final class WriteOnceEntryStore implements EntryStore {
   }
 
   @Override
+  public int getSegmentEntryCount() {
+    return Integer.MAX_VALUE;
+  }
+
+  /** No segment is ever missing. */
+  @Override
+  public void addProvedNode(int level, long index, Hash node) {}
+
+  @Override
   public long quarantineUnverified(MerkleFrontier certified, long trustedSize) {
     throw new UnsupportedOperationException("this baseline only appends and reads");
   }

@@ -98,7 +98,8 @@ public final class CorruptSyncNetwork extends LyingNetwork {
 
   /** A voter that answers holds its current key, which is the oldest once the others are erased. */
   private SyncResponse forgeOffer(SnapshotOffer genuine) {
-    SnapshotManifest manifest = new SnapshotManifest(FORGED_SEQUENCE, 1, List.of(Hash.ZERO));
+    SnapshotManifest manifest =
+        new SnapshotManifest(FORGED_SEQUENCE, Long.MAX_VALUE, 1, List.of(Hash.ZERO));
     SnapshotOffer offer =
         new SnapshotOffer(genuine.clusterId(), genuine.epoch(), List.of(manifest));
     return epochKeys.listPublicKeys().stream()

@@ -1,6 +1,7 @@
 package io.kestrel.testkit.forwarding;
 
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
@@ -67,6 +68,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public PackedEntries readPackedEntries(PositionRange range, int maxBytes) {
+    return delegate.readPackedEntries(range, maxBytes);
+  }
+
+  @Override
   public List<PositionRange> getMissingRanges() {
     return delegate.getMissingRanges();
   }
@@ -80,6 +86,16 @@ public abstract class ForwardingEntryStore implements EntryStore {
   @Override
   public boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier) {
     return delegate.quarantineConflicts(frontier, verifier);
+  }
+
+  @Override
+  public int getSegmentEntryCount() {
+    return delegate.getSegmentEntryCount();
+  }
+
+  @Override
+  public void addProvedNode(int level, long index, Hash node) {
+    delegate.addProvedNode(level, index, node);
   }
 
   @Override

@@ -345,6 +345,9 @@ public final class SimulatedReplica {
           @Override
           public void onRestored() {
             checkLedger(storage);
+            if (!corrupted) {
+              IndexChecker.checkIndex(getName(), replica, clusterId, checker.getEntries());
+            }
           }
         });
     simulation.getActivationChecker().recordDisk(this, storage.epochKeys());

@@ -30,6 +30,7 @@ final class MutationCatalog {
             AcceptanceMutations.listMutations(),
             MembershipMutations.listMutations(),
             CommandMutations.listMutations(),
+            JumpMutations.listMutations(),
             listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),

@@ -1,0 +1,112 @@
+package io.kestrel.core.store;
+
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.codec.Encodable;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+
+/**
+ * Consecutive entries in one buffer, each after its length as a varint. A backfill moves millions
+ * of entries a second, and an array for each would multiply the collector's pauses.
+ */
+public final class PackedEntries extends AbstractList<byte[]> implements RandomAccess, Encodable {
+  private final byte[] buffer;
+
+  /** The offset of each entry's length, followed by the end of the last entry. */
+  private final int[] offsets;
+
+  private PackedEntries(ByteReader reader, int entryCount) {
+    buffer = reader.getBuffer();
+    offsets = new int[entryCount + 1];
+    offsets[0] = reader.getOffset();
+    for (int index = 0; index < entryCount; index++) {
+      long length = reader.readVarLong();
+      if (length < 0 || length > reader.getRemaining()) {
+        throw new DecodeException(
+            "entry length=%d, expected at most %d".formatted(length, reader.getRemaining()));
+      }
+      reader.skip((int) length);
+      offsets[index + 1] = reader.getOffset();
+    }
+  }
+
+  /** Collects entries in a buffer, which the result shares. */
+  public static final class Builder implements EntrySink {
+    private final ByteWriter writer;
+    private int entryCount;
+
+    public Builder(ByteWriter writer) {
+      this.writer = writer.reset();
+    }
+
+    @Override
+    public void append(byte[] source, int offset, int length) {
+      writer.writeVarLong(length).writeRaw(source, offset, length);
+      entryCount++;
+    }
+
+    public PackedEntries build() {
+      return new PackedEntries(new ByteReader(writer.getBuffer(), 0, writer.getSize()), entryCount);
+    }
+  }
+
+  /** Returns {@code entries} itself if it is packed, and otherwise a copy. */
+  public static PackedEntries copyOf(List<byte[]> entries) {
+    if (entries instanceof PackedEntries packed) {
+      return packed;
+    }
+    Builder builder = new Builder(new ByteWriter());
+    entries.forEach(entry -> builder.append(entry, 0, entry.length));
+    return builder.build();
+  }
+
+  /** Decodes at most {@code maxCount} entries. The result shares the buffer of {@code reader}. */
+  public static PackedEntries decode(ByteReader reader, int maxCount) {
+    int entryCount = reader.readNonNegativeInt("entryCount");
+    if (entryCount > Math.min(maxCount, reader.getRemaining())) {
+      throw new DecodeException(
+          "entryCount=%d, expected at most %d"
+              .formatted(entryCount, Math.min(maxCount, reader.getRemaining())));
+    }
+    return new PackedEntries(reader, entryCount);
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.writeInt(size()).writeRaw(buffer, offsets[0], offsets[size()] - offsets[0]);
+  }
+
+  public int getEncodedSizeBytes() {
+    return Integer.BYTES + offsets[size()] - offsets[0];
+  }
+
+  /** Passes the entries from {@code firstIndex} to below {@code endIndex}, without copying them. */
+  public void visitEntries(int firstIndex, int endIndex, EntrySink visitor) {
+    ByteReader reader = createReader(firstIndex, endIndex);
+    while (reader.getRemaining() > 0) {
+      int length = (int) reader.readVarLong();
+      visitor.append(buffer, reader.getOffset(), length);
+      reader.skip(length);
+    }
+  }
+
+  /** Returns a copy of an entry. */
+  @Override
+  public byte[] get(int index) {
+    ByteReader reader = createReader(Objects.checkIndex(index, size()), index + 1);
+    return reader.readRaw((int) reader.readVarLong());
+  }
+
+  @Override
+  public int size() {
+    return offsets.length - 1;
+  }
+
+  private ByteReader createReader(int firstIndex, int endIndex) {
+    return new ByteReader(buffer, offsets[firstIndex], offsets[endIndex] - offsets[firstIndex]);
+  }
+}

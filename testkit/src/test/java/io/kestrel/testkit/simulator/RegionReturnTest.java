@@ -1,0 +1,286 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Signer;
+import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.protocol.genesis.SnapshotInterval;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.testkit.workload.PacketConditions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A region returns after an absence, over links with loss, handshakes and congestion control. */
+class RegionReturnTest extends MembershipScenario {
+  private static final String REGION = "sao-paulo";
+  private static final int BANK_ID = SimulatedBanks.getFirstBankId(SAO_PAULO);
+  private static final int CLIENT_WINDOW_REQUEST_COUNT = 4_096;
+  private static final Duration SUBMISSION_INTERVAL = Duration.ofMillis(20);
+  private static final Duration SHORT_ABSENCE = Duration.ofSeconds(25);
+
+  /** The load runs for this long at each end of an absence. */
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(2);
+
+  /** As at peak with the default interval, 25 s of load fill one. */
+  private static final SnapshotInterval SNAPSHOT_INTERVAL = new SnapshotInterval(4_000, 30_000);
+
+  private long maxHealthyLatencyMillis;
+  private long firstReceiptNanos;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void regionHasReceiptsWithin5SecondsOfAShortAbsence(long seed) {
+    startLoadedNetwork(seed, 4, 4, 4, 4, 4);
+    simulation.getBackfillFaults().dropResponses(_ -> true);
+    runAbsence(SHORT_ABSENCE, isolateRegion());
+    if (seed % 2 == 0) {
+      Cancellable lateLink =
+          simulation
+              .getLinks()
+              .cutLinks(
+                  (from, to) ->
+                      List.of(from.region(), to.region()).containsAll(List.of(REGION, "sydney")));
+      simulation.getEvents().schedule(Duration.ofSeconds(2).toNanos(), lateLink::cancel);
+    }
+
+    assertReturnWithin(Duration.ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void regionHasReceiptsWithin15SecondsOfAFiveMinuteAbsence(long seed) {
+    startLoadedNetwork(seed, 4, 4, 4);
+    simulation.getBackfillFaults().dropResponses(_ -> true);
+    runAbsence(Duration.ofMinutes(5), seed % 2 == 0 ? isolateRegion() : powerOffRegion());
+
+    assertReturnWithin(Duration.ofSeconds(15));
+  }
+
+  @Test
+  void regionOf40VotersHasReceiptsWithin10Seconds() {
+    startLoadedNetwork(1, 4, 4, 40);
+    runAbsence(SHORT_ABSENCE, isolateRegion());
+
+    assertReturnWithin(Duration.ofSeconds(10));
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void regionJumpsToASnapshotOfItsReturnAlthoughTheLogIsRetained() {
+    startLoadedNetwork(1, 4, 4, 4);
+    Cancellable fault = isolateRegion();
+    submitTransfers(Duration.ofSeconds(15));
+    fault.cancel();
+    simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE.withCapacity(2));
+    long sequence = getSyncStatus(getLeader(FRANKFURT)).snapshotSequence();
+
+    submitTransfers(Duration.ofSeconds(5));
+
+    assertThat(getSyncStatus(getLeader(FRANKFURT)).snapshotSequence()).isEqualTo(sequence + 1);
+    assertThat(getEventCount("snapshot_installed")).isPositive();
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void retryOfASkippedTransferIsNotRecordedAgain() {
+    startLoadedNetwork(1, 4, 4, 4);
+    Cancellable backfillFault = simulation.getBackfillFaults().dropResponses(_ -> true);
+    Transfer skipped = skipOwnTransfer();
+    CompletableFuture<Outcome> retry = simulation.getBanks().submit(BANK_ID, skipped);
+
+    long laterPosition = saveTransfer(SAO_PAULO).getPosition();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(retry).isNotDone();
+    backfillFault.cancel();
+
+    assertThat(simulation.await("the retry's outcome", retry, TIMEOUT))
+        .isInstanceOfSatisfying(
+            Outcome.Saved.class,
+            saved -> assertThat(saved.receipt().getPosition()).isLessThan(laterPosition));
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void skippedRequestsDoNotFillTheClientsWindow() {
+    startLoadedNetwork(1, 4, 4, 4);
+    simulation.getBackfillFaults().dropResponses(_ -> true);
+    SimulatedBanks banks = simulation.getBanks();
+    BankClient client =
+        simulation
+            .openConnection(
+                "unbatched", SAO_PAULO, ClientSettings.DEFAULT.withMaxTransfersPerRequest(1))
+            .openBank(
+                BANK_ID,
+                0,
+                Signer.create(
+                    FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID)));
+    simulation.await(
+        "a receipt", banks.submitThrough(client, banks.createTransfer(BANK_ID)), TIMEOUT);
+    Cancellable fault = cutInboundLinks();
+    for (int index = 0; index < CLIENT_WINDOW_REQUEST_COUNT; index++) {
+      var _ = banks.submitThrough(client, banks.createTransfer(BANK_ID));
+      simulation.runFor(Duration.ofNanos(200_000));
+    }
+    runAbsence(Duration.ofSeconds(70), fault);
+    saveTransfer(SAO_PAULO);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(
+            simulation.await(
+                "an outcome",
+                banks.submitThrough(client, banks.createTransfer(BANK_ID)),
+                Duration.ofSeconds(5)))
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void restartedVoterChecksNoIdsUntilItsBackfillEnds() {
+    startLoadedNetwork(1, 4, 4, 4);
+    Cancellable backfillFault = simulation.getBackfillFaults().dropResponses(_ -> true);
+    skipOwnTransfer();
+    SimulatedReplica restarted = listFollowers(SAO_PAULO).getFirst();
+    restartReplica(restarted);
+    runAbsence(Duration.ofSeconds(70), isolateRegion());
+    saveTransfer(SAO_PAULO);
+
+    assertThat(restarted.getReplica().getStateSync().getIndexCoverage().isOwnClusterComplete())
+        .isFalse();
+    backfillFault.cancel();
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void skippedEntriesCrossTheWideAreaLinksAboutOnce() {
+    createNetwork(settings -> settings.withSnapshotInterval(SNAPSHOT_INTERVAL), 4, 4, 7);
+    long[] remoteEntryCount = {0};
+    interceptor.setRule(
+        transmission -> {
+          if (transmission.sender().getClusterId() != SAO_PAULO
+              && transmission.getMessage() instanceof SyncResponse.Entries response) {
+            remoteEntryCount[0] += response.entries().size();
+          }
+          transmission.deliver();
+        });
+    simulation.start();
+    runAbsence(Duration.ofSeconds(70), isolateRegion());
+    simulation.finish(TIMEOUT);
+
+    assertThat(remoteEntryCount[0]).isBetween(1L, simulation.getNewestLedger().getSize());
+  }
+
+  @Test
+  void backfillEndsAlthoughAnAssigneeWithholdsItsSegments() {
+    startLoadedNetwork(1, 4, 4, 4);
+    runAbsence(Duration.ofSeconds(70), isolateRegion());
+    simulation.getBackfillFaults().dropResponses(sender -> sender.region().equals(REGION));
+
+    simulation.finish(Duration.ofSeconds(30));
+
+    assertThat(getEventCount("backfill_finished")).isGreaterThanOrEqualTo(4);
+  }
+
+  private void startLoadedNetwork(long seed, int... voterCounts) {
+    simulation =
+        new Simulation(
+            SimulationSettings.create(seed, voterCounts).withSnapshotInterval(SNAPSHOT_INTERVAL));
+    simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE);
+    simulation.start();
+    // The return meets each phase of the periodic snapshots.
+    simulation.runFor(Duration.ofMillis(2_000 + 1_500 * seed));
+    submitTransfers(Duration.ofSeconds(1));
+  }
+
+  private Cancellable isolateRegion() {
+    return simulation
+        .getLinks()
+        .cutLinks((from, to) -> from.region().equals(REGION) != to.region().equals(REGION));
+  }
+
+  private Cancellable cutInboundLinks() {
+    return simulation
+        .getLinks()
+        .cutLinks((from, to) -> !from.region().equals(REGION) && to.region().equals(REGION));
+  }
+
+  private Cancellable powerOffRegion() {
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::losePower);
+    return () -> simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::start);
+  }
+
+  private void runAbsence(Duration duration, Cancellable fault) {
+    submitTransfers(LOAD_DURATION);
+    simulation.runFor(duration.minus(LOAD_DURATION.multipliedBy(2)));
+    submitTransfers(LOAD_DURATION);
+    fault.cancel();
+  }
+
+  /** Returns a transfer that the others ordered while its region received nothing. */
+  private Transfer skipOwnTransfer() {
+    Cancellable fault = cutInboundLinks();
+    Transfer transfer = simulation.getBanks().createTransfer(BANK_ID);
+    var _ = simulation.getBanks().submit(BANK_ID, transfer);
+    runAbsence(Duration.ofSeconds(70), fault);
+    saveTransfer(SAO_PAULO);
+    return transfer;
+  }
+
+  private void assertReturnWithin(Duration deadline) {
+    long returnNanos = simulation.getEvents().getNowNanos();
+    maxHealthyLatencyMillis = 0;
+    firstReceiptNanos = Long.MAX_VALUE;
+    while (firstReceiptNanos == Long.MAX_VALUE
+        && simulation.getEvents().getNowNanos() - returnNanos < deadline.toNanos()) {
+      var _ = simulation.getBanks().submitNew(BANK_ID).thenAccept(this::recordOwnOutcome);
+      submitTransfers(SUBMISSION_INTERVAL.multipliedBy(5));
+    }
+    submitTransfers(Duration.ofSeconds(1));
+
+    assertThat(Duration.ofNanos(firstReceiptNanos - returnNanos)).isLessThan(deadline);
+    assertThat(maxHealthyLatencyMillis).isLessThan(400);
+    assertThat(getEventCount("term_changed")).isZero();
+  }
+
+  private void recordOwnOutcome(Outcome outcome) {
+    if (outcome instanceof Outcome.Saved) {
+      firstReceiptNanos = Math.min(firstReceiptNanos, simulation.getEvents().getNowNanos());
+    }
+  }
+
+  private void submitTransfers(Duration duration) {
+    for (long round = duration.dividedBy(SUBMISSION_INTERVAL); round > 0; round--) {
+      simulation.getGenesis().getTopology().clusterIds().forEach(this::submitTransfer);
+      simulation.runFor(SUBMISSION_INTERVAL);
+    }
+  }
+
+  private void submitTransfer(int clusterId) {
+    long startNanos = simulation.getEvents().getNowNanos();
+    var _ =
+        simulation
+            .getBanks()
+            .submitNew(SimulatedBanks.getFirstBankId(clusterId))
+            .thenAccept(
+                outcome -> {
+                  long millis = (simulation.getEvents().getNowNanos() - startNanos) / 1_000_000;
+                  if (clusterId != SAO_PAULO) {
+                    maxHealthyLatencyMillis =
+                        Math.max(
+                            maxHealthyLatencyMillis,
+                            outcome instanceof Outcome.Saved ? millis : Long.MAX_VALUE);
+                  }
+                });
+  }
+}
