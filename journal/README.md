@@ -12,6 +12,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Spending idle cores on fewer message delays](idle-cores.md)
 - [The tail at peak](tail-at-peak.md)
 - [Accepting a cut by votes](acceptance-votes.md)
+- [Overlapping heights, syncs and links](overlapping-steps.md)
 - [Proposals by digest](compact-proposals.md)
 - [One fsync per batch](one-fsync-per-batch.md)
 - [Suspicions do not bind](non-binding-suspicions.md)

@@ -32,6 +32,18 @@ One of Singapore's machines lost 16% of its time to other tenants.
 A cut now executes in Sydney 7.3 ms after it arrives, and 13 ms at p95. In Singapore it executes 4 ms sooner, but that region's own votes slowed its agreement by as much.
 They then also went to its leader, which had no use for them. Votes now stay inside a cluster only if its own commit waits for them.
 
+Other machines, after that change, again with 12 s of each variant:
+
+| variant, cumulative | Sydney | Lagos | São Paulo | Singapore | Frankfurt's agreement |
+| --- | --- | --- | --- | --- | --- |
+| headers only | 321 / 356 | 308 / 340 | 311 / 344 | 329 / 366 | 14.6 / 24 |
+| votes | 316 / 350 | 303 / 332 | 308 / 344 | 325 / 360 | 14.2 / 24 |
+| **requests wait one interval, and not for the next cut** | 314 / 340 | 301 / 330 | 306 / 332 | 323 / 358 | 14.7 / 24 |
+| they wait half an interval | 314 / 348 | 301 / 340 | 307 / 342 | 323 / 366 | 14.9 / 29 |
+
+Requests used to wait for the next cut so that its acceptance found no height in progress. Votes make that needless. At half an interval they wait 1 ms less,
+and the extra batches slow the coordinator by as much. We had expected 25 ms from this work and [the overlaps](overlapping-steps.md) together, and got 6 to 12.
+
 The simulator, with hops of 1.8 ms and syncs of 2 ms, showed 2 to 4 ms. It charges nothing for CPU time, so its agreements end within the batch interval and no acceptance waits for a height.
 
 ## Checks

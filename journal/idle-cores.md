@@ -67,7 +67,7 @@ their clients, and both follow it: 695 to 1,027 ms ([the runs](lossy-link-runs.m
 
 ## Not built
 
-Each gain is an estimate from the stages above.
+Each gain is an estimate from the stages above. All three were built later. [Acceptance by votes](acceptance-votes.md) was kept, and [the other two](overlapping-steps.md) gained nothing.
 
 - **Sending a batch across regions before its certificate.** The importer's prepare phase would overlap the origin's commit phase, for about 3 ms at an acceptance and 5 ms at a cut. A leader
   that has proposed an import which is never certified cannot propose again in that view, so one remote leader could force the coordinator's leaders out.

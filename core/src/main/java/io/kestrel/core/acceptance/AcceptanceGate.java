@@ -87,6 +87,11 @@ public final class AcceptanceGate implements ChainListener, ExecutionListener {
     return true;
   }
 
+  /** Returns whether this voter may have voted for {@code cut} since the newest barrier. */
+  public boolean hasVotedFor(CutId cut) {
+    return votedCut != null && !cut.isAfter(votedCut);
+  }
+
   /**
    * Returns the acceptance of the newest held cut up to {@code requested}, or null if the rules
    * allow no new one. The caller may send its signature once the log is durable.

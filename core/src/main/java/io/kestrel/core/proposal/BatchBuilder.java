@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Outside the coordinator, a batch that accepts a new cut may come early and one that only
  * carries requests comes late. The cluster so falls into step with the arriving cuts, and its
- * acceptance waits for no timer.
+ * acceptance waits for no timer. While votes accept the cuts, requests wait for none.
  */
 public final class BatchBuilder {
   private static final int MAX_REQUEST_BYTES = 1 << 20;
@@ -113,9 +113,10 @@ public final class BatchBuilder {
       return lastBuildNanos + (isAcceptingCuts(chain, plan) ? intervalNanos / 2 : intervalNanos);
     }
     if (getOldestRecordNanos(chain) != Long.MAX_VALUE || epochChanges.isDue(chain)) {
+      boolean awaitsCut = followingCuts && !acceptanceGate.hasVotedFor(plan.merge().acceptedCut());
       Chain coordinator = chains.findChain(plan.merge().acceptedCut().clusterId());
       return lastBuildNanos
-          + (followingCuts ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
+          + (awaitsCut ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
     }
     return lastBuildNanos + computeHeartbeatDelayNanos(chain, plan);
   }

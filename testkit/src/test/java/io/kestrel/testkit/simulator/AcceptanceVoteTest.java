@@ -67,6 +67,31 @@ class AcceptanceVoteTest {
         .isEqualTo(verifiedCount);
   }
 
+  @Test
+  void requestsDoNotWaitForTheNextCut() {
+    createSimulation(4, 4, 4);
+    simulation.getReplicas(0).forEach(replica -> replica.setBatchInterval(Duration.ofMillis(20)));
+    awaitFirstReceipts();
+    submitEachMillisecond(300);
+    long firstCutHeight = getHeight(0);
+    long firstOwnHeight = getHeight(SINGAPORE);
+
+    submitEachMillisecond(300);
+
+    assertThat(getHeight(SINGAPORE) - firstOwnHeight).isGreaterThan((getHeight(0) - firstCutHeight) * 3 / 2);
+  }
+
+  private void submitEachMillisecond(int transferCount) {
+    for (int count = 0; count < transferCount; count++) {
+      var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(SINGAPORE));
+      simulation.runFor(Duration.ofMillis(1));
+    }
+  }
+
+  private long getHeight(int clusterId) {
+    return simulation.findLeader(clusterId).getReplica().getStatus().ordering().height();
+  }
+
   /** Stops the agreement of {@code clusterIds} once the transfer's own batch is certified. */
   private void awaitReceiptWithoutAgreement(
       int homeId, Set<Integer> clusterIds, Duration deadline) {
@@ -80,10 +105,18 @@ class AcceptanceVoteTest {
   }
 
   private void startSimulation(int... voterCounts) {
+    createSimulation(voterCounts);
+    awaitFirstReceipts();
+  }
+
+  private void createSimulation(int... voterCounts) {
     simulation = new Simulation(SimulationSettings.create(1, voterCounts)).setIdleCores(_ -> true);
     simulation
         .getReplicas()
         .forEach(replica -> replica.setHooks(createStallingHooks(replica.getClusterId())));
+  }
+
+  private void awaitFirstReceipts() {
     simulation.start().runFor(Duration.ofSeconds(3));
     simulation.getBanks().awaitReceipts(List.of(SINGAPORE, SAO_PAULO), TIMEOUT);
   }
