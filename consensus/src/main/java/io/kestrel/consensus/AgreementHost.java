@@ -27,6 +27,11 @@ public interface AgreementHost {
   /** Returns whether this replica can afford more messages in exchange for fewer delays. */
   boolean hasIdleCores();
 
+  /** Returns how long the last write of the vote state took to become durable. */
+  default long getLastSyncNanos() {
+    return 0;
+  }
+
   /** Returns a fresh batch that extends the tip, or null if none is due yet. */
   @Nullable Batch buildBatch();
 

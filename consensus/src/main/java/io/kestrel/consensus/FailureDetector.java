@@ -160,7 +160,8 @@ final class FailureDetector {
             proposalDueNanos + timeoutNanos / 2);
   }
 
-  void onCommit() {
+  /** The leader is not slow for the part of a round that this voter's own sync takes too. */
+  void onCommit(long ownSyncNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
     long roundNanos = proposalReceived ? nowNanos - proposalNanos : 0;
     if (proposalReceived) {
@@ -168,7 +169,7 @@ final class FailureDetector {
     }
     long slowRoundNanos = getTimeoutNanos() / SLOW_ROUND_DIVISOR;
     slowNanos =
-        roundNanos > slowRoundNanos
+        roundNanos - ownSyncNanos > slowRoundNanos
             ? slowNanos + roundNanos
             : Math.max(0, slowNanos - slowRoundNanos);
     if (roundNanos < slowRoundNanos / 2 && nowNanos - progressNanos < getTimeoutNanos() / 2) {

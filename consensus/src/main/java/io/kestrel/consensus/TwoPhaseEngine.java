@@ -206,7 +206,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     if (tip.header().height() < round.height()) {
       return;
     }
-    detector.onCommit();
+    detector.onCommit(host.getLastSyncNanos());
     if (routing.requiresCertificateBroadcast() && votingRound.hasProposal()) {
       withholding.recordRound(votingRound.hasCommitCertificate());
     }

@@ -115,8 +115,7 @@ public final class BatchBuilder {
     if (getOldestRecordNanos(chain) != Long.MAX_VALUE || epochChanges.isDue(chain)) {
       boolean awaitsCut = followingCuts && !acceptanceGate.hasVotedFor(plan.merge().acceptedCut());
       Chain coordinator = chains.findChain(plan.merge().acceptedCut().clusterId());
-      return lastBuildNanos
-          + (awaitsCut ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
+      return lastBuildNanos + (awaitsCut ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
     }
     return lastBuildNanos + computeHeartbeatDelayNanos(chain, plan);
   }

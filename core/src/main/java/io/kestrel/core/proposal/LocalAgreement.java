@@ -154,7 +154,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     return engine == null ? null : engine.findLockedHeader();
   }
 
-  /** Returns how long the last write of the vote state took to become durable. */
+  @Override
   public long getLastSyncNanos() {
     return lastSyncNanos;
   }

@@ -78,7 +78,8 @@ class AcceptanceVoteTest {
 
     submitEachMillisecond(300);
 
-    assertThat(getHeight(SINGAPORE) - firstOwnHeight).isGreaterThan((getHeight(0) - firstCutHeight) * 3 / 2);
+    assertThat(getHeight(SINGAPORE) - firstOwnHeight)
+        .isGreaterThan((getHeight(0) - firstCutHeight) * 3 / 2);
   }
 
   private void submitEachMillisecond(int transferCount) {
