@@ -117,7 +117,7 @@ public abstract sealed class AccountReader extends PrincipalClient
   final CompletableFuture<Verified<Optional<TransferReceipt>>> findBankTransfer(
       int bankId, UUID id) {
     return runRead(
-        (callContext, head) -> core.getReads().findTransfer(callContext, head, bankId, id));
+        (callContext, head) -> core.getTransferReads().findTransfer(callContext, head, bankId, id));
   }
 
   final Feed openBankFeed(int bankId, long firstPosition) {

@@ -79,7 +79,7 @@ public final class BankClient extends AccountReader {
     Set<UUID> openIds = new LinkedHashSet<>(ids);
     return runRead(
         (callContext, head) ->
-            core.getReads()
+            core.getTransferReads()
                 .findTransfers(callContext, getBankId(), openIds)
                 .thenApply(receipts -> new Verified<>(receipts, head)));
   }

@@ -53,6 +53,7 @@ final class ConnectionCore {
   private final Router router;
   private final Submitter submitter;
   private final LedgerReads reads;
+  private final TransferReads transferReads;
   private final ProofExporter exporter;
 
   private final AtomicInteger principalCount = new AtomicInteger();
@@ -106,6 +107,7 @@ final class ConnectionCore {
             environment,
             router,
             trustedState);
+    transferReads = new TransferReads(reads, scheduler, router, trustedState);
     exporter = new ProofExporter(scheduler, signing, genesis, router, trustedState);
   }
 
@@ -133,6 +135,10 @@ final class ConnectionCore {
 
   Submitter getSubmitter() {
     return submitter;
+  }
+
+  TransferReads getTransferReads() {
+    return transferReads;
   }
 
   LedgerReads getReads() {

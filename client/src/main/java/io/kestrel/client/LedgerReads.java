@@ -27,17 +27,12 @@ import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -257,7 +252,8 @@ final class LedgerReads {
       Checkpoint head,
       ClientFrame.Builder call,
       Function<List<EntryReceipt>, T> check) {
-    return read(callContext, router::findReadSession, head, call, ServerFrame::getEntries, check);
+    return readProvenEntries(
+        callContext, router::findReadSession, head, call, ServerFrame::getEntries, check);
   }
 
   /**
@@ -290,7 +286,8 @@ final class LedgerReads {
         ClientFrame.newBuilder()
             .setGetLinkedEntries(
                 list.createCall().setMinPosition(minPosition).setMaxCount(maxCount));
-    return repeatUntilPresent(callContext, () -> pollNewestEntries(callContext, head, list, call));
+    return callContext.retryUntilPresent(
+        scheduler, () -> pollNewestEntries(callContext, head, list, call));
   }
 
   private CompletableFuture<Optional<Verified<List<EntryReceipt>>>> pollNewestEntries(
@@ -333,8 +330,8 @@ final class LedgerReads {
             balances
                 .pollBalance(callContext, accountId, checkpoint.size())
                 .thenApply(balance -> balance.map(value -> new Verified<>(value, checkpoint)));
-    return repeatUntilPresent(
-        callContext,
+    return callContext.retryUntilPresent(
+        scheduler,
         () ->
             unusedHead.isEmpty()
                 ? freshnessCheck.readHead(callContext).thenApply(Verified::value).thenCompose(poll)
@@ -344,111 +341,14 @@ final class LedgerReads {
   /** Reads the balance after {@code ledgerSize} entries, which a verified checkpoint covers. */
   CompletableFuture<BalanceStatement> readPastBalance(
       CallContext callContext, long accountId, long ledgerSize) {
-    return repeatUntilPresent(
-        callContext, () -> balances.pollPastBalance(callContext, accountId, ledgerSize));
-  }
-
-  /** Asks one voter for the ID's entry, and others only if that one shows none. */
-  CompletableFuture<Verified<Optional<TransferReceipt>>> findTransfer(
-      CallContext callContext, Checkpoint head, int bankId, UUID id) {
-    return repeatUntilPresent(
-        callContext,
-        () ->
-            read(
-                    callContext,
-                    router::findSettledHomeSession,
-                    head,
-                    TransferLookup.createCall(bankId, List.of(id), 0),
-                    reply -> reply.getTransferStatuses().getRecorded(),
-                    entries -> selectTransfer(entries, TransferKey.create(bankId, id)))
-                .thenCompose(
-                    found ->
-                        found.value().isPresent()
-                            ? CompletableFuture.completedFuture(Optional.of(found))
-                            : pollAbsence(callContext, bankId, id, found.checkpoint())));
-  }
-
-  /** Removes each ID from {@code openIds} once it is decided, and ends when none is left. */
-  CompletableFuture<Map<UUID, TransferReceipt>> findTransfers(
-      CallContext callContext, int bankId, Set<UUID> openIds) {
-    Map<UUID, TransferReceipt> receipts = new HashMap<>();
-    TransferLookup.Listener listener =
-        new TransferLookup.Listener() {
-          @Override
-          public void onRecorded(Verified<TransferReceipt> receipt) {
-            UUID id = receipt.value().getTransfer().id();
-            receipts.put(id, receipt.value());
-            openIds.remove(id);
-          }
-
-          @Override
-          public void onAbsent(UUID id) {
-            openIds.remove(id);
-          }
-        };
-    return repeatUntilPresent(
-        callContext,
-        () -> {
-          ClusterSession session = router.findSettledHomeSession();
-          if (session == null) {
-            return CompletableFuture.completedFuture(Optional.empty());
-          }
-          return new TransferLookup(
-                  session,
-                  new ReadBasis(trustedState),
-                  bankId,
-                  List.copyOf(openIds),
-                  /* beforeMillis= */ 1,
-                  listener)
-              .start(scheduler, callContext)
-              .thenApply(isDecided -> openIds.isEmpty() ? Optional.of(receipts) : Optional.empty());
-        });
-  }
-
-  private static Optional<TransferReceipt> selectTransfer(
-      List<EntryReceipt> entries, TransferKey key) {
-    for (EntryReceipt entry : entries) {
-      if (entry instanceof TransferReceipt receipt && receipt.getEntry().getKey().equals(key)) {
-        return Optional.of(receipt);
-      }
-    }
-    return Optional.empty();
-  }
-
-  private CompletableFuture<Optional<Verified<Optional<TransferReceipt>>>> pollAbsence(
-      CallContext callContext, int bankId, UUID id, Checkpoint checkpoint) {
-    ClusterSession session = router.findHomeSession();
-    if (session == null) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    List<Verified<Optional<TransferReceipt>>> answers = new ArrayList<>();
-    TransferLookup.Listener listener =
-        new TransferLookup.Listener() {
-          @Override
-          public void onRecorded(Verified<TransferReceipt> receipt) {
-            answers.add(receipt.withValue(Optional.of(receipt.value())));
-          }
-
-          @Override
-          public void onAbsent(UUID absentId) {
-            answers.add(new Verified<>(Optional.empty(), checkpoint));
-          }
-        };
-    // The basis makes each signer execute the checkpoint first, so chain time adds nothing.
-    return new TransferLookup(
-            session,
-            new ReadBasis(trustedState),
-            bankId,
-            List.of(id),
-            /* beforeMillis= */ 1,
-            listener)
-        .start(scheduler, callContext)
-        .thenApply(isDecided -> answers.stream().findFirst());
+    return callContext.retryUntilPresent(
+        scheduler, () -> balances.pollPastBalance(callContext, accountId, ledgerSize));
   }
 
   private <T> CompletableFuture<Verified<T>> readEntries(
       CallContext callContext, ClientFrame.Builder call, Function<List<EntryReceipt>, T> check) {
-    return read(callContext, router::findReadSession, null, call, ServerFrame::getEntries, check);
+    return readProvenEntries(
+        callContext, router::findReadSession, null, call, ServerFrame::getEntries, check);
   }
 
   /**
@@ -456,7 +356,7 @@ final class LedgerReads {
    * {@code head}, they are proved under it. No voter then needs to collect signatures, so such
    * calls are spread over all voters.
    */
-  private <T> CompletableFuture<Verified<T>> read(
+  <T> CompletableFuture<Verified<T>> readProvenEntries(
       CallContext callContext,
       Supplier<@Nullable ClusterSession> route,
       @Nullable Checkpoint head,
@@ -506,8 +406,8 @@ final class LedgerReads {
               "the checkpoint of size=%d is not a prefix of the ledger, which has size=%d"
                   .formatted(prefix.size(), head.size())));
     }
-    return repeatUntilPresent(
-        callContext,
+    return callContext.retryUntilPresent(
+        scheduler,
         () -> {
           ClusterSession session = router.findReadSession();
           return session == null
@@ -515,10 +415,5 @@ final class LedgerReads {
               : new PrefixPoll(session, new ReadBasis(trustedState, prefix))
                   .start(scheduler, callContext);
         });
-  }
-
-  private <T> CompletableFuture<T> repeatUntilPresent(
-      CallContext callContext, Supplier<CompletableFuture<Optional<T>>> step) {
-    return callContext.retryUntilPresent(scheduler, step);
   }
 }
