@@ -6,7 +6,7 @@ import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class BootstrapSimulationTest extends ReviewScenario {
+class BootstrapSimulationTest extends DefaultSnapshotScenario {
   @Test
   void clientThatMissedItsRetirementAndEveryReplacementRecoversThroughABootstrapAddress() {
     startNetwork(4, 4);

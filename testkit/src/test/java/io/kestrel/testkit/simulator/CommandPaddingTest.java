@@ -42,7 +42,8 @@ final class CommandPaddingTest extends ApiScenario {
   void leaderThatRepeatsACommandIsReplacedWithinItsBudget() throws ReflectiveOperationException {
     EncodedCommand command = createVariant(0);
     Object queue =
-        ReviewScenario.readField(leader.getReplica(), "ordering", "controlRecords", "commands");
+        DefaultSnapshotScenario.readField(
+            leader.getReplica(), "ordering", "controlRecords", "commands");
     Method add =
         queue.getClass().getDeclaredMethod("add", Object.class, PublicKey.class, long.class);
     add.setAccessible(true);
@@ -64,7 +65,7 @@ final class CommandPaddingTest extends ApiScenario {
     SimulatedReplica follower = simulation.getReplicas(HOME).getLast();
     ControlRecordPool pool =
         (ControlRecordPool)
-            ReviewScenario.readField(follower.getReplica(), "ordering", "controlRecords");
+            DefaultSnapshotScenario.readField(follower.getReplica(), "ordering", "controlRecords");
     List<EncodedCommand> variants = IntStream.range(0, 100).mapToObj(this::createVariant).toList();
 
     for (EncodedCommand variant : variants) {

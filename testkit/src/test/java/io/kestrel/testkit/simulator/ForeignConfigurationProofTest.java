@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Reproduces the rejected signature of voter 9 in journal/separate-machines.md. */
-class ForeignConfigurationProofTest extends ReviewScenario {
+class ForeignConfigurationProofTest extends DefaultSnapshotScenario {
   @Test
   void executionReplacesTheStoredProofOfAnotherRun() {
     createNetwork(4, 10, 4);
