@@ -30,4 +30,16 @@ ordinary holder. An existing test showed that 44 MB of theirs then outlived 60 M
 Moving all handshakes off the replica thread gave a p99 of 651, 287 and 172, and was dropped. With the same sessions at two replicas only, the p99 was 64, 55 and 52, against 52, 102 and 45 undisturbed.
 So the peak is probably twelve JVMs running cold code on the same 8 cores. It was not measured on separate machines.
 
+**Repeated with `npm run check:isolation`.** Its bank also opens feeds, and sends reads at its full quota until 4 MiB are unanswered. With 12 replicas on 4 cores, the cores were saturated before it began, and its onset had a p99 of 292 to 2,069 ms.
+Of two such runs one missed the limit (161 against 116 ms) and one met it (155 against 170), as the compilers were still at work. So the check now gives a region 8 cores if it can, and the bank's process a low priority.
+
+| one region on 4 cores, p99 in ms | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| undisturbed | 19 | 17 | 16 |
+| onset | 217 | 47 | 54 |
+| hold | 19 | 16 | 16 |
+
+In a sampled replica, an onset took about 0.1 s of the API thread, under 0.1 s of the read workers, and 0.2 to 0.4 s of the compilers. The first onset's excess fits cold code. The remaining 35 ms were not explained:
+allowing 2 connections on the replica thread instead of 16, which moves the bank's handshakes off it, gave onsets of 172, 127 and 98 ms against 39 undisturbed, on a busier machine, and was dropped.
+
 **Not bounded.** HTTP/2 frames that carry no call are limited only by Netty's own guards.

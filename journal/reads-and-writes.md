@@ -52,4 +52,8 @@ A queued read now takes the checkpoint of the latest round that any read has com
 With both changes, in one run of 40 s that replaced Frankfurt's leader, the reads' p99 was 73 to 150 ms in most seconds, and 665 ms in the worst. None failed. Frankfurt's transfers had a p99 of about 270 ms in the median second,
 against about 256 ms in another run without such reads. The read workers took 10 to 13% of a core per voter. The cause comes from reading: the old code was not run again, and the build had other speed work too.
 
+That run's banks had a machine of 8 cores. A second one, of 75 s, gave them 4, and **saturated that machine** (9% idle, collector pauses of 60 ms every 0.4 s). The busiest banks' reads then queued for over 2 s throughout,
+about 6% of all reads failed, and Frankfurt's transfers had a p99 of 584 ms. So the banks' machine may also have caused the 8.6 s. The SDK's queue had no limit but the deadline.
+It now refuses a principal's new reads while its oldest has queued for 500 ms. A limit on the count was rejected, since it would fail a program that starts all its reads at once. This was not run on the reference set-up.
+
 **Open.** A bank with its own connection and few concurrent reads pays for a whole freshness round per read: one signature by every voter.

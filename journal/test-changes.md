@@ -30,3 +30,4 @@ computed one from a receipt could not know the account's other entries. The paye
 
 `ReadAfterRestartTest` replaces it with the same steps on real replicas. It requires `BEHIND`, exit code 1 and no output from both balances and from the look-up, which the script only printed.
 It kills the feed with SIGKILL, not SIGTERM. It also requires that Lagos answers a client that has not seen the entry, and that both balances are right once Frankfurt returns.
+A second reader ran those steps as a script: 0.1.0 fails them with the old balances, and this version passes.

@@ -50,7 +50,7 @@ final class LedgerReads {
   private final FreshnessCheck freshnessCheck;
   private final RetryBudget retryBudget = new RetryBudget();
   private final BalanceReads balances;
-  private final ReadWindow window = new ReadWindow();
+  private final ReadWindow window;
   private int spreadReadCount;
 
   LedgerReads(
@@ -60,6 +60,7 @@ final class LedgerReads {
       TrustedState trustedState) {
     this.scheduler = environment.scheduler();
     this.router = router;
+    this.window = new ReadWindow(scheduler);
     this.balances = new BalanceReads(scheduler, router, retryBudget);
     this.trustedState = trustedState;
     this.freshnessCheck = freshnessCheck;
@@ -108,6 +109,14 @@ final class LedgerReads {
     Failure quotaFailure = principal.findQuotaFailure(scheduler.getMonotonicNanos());
     if (quotaFailure != null) {
       return CompletableFuture.failedFuture(new CallFailedException(quotaFailure));
+    }
+    if (window.isBacklogged(principal)) {
+      return CompletableFuture.failedFuture(
+          new CallFailedException(
+              ErrorCode.OVERLOADED,
+              "earlier reads of this principal have queued in the connection for over "
+                  + ReadWindow.MAX_QUEUE_DELAY_MILLIS
+                  + " ms; read less often, or use more connections"));
     }
     callContext.limitRetries(retryBudget);
     return readLatest(callContext, read)

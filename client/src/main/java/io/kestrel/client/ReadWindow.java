@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.Principal;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +25,18 @@ final class ReadWindow {
   /** Leaves room for the others while one principal's reads wait at the replicas. */
   static final int MAX_OPEN_COUNT_PER_PRINCIPAL = 256;
 
-  private record WaitingRead(CallContext callContext, CompletableFuture<Runnable> permit) {}
+  /** A longer queue would only add latency. A burst that arrives within this time is all queued. */
+  static final long MAX_QUEUE_DELAY_MILLIS = 500;
+
+  private record WaitingRead(
+      CallContext callContext, CompletableFuture<Runnable> permit, long queuedNanos) {}
 
   private static final class PrincipalReads {
     final Queue<WaitingRead> waiting = new ArrayDeque<>();
     int openCount;
   }
 
+  private final Scheduler scheduler;
   private final Map<@Nullable Principal, PrincipalReads> readsByPrincipal = new HashMap<>();
 
   /** Those with a waiting read that are below their own limit, in the order of their turns. */
@@ -38,12 +45,25 @@ final class ReadWindow {
   private int openCount;
   private boolean isStarting;
 
+  ReadWindow(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Returns whether a read of {@code principal} has queued beyond the limit. */
+  boolean isBacklogged(Principal principal) {
+    PrincipalReads reads = readsByPrincipal.get(principal);
+    WaitingRead oldest = reads == null ? null : reads.waiting.peek();
+    return oldest != null
+        && scheduler.getMonotonicNanos() - oldest.queuedNanos()
+            > TimeUnit.MILLISECONDS.toNanos(MAX_QUEUE_DELAY_MILLIS);
+  }
+
   /** Runs {@code read} in its turn, or never if {@code callContext} finishes first. */
   <T> CompletableFuture<T> runRead(CallContext callContext, Supplier<CompletableFuture<T>> read) {
     CompletableFuture<Runnable> permit = new CompletableFuture<>();
     PrincipalReads reads =
         readsByPrincipal.computeIfAbsent(callContext.getPrincipal(), key -> new PrincipalReads());
-    reads.waiting.add(new WaitingRead(callContext, permit));
+    reads.waiting.add(new WaitingRead(callContext, permit, scheduler.getMonotonicNanos()));
     startReads(reads);
     return permit.thenCompose(
         release -> read.get().whenComplete((value, failure) -> release.run()));

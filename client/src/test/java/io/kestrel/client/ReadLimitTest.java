@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +57,26 @@ class ReadLimitTest extends ScriptedTestBase {
     scheduler.advance(Duration.ofMillis(50));
 
     assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+  }
+
+  @Test
+  void refusesNewReadsOfABackloggedBankAtOnceAndAnswersItsQueuedOnes() {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection);
+    failReads(getHome().getVoters(), ErrorCode.BEHIND);
+    List<CompletableFuture<?>> reads =
+        startReads(bank, /* isBalance= */ false, ReadWindow.MAX_OPEN_COUNT_PER_PRINCIPAL + 1);
+    scheduler.advance(Duration.ofMillis(ReadWindow.MAX_QUEUE_DELAY_MILLIS + 50));
+
+    CompletableFuture<?> refused = bank.getEntry(0);
+    reads.add(openBank(connection, 2).getEntry(0));
+    scheduler.advance(Duration.ofMillis(1));
+
+    assertThat(refused).isDone();
+    assertFails(refused, ErrorCode.OVERLOADED);
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+    reads.forEach(read -> await(read));
+    await(bank.getEntry(0));
   }
 
   private List<CompletableFuture<?>> startReads(BankClient bank, boolean isBalance, int count) {
