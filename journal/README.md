@@ -41,6 +41,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Snapshots and backfill](state-transfer.md)
 - [Saved data across jumps to snapshots](saved-data.md)
 - [Judging the sources of a state transfer](sync-sources.md)
+- [The return of a region](region-return.md)
+- [The rate of a backfill](backfill-rate.md)
 - [Closing the day, and past balances](closing-the-day.md)
 - [Trusting a region that is not in the genesis](trust-in-added-regions.md)
 

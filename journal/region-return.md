@@ -1,0 +1,56 @@
+# The return of a region
+
+## The problem
+
+At 40,000 transfers/s, a region that was cut off for 25 s accepted writes 17 s after its return, and the others' p99 rose to 1.3 s. The earlier tests of a return had almost no load,
+so a backlog was a few packets. A simulation with 8,000 transfers/s over the packet model showed both faults:
+
+| after the return | before | with the first version of this design |
+| --- | --- | --- |
+| 2 to 3.5 s | The others' slowest transfers take 650 to 780 ms, as the region's backlog is ordered. | They take 280 ms, as ever. The region installs a snapshot. |
+| 3.5 s | | The region has receipts. |
+| 6 to 7.5 s | The region has executed the log, and has receipts. | |
+
+The suspect had been the load of the region's fetches on its sources. But the simulator has no CPU cost, so the rise must be a wait: a cut covers the returning chain before every region has it.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Execute the log faster. | On paper 8 s at best for 110 MB and 10,000 certificates, and it grows with the absence. |
+| Take frequent snapshots during an absence. | The healthy regions would pay for as long as it lasts. |
+| **Take one at the return, jump to it, and keep the own skipped IDs in memory.** | [The argument](../docs/protocol.md#why-no-id-is-recorded-twice-after-a-jump) needs no stored format. A restart falls back to the backfill. |
+| The coordinator imports the backlog once every region reports it. | The slowest link would delay the snapshot. Headers cannot carry the report, since imports are transitive. |
+| **The coordinator imports it in parts, and passes them on.** | One more copy for a few seconds. |
+
+## Runs on separate machines
+
+Each is one run on the reference set-up, with São Paulo cut off for 25 s and without the history checker. The cut drops messages in the replicas, so it does not include TCP's reconnection.
+
+| build | snapshot installed | new receipts | the others' worst second, before and after the return |
+| --- | --- | --- | --- |
+| first | 2.7 to 3.9 s | none in 24 s | 379 and 588 ms |
+| the client's window, growing backfill requests, a limit on the backlog | about 3.5 s | 6 to 7 s | 479 and 431 ms |
+| offers from a quorum at once, on the download's connections | 2.1 to 3.3 s | 5 to 6 s | 409 and 422 ms |
+| followers jump after their leader (dropped) | 3.5 s | 5 to 6 s | 346 (in the last 13 s) and 385 ms |
+
+**The target of 5 s is missed by up to a second.** After the jump, the region still has to fetch and execute the cuts since the snapshot, which takes 2 to 3 s. The gap of 101 MB was backfilled 14 to 17 s after the return.
+
+## What failed
+
+- The replicas of the first run accepted writes after 5 s, and the SDK sent none. Its window had shrunk on the latencies of the outage, and requests that waited for the backfill filled it. Expired requests now count for neither.
+- That backfill did not end. A response of 1 MiB on a new wide-area connection takes about as long as the timeout, and each slow response selected another peer, with another slow start.
+  Requests now grow from 512 entries, and a peer that delivers is kept. The simulator's segments of 64 entries had hidden this.
+- Voters could not pass segments to each other, since a range proof needs the nodes of the other missing segments. They now keep those nodes from the proofs that they receive.
+- A limit in bytes let one cut import 600 heartbeats. And a voter that saw them ahead took itself for lagging, and dropped batches that arrived out of order. The others had 510 ms.
+- The route through the coordinator made a test of a full link fail, so it does not start after congestion.
+- A look-up that was queued across a second jump could sign the absence of a skipped ID, because that jump discarded the set. The set now stays until the index is complete.
+
+## What remains
+
+- A follower that has jumped rejects a leader's older imports, so the leader often changes two or three times. The leader is the relay of the cuts, and the next one starts a new connection.
+  Making followers wait for the leader's jump showed no gain, on machines or in the simulator. In that run they first jumped to an older snapshot, and the leader did not. Skipping such a snapshot is the next thing to try.
+- A region that is cut off asks for a new term, and such a request never expires. In the first run it completed a majority, so the return changed the coordinator. That was the 588 ms.
+  Suppressing the complaint while no remote batch arrives failed, because deferred batches are appended 600 ms late.
+- Every voter downloads the snapshot from another region. That is 110 KB here, and 15 MB with a million accounts.
+- The limit on the backlog was measured only together with other changes.
