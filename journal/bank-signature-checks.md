@@ -66,5 +66,28 @@ That saves a sixth of the checks' CPU, and the latency is the same within the no
 **What the first version missed.** On separate machines of unequal speed at 90,000 signatures/s, the first checker voted 10 ms after the proposal and the quorum only after 80 ms.
 The spare was at work, but had no relays, so it began each batch at the proposal. It now attests to the leader too, which then relays to it for a second.
 
-**Not built: spreading the checks.** The leader and f voters do all the work, while 2f do none. With each request assigned to another f + 1 voters, the busiest of 13 would do 38% as much.
+**Not built at first: spreading the checks.** The leader and f voters do all the work, while 2f do none. With each request assigned to another f + 1 voters, the busiest of 13 would do 38% as much.
 A vote would then wait for every voter instead of f, and the leader would propose requests that it has not checked.
+
+## Sharing the signatures
+
+Both objections fall if the attestations come *before* the proposal. The sender of a bundle names f + 1 verifiers, they attest to every voter, and the leader proposes what is attested. The vote's own rule is unchanged:
+shared verification only fills each voter's results sooner. [Exchange](../docs/exchange.md#shared-verification) has the steps, and [capacity](capacity.md#results) the runs.
+
+| option | why not |
+| --- | --- |
+| The leader proposes unchecked requests, and voters divide the proposal. | One forgery would depose a correct leader, and a vote would wait for the slowest voter. |
+| Each voter takes a slice of every bundle. | n attestations per bundle instead of f + 1, and a silent voter delays every bundle. |
+| The bundle's hash selects the verifiers. | The machines differ by a factor of 2. Choosing the least loaded also avoids a silent voter, without a timer of its own. |
+
+**Why it is safe.** Whether a signature is valid depends only on the request and on a key that never changes under its ID. One of f + 1 voters of the current epoch is correct, and it attests only to what it verified itself.
+A lagging replica may count voters that have since been removed, so the end of an epoch returns every attested request to the queue. Two mutations and `RequestPoolTest` check the threshold, the exclusions and the epoch.
+A quarter of the `faults` scenario's seeds raise the estimated cost of a check, so that their low rates share too.
+
+**The first version made overload worse.** Seven replicas on 8 cores, offered 18,000/s, saved 14,000/s against 17,100 before, with about 5.5 checks per request instead of the intended 3. By reading, a fixed timeout made
+every voter verify the late bundles, and followers discarded attested requests after 300 ms. The timeout now follows the voter's own delay, and those requests stay. That run was not repeated.
+
+**A vote still waited for the proposal's attestations,** although every voter held the results. Without that wait, and on other machines, Frankfurt's median validation at 90,000/s took 1.1 ms instead of 12.4.
+
+**What liars can cost.** A verifier that attests to the sender alone keeps its share of the bundles, and every other voter verifies those after the timeout. With f such verifiers that is most bundles, so capacity falls to that
+of two workers per voter.

@@ -135,3 +135,106 @@ Both limits are the cores. At 200,000/s, 29 were busy: 13.6 in the replica threa
 `burst.toml` with 20 s of warm-up and 5 s before the burst, on one machine with a real disk, on the same build as the batched run: all saved, worst p99 **988 ms**. The first
 second is the worst, and after 5 s the p99 is under 500 ms. The optimizing compiler took 3.8 cores in the replicas and 0.9 in the runner in the 4 s around the start, since at 63 transfers/s
 little had been compiled. The full workload gives the compiler 60 s instead of 25.
+
+## Release 0.2.0: hashing, shared signatures and the collector
+
+**The targets of 500,000/s and 150,000/s are missed.** Latency passes 500 ms near 250,000 to 300,000/s in large requests, and near 75,000 to 90,000/s with one signature each.
+
+**Method.** Profiles are 10 s of async-profiler. Runs on the reference set-up raised the rate every 10 s, on an empty ledger, with a build that kept a histogram per stage and second. Each was made once
+and checked no promise, so none establishes a capacity. Some machines lost 10 to 50% of their time to other tenants.
+
+### The profile
+
+Shares of a follower's replica thread before these changes, on 8 shared cores.
+
+| | 150,000/s, 125 per signature | 15,000/s, 1.6 per signature |
+| --- | --- | --- |
+| Merkle hashing | 24% | 3% |
+| account look-ups, rules and entry encoding | 14% | 4% |
+| inserting IDs into the index | 2% | under 2% |
+| verifying votes and certificates | about 4% | about 13% |
+| system calls and TLS | about 12% | about 24% |
+
+**Wrong guess: votes at peak wait for execution.** A cut at peak is about 400 entries, and the thread's time goes to messages. Only hashing was moved. Encoding is interleaved with the rules, ID inserts are too cheap to
+repay a hand-off, and writes and snapshots were on other threads already. A vote's signature is on the critical path on any thread.
+
+### Each change
+
+| change | its own gain |
+| --- | --- |
+| Cuts from 512 entries are hashed on their own thread, while they execute. A checkpoint follows its cut's hashing; one that starts an epoch is computed at once. | 0.06 to 0.08 core leaves the replica thread near 300,000/s, which then uses 0.25 to 0.35. Not timed alone. |
+| [Shared verification](bank-signature-checks.md#sharing-the-signatures) | Of seven voters, the busiest and the idlest spent 0.70 and 0.03 core on checks before, and 0.52 and 0.42 after. |
+| Executed chain links are encoded in one array, and the survivor spaces have 36 MB and 15 ages instead of 12 MB and 1. | Promotion fell from 0.35 to 0.9 MB/s at 30,000/s, to 0.03 MB/s at 20,000/s. With the links and an earlier eviction of bundles alone it was 0.2 MB/s at 24,000/s. |
+| The balance index reads its accounts ahead. | 0.6 µs per entry before, and about 0.35 after, on different machines. |
+| Encodings use a buffer per thread. A batch is decoded once for its agreement, and waits for its cut as bytes. | Not measured alone. Buffer growth and copies were the largest items of the allocation profile. |
+
+**What ended the first run was the heap's growth, not the cores.** At 280,000/s the batches in flight overflowed the survivor spaces. A young collection took 2 to 5 ms, unless the old generation grew in it: the first
+touch of a page costs 4 to 5 ms per MB on these machines, so those took 10 to 80 ms. Longer pauses put more batches in flight.
+
+### Results
+
+The lowest and the highest p99 of the five regions, in ms.
+
+| large requests | hashing thread, old heap settings | all changes | all, and a heap of 1,200 MB |
+| --- | --- | --- | --- |
+| 200,000/s | 330 to 452 | | |
+| 250,000/s | | 392 to 692 | 330 to 492 |
+| 280,000/s | 1,354 to over 2,000 | | |
+| 300,000/s | | 378 to 672 | 370 to 608 |
+| 350,000/s | refusals | 1,146 to over 2,000, then refusals | 516 to 1,028 |
+| 420,000/s | | | 994 to over 2,000 |
+
+| one signature per transfer | shared verification | and a vote without the proposal's attestations; other machines |
+| --- | --- | --- |
+| 50,000/s | 364 to 458 | |
+| 75,000/s | | 432 to 546 |
+| 90,000/s | 622 to 942 | 392 to 432; 736 in a region with a slow machine |
+| 105,000/s | | 932 to over 2,000, then refusals |
+
+Two further runs are void: in one Frankfurt's banks did not start, and the other overlapped another run. A cold start at 50,000 signatures a second had refusals in its warm-up, so the later run ramped up.
+
+### Roofline
+
+| a Frankfurt voter | 500,000/s in large requests | 150,000/s, one signature each |
+| --- | --- | --- |
+| replica thread, extrapolated | 0.5 to 0.6 core | 0.4 to 0.7 |
+| signatures and look-ups | 0.2 | 56,000/s × 5/13 × 43 µs = 0.9 |
+| hashing, storage, indexes and the collector | 0.7 | 0.3 |
+| payload of all chains | about 30 MB/s | about 22 MB/s |
+| the sender's copies to four regions, before parity | 45 MB/s, 34,000 datagrams/s | 34 MB/s |
+
+So the replica's own work would fit in two of the four cores. The virtual network costs about a core per few hundred Mbit/s at an MTU of 1,500, and the sender needs 270 to 360.
+
+### What still limits it
+
+No thread is saturated at the limit. **An agreement grows with its batch, and the next batch with that agreement.** With the large heap, Frankfurt's median agreement took 17 ms at 300,000/s, 23 at 350,000 and 62 at 420,000.
+Each step handles the whole payload in series with the others: building, hashing, expanding, hashing twice more, marking duplicates, and syncing. Slow leaders are then replaced, which adds to the backlog. Batches are limited
+to 1 MiB, so a period above 90 ms cannot carry the target. A run at a larger MTU would show the network's part; none was made.
+
+The next redesign is a payload hash over the hashes of its bundles, so that voters hash, mark and log each bundle on arrival and an agreement handles only digests. That changes the stored batch format, and was not built.
+
+**Rejected: own Ed25519 verification with a table per key.** It needs about 560 field multiplications instead of 3,000. One took 30 ns in Java and 42 ns with Bouncy Castle's, against 43 µs for the whole native check.
+A gain of two at best does not justify own curve arithmetic.
+
+### Memory in long runs
+
+Eight replicas in two regions ran for 12 minutes at 20,000/s, on shared cores. None had a full collection, and each ended with 505 to 512 MiB resident. The old generation grew by 2 MB a minute, from about 55 MB.
+By extrapolation it reaches its limit, now 192 MiB, after an hour at that rate and sooner at peak. **So full collections are rarer, not gone.** What is still promoted is mostly byte buffers. No hour at peak was run.
+
+Resident memory rose from 430 MiB in the first minute. One step of about 37 MiB fell where the ID filter grows from 4 to 32 MiB, at 3.1 million IDs of the region. The other 45 MiB were gradual, and were not traced.
+
+### The extra CPU time on one machine
+
+Twelve replicas in three regions on 8 cores, at 16,000/s, one profile each. Other work ran on the machine's other cores.
+
+| cores | 0.1.0 | now |
+| --- | --- | --- |
+| signatures and look-ups | 0.98 | 1.46 |
+| replica threads | 1.68 | 2.01 |
+| datagram threads | | 0.20 |
+| compilers | 0.09 | 0.16 |
+| balance index | | 0.05 |
+| total | 2.94 | 4.10 |
+
+Requests had 1.6 transfers instead of 1.9, so the replicas were reporting [idle cores](idle-cores.md) at least part of the time, which would explain the first row and part of the second. The last three rows remain on a full
+machine. They are 11% of the old total, near the [13%](lossy-link-runs.md#one-machine) that was measured with 38 replicas. That run was not repeated, and the cost was not removed.
