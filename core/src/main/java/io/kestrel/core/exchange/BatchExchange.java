@@ -126,6 +126,12 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
           follower.onPin(sender);
         }
       }
+      case ExchangeMessage.Gap gap -> {
+        ChainFollower follower = findFollower(gap.clusterId());
+        if (follower != null && directory.isLocalPeer(sender)) {
+          follower.getRepairer().recordRouteGap(gap.height());
+        }
+      }
       case ExchangeMessage.FetchEnd end -> {
         ChainFollower follower = findFollower(end.clusterId());
         if (follower != null) {

@@ -69,7 +69,7 @@ final class ChainSubscriptions {
   private long senderDeliveryNanos = Long.MIN_VALUE;
   private long senderSilentNanos = Long.MIN_VALUE;
   private long senderBusyUntilNanos = Long.MIN_VALUE;
-  private long streamTimeoutNanos = Long.MAX_VALUE;
+  private boolean streamStarted;
   private long candidateStartNanos;
   private long candidateSilentNanos;
   private long backupStartNanos;
@@ -145,7 +145,7 @@ final class ChainSubscriptions {
   void recordCopy(PublicKey peer) {
     if (peer.equals(sender)) {
       senderBusyUntilNanos = scheduler.getMonotonicNanos() + POLICY.leaseNanos();
-      streamTimeoutNanos = scheduler.getMonotonicNanos() + POLICY.getScoringNanos();
+      streamStarted = true;
     }
   }
 
@@ -274,11 +274,10 @@ final class ChainSubscriptions {
   /** A stream that stops on an idle link has a gap, above which its window is exhausted. */
   private void restartBlockedStream() {
     if (chainBehind
-        && scheduler.getMonotonicNanos() > streamTimeoutNanos
+        && streamStarted && scheduler.getMonotonicNanos() > Math.max(senderBusyUntilNanos, senderSilentNanos + POLICY.getScoringNanos())
         && sender != null
         && roundTrips.isAnsweringPromptly(sender)) {
-      streamTimeoutNanos = Long.MAX_VALUE;
-      restartStream();
+      streamStarted = false; restartStream();
     }
   }
 
@@ -368,7 +367,7 @@ final class ChainSubscriptions {
 
       sender = senderLeads ? leader : selectFollower(chain, senderAttempt);
       senderStartNanos = nowNanos;
-      streamTimeoutNanos = Long.MAX_VALUE;
+      streamStarted = false;
       startScoring(chain.getHeight());
     }
   }

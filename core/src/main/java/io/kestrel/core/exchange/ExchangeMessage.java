@@ -21,8 +21,7 @@ public sealed interface ExchangeMessage extends Encodable {
     FETCH,
     BATCH,
     FETCH_END,
-    ECHO,
-    PIN
+    ECHO, PIN, GAP
   }
 
   /** What a subscriber gets. */
@@ -103,6 +102,14 @@ public sealed interface ExchangeMessage extends Encodable {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(VERSION).writeEnum(Type.PIN).writeShort(clusterId);
+    }
+  }
+
+  /** Tells local peers that the sender's route has delivered a later batch than {@code height}. */
+  record Gap(int clusterId, long height) implements ExchangeMessage {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(VERSION).writeEnum(Type.GAP).writeShort(clusterId).writeLong(height);
     }
   }
 
@@ -219,8 +226,8 @@ public sealed interface ExchangeMessage extends Encodable {
               reader.readLong());
       case ECHO -> new Echo(reader.readLong());
       case PIN -> new Pin(reader.readShort());
-      case FETCH ->
-          new Fetch(
+      case GAP -> new Gap(reader.readShort(), reader.readNonNegativeLong("height"));
+ case FETCH -> new Fetch(
               reader.readShort(),
               reader.readNonNegativeLong("firstHeight"),
               reader.readNonNegativeLong("lastHeight"),

@@ -25,6 +25,9 @@ final class GapRepairer {
   /** A fetch whose batches keep arriving may take this many timeouts in all. */
   private static final int MAX_TIMEOUT_COUNT = 8;
 
+  /** The transport's parity follows a lost packet within this time. */
+  private static final long PARITY_NANOS = 4 * TimingPolicy.DEFAULT.jitterNanos();
+
   private final int clusterId;
   private final ChainStore chains;
   private final PeerDirectory directory;
@@ -41,6 +44,7 @@ final class GapRepairer {
 
   private @Nullable OpenFetch fetch;
   private boolean lastFetchFailed;
+ private long routeGapHeight;
 
   private long catchUpHeight;
   private long catchUpProgressNanos;
@@ -97,6 +101,13 @@ final class GapRepairer {
         context.onBatchMissing().run();
       }
     }
+  }
+
+  /** Notes that a working route lacks {@code height}, and returns whether that is new. */
+  boolean recordRouteGap(long height) {
+    boolean changed = height != routeGapHeight;
+    routeGapHeight = height;
+    return changed;
   }
 
   boolean isFetchingFrom(PublicKey peer) {
@@ -234,7 +245,8 @@ final class GapRepairer {
       graceNanos =
           policy.getRemoteJitterNanos()
               + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos());
-      if (roundTrips.wasRecentlyCongested(clusterId)) {
+      if (routeGapHeight == verifier.getReceivedHeight() + 1) { graceNanos += PARITY_NANOS; }
+ if (roundTrips.wasRecentlyCongested(clusterId)) {
         // Such a link has little parity, so the transport is probably repeating a lost packet.
         graceNanos += roundTrip.getTimeoutNanos();
       }
@@ -326,7 +338,9 @@ final class GapRepairer {
     } else {
       diagnostics.countEvent("batch_fetch_failed");
       claims.recordFailure(finished.source, nowNanos);
-      if (!roundTrips.isCongested(finished.source)) {
+      // Its link may be out, so a silent sender is replaced only once another one works.
+      boolean silentSender = !directory.isLocalPeer(finished.source) && !answered && finished.source.equals(subscriptions.findSender()) && !roundTrips.hasAnsweredSince(finished.source, nowNanos - timing.getPolicy().getScoringNanos()) && roles.computeRank(directory.getIdentityKey()) == 0;
+      if (!silentSender && !roundTrips.isCongested(finished.source)) {
         subscriptions.onPeerFailed(finished.source);
       }
     }

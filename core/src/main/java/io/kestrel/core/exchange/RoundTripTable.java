@@ -87,9 +87,12 @@ final class RoundTripTable {
 
   /** Returns whether {@code peer} has answered none of the last three renewals. */
   boolean isSilent(PublicKey peer) {
+    return !hasAnsweredSince(peer, scheduler.getMonotonicNanos() - 3 * POLICY.getRenewalNanos());
+  }
+
+  boolean hasAnsweredSince(PublicKey peer, long startNanos) {
     Entry entry = entriesByPeer.get(peer);
-    return entry == null
-        || scheduler.getMonotonicNanos() - entry.echoNanos > 3 * POLICY.getRenewalNanos();
+    return entry != null && entry.echoNanos >= startNanos;
   }
 
   /** Returns whether {@code peer} answers, and its last answer met no queue. */

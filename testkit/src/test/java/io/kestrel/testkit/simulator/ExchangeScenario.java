@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.function.Predicate;
 import io.kestrel.client.Outcome;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.runtime.Environment;
@@ -38,8 +39,11 @@ final class ExchangeScenario {
   /** What a replica sends instead of an exchange message; null for nothing. */
   final Map<SimulatedReplica, UnaryOperator<byte[]>> rules = new HashMap<>();
 
-  /** How late the last batch of an epoch leaves for its subscribers. */
-  Duration epochEndDelay = Duration.ZERO;
+  /** Selects the batches that {@link #batchDelay} applies to: by default, the last of an epoch. */
+  Predicate<ExchangeMessage.BatchDelivery> isDelayedBatch = batch -> batch.decodeBatch().getHeader().nextConfigurationHash() != null;
+
+  /** How late those batches leave for their subscribers. */
+  Duration batchDelay = Duration.ZERO;
 
   /** How many transfers each region submits at a time. The last one is measured. */
   int transfersPerSubmission = 1;
@@ -219,7 +223,7 @@ final class ExchangeScenario {
                         environment
                             .scheduler()
                             .schedule(
-                                epochEndDelay.toNanos(), () -> network.send(peer, topic, sent));
+                                batchDelay.toNanos(), () -> network.send(peer, topic, sent));
                       } else if (sent != null) {
                         network.send(peer, topic, sent);
                       }
@@ -229,11 +233,11 @@ final class ExchangeScenario {
   }
 
   private boolean isDelayed(byte[] exchangeMessage) {
-    return epochEndDelay.isPositive()
+    return batchDelay.isPositive()
         && ByteReader.decode(exchangeMessage, ExchangeMessage::decode)
             instanceof ExchangeMessage.BatchDelivery batch
         && batch.delivery() == ExchangeMessage.Delivery.SUBSCRIPTION
-        && batch.decodeBatch().getHeader().nextConfigurationHash() != null;
+        && isDelayedBatch.test(batch);
   }
 
   static boolean isSpread(byte[] exchangeMessage) {

@@ -174,7 +174,7 @@ class ExchangeSimulationTest {
   void batchesThatOvertakeAChangeOfEpochAreNotSentAgain() {
     ExchangeScenario scenario = new ExchangeScenario(SimulationSettings.create(1, 4, 4));
     long[] normalMillis = scenario.measureMaxLatencies(PHASE);
-    scenario.epochEndDelay = Duration.ofMillis(25);
+    scenario.batchDelay = Duration.ofMillis(25);
 
     scenario.simulation.getOperator().addMember(0);
     long[] actualMillis = scenario.measureMaxLatencies(Duration.ofSeconds(5));
@@ -183,7 +183,7 @@ class ExchangeSimulationTest {
     assertLatencies(
         actualMillis,
         normalMillis,
-        scenario.epochEndDelay.toMillis() + MAX_JITTER_MILLIS,
+        scenario.batchDelay.toMillis() + MAX_JITTER_MILLIS,
         List.of(0, 1));
   }
 

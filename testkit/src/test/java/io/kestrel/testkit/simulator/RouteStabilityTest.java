@@ -76,6 +76,16 @@ class RouteStabilityTest {
     assertThat(simulation.getLog().getCount("batch_fetch_failed")).isEqualTo(expectedCount);
   }
 
+  @Test
+  void batchThatWaitsForParityStartsNoBackup() {
+    Set<String> expectedRoutes = recordRoutes(PHASE);
+
+    scenario.isDelayedBatch = batch -> batch.height() % 16 == 0;
+    scenario.batchDelay = Duration.ofMillis(80);
+
+    assertThat(recordRoutes(PHASE)).isEqualTo(expectedRoutes);
+  }
+
   private Set<String> recordRoutes(Duration duration) {
     scenario.transmissions.clear();
     scenario.submitTransfers(duration);
