@@ -34,6 +34,23 @@ A real CUBIC flow beside that stream on 18 Mbit/s got 3.9 Mbit/s in its first 28
 Three regions of four real processes at 30,000 transfers/s and 0.1% loss put 1.27 copies on the wire, all packets included. At 2,000 transfers/s and 1% in bursts they put 5, since a batch of one packet needs as much parity as a large one.
 In two traced runs of `peak.toml` on separate machines, parity repaired every loss, about 2,000 each, and no window shrank.
 
+## The transport's share at peak
+
+One run on the reference set-up at 40,000 transfers/s, with a temporary timestamp in each message. The cells are ms since the replica thread sent a batch, less the link's lowest delay, as a range over the regions.
+After 30 s each receiver also dropped 0.9% of its datagrams, in bursts of 4 on average, because those machines cannot lose packets in bursts. The last column starts 5 s later.
+
+| step reached | p50 | p99 | p99 with bursts |
+| --- | --- | --- | --- |
+| the datagram thread starts on it | 0.2 to 0.7 | 1.1 to 4.2 | 1.2 to 6.5 |
+| encrypted, with parity, and written | 0.3 to 0.9 | 1.1 to 5.3 | 1.6 to 8.3 |
+| reassembled by the receiver | 1.4 to 1.9 | 6.2 to 7.8 | 12 to 15 |
+| on the receiver's replica thread | 1.8 to 2.5 | 6.7 to 9.6 | 12 to 16 |
+
+- Without pacing, in alternating periods of 5 s, no median moved by more than 0.2 ms.
+- A message of one packet has a p99 of 6 ms too. So the tail is mostly the wait for a thread, and not the code's work. Sending on the replica thread would save about 0.7 ms, and cost it the encryption; that was not built.
+- With bursts, the worst region's p99 rose from 352 to 372 ms, against a target of 350. Their first two seconds had up to 578 ms, until the parity had adapted.
+- The run had no change of leader or route, and did not time the spreading inside a region.
+
 ## Choices
 
 - **A sliding window, not one code per batch.** By the Gilbert model, a batch of 18 packets would need about 22 parity packets of its own against bursts of 4. With a window, the next batches' parity counts too.

@@ -31,9 +31,23 @@ With UDP blocked, 17 of 18 seeds recovered, in 6 to 36 s. One had not after two 
 A later failure showed one cause: a change of relay during the catch-up started its stream with the newest batch, and then replaced each sender as slow. With that fixed, 7 of 7 seeds recover on datagrams and 6 of 7 on TCP.
 In the remaining one the ranks keep changing, probably with the leaders, and each new relay repeats what the previous one had received but not spread.
 
+### With tunnels
+
+Just before [tunnels](tcp-tunnels.md), 6 of 8 seeds on TCP missed 40 s. Tunnels alone did not help. A trace of each link's bytes by route showed one kind of cause:
+the link has a spare third, so each second of duplicates costs three, and the delay causes the next change of route. The rows are cumulative; `RouteStabilityTest` covers most.
+
+| duplicates | change | seeds within 40 s |
+| --- | --- | --- |
+| Local peers fetched a gap from a relay that lacked it too, and then from other regions. | The relay spreads in height order. | 1 of 4 |
+| Each change of coordinator moved two relays, which delayed the next coordinator. | A relay on a recently full link pins its rank. | 1 of 4 |
+| A tunnel did not see its own losses. | It reads TCP's retransmissions. | 3 of 4 |
+| Each sender that was tried during the outage sent the backlog after it. | A silent sender stays until another answers, and one that still delivers stays longer. | 46 of 50 |
+| A standby took a backup for a batch that only waited for parity. A stream was restarted while TCP repaired it. | The relay announces its gap, which buys 80 ms. The restart waits 1.5 s. | 48 of 50 |
+
 ## What remains
 
 - The package has 21 files instead of 30, but as many lines. The removed routing paid for the stream's window and the standby.
 - The limits of 64 batches for a backup and of 40 ms for a full link were not varied. Only the last two rows of the first table were checked by switching the change off.
 - For two minutes after a link was full, a silent relay costs a further timeout.
-- A batch that is spread above a gap makes local peers fetch the gap from a relay that lacks it too.
+- A lying voter can announce gaps, and so delay each repair by 80 ms.
+- A link that has not been full lately is assumed to carry two copies. The first change of coordinator can therefore still fill it.

@@ -129,7 +129,7 @@ One real record was altered in eight ways, one for each of P1 to P8. The checker
 **P6 is missed without enough CPU. Open.** `changes-in-outages` shared its cores with two other networks and a build. A mean agreement took 340 to 480 ms, and leaders changed every few seconds.
 With less contention, on a9cedcc9, it took 9 to 10 ms, and the connected regions stalled for 0.8 s. That fits starvation, but the commits differ, so it is no proof.
 
-**Withholding voters cost several seconds on TCP. Open.** `withholding-relays` has one in each of four regions. In both runs the regions went 3 to 5 s without a receipt just after the lies began,
+**Withholding voters cost several seconds on TCP. [Not seen again](tcp-tunnels.md#separate-machines).** `withholding-relays` has one in each of four regions. In both runs the regions went 3 to 5 s without a receipt just after the lies began,
 and on a9cedcc9 a healthy region stalled for 8.1 s when the coordinator was cut off. The simulator, with the same voter counts and liars, resumed within 4.2 s of such a cut in 60 seeds, half of them
 with UDP blocked. It had shorter round trips and less load. The cause was not found: cold JVMs and TCP's slow start on new routes are candidates.
 

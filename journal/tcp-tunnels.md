@@ -21,6 +21,15 @@ The times are the delay that the transport adds, from replica thread to replica 
 
 The first tunnel was faster, but its whole parity packets after each batch filled a thin link. The chosen one may wait for the next batch's parity.
 
+## Separate machines
+
+One run on the reference set-up with UDP blocked: `peak.toml` cut to 45 s, with its three replacements. The figures come from temporary histograms, and the ledger was not checked.
+The worst region had a p50 of 362 ms, a p99 of 500 and a p99.9 of 580. Nothing was refused.
+
+One voter in each region then began to withhold, two of them leaders. The worst second had a p99 of 1,035 ms, and latency was normal after 4 s.
+So the [stalls of 3 to 5 s](outside-check.md) did not recur. Their cause is not proved. The simulator gives at most 1.4 s with and without tunnels, and with UDP.
+A repeat of the old build on 4 cores stalled before the lies had begun, which points to a lack of CPU.
+
 ## What failed
 
 | symptom | cause |
@@ -32,6 +41,7 @@ The first tunnel was faster, but its whole parity packets after each batch fille
 
 ## What remains
 
+- On a simulated full link a TCP flow beside a tunnel gets about 42%. A real CUBIC flow beside the stream on 18 Mbit/s got 1.8 Mbit/s in its first 28 s; it was not measured alone.
 - Loss in bursts blocks several connections at once. At 1% in bursts of 4, the simulated p99 is a round trip.
 - A new route uses one connection for its first eight round trips and one timeout.
 - 16 connections were not compared with other counts on idle cores.

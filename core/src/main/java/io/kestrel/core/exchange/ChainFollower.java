@@ -138,7 +138,9 @@ final class ChainFollower {
     }
     // Local peers fetch a backlog at their own pace, since pushing it would fill their queues.
     if (verifier.holdsHeight(height) && !local && !roles.isOwnChain() && !catchingUp) {
-      spreadLocally(delivery, held, timely); } sendUnspreadMessages();
+      spreadLocally(delivery, held, timely);
+    }
+    sendUnspreadMessages();
     long nextHeight = chains.getHeight(clusterId) + 1;
     if (!unspreadMessages.isEmpty() && repairer.recordRouteGap(nextHeight)) {
       broadcastLocally(new ExchangeMessage.Gap(clusterId, nextHeight));
@@ -187,9 +189,13 @@ final class ChainFollower {
     if (scheduler.getMonotonicNanos() >= pinRenewalNanos) {
       pinRenewalNanos = scheduler.getMonotonicNanos() + timing.getPolicy().getRenewalNanos();
       roles.recordPin(directory.getIdentityKey());
-      broadcastLocally(new ExchangeMessage.Pin(clusterId)); } }
+      broadcastLocally(new ExchangeMessage.Pin(clusterId));
+    }
+  }
 
-  private void broadcastLocally(ExchangeMessage message) { byte[] bytes = message.toBytes(); directory.getLocalPeers().forEach(peer -> network.send(peer, Topic.EXCHANGE, bytes));
+  private void broadcastLocally(ExchangeMessage message) {
+    byte[] bytes = message.toBytes();
+    directory.getLocalPeers().forEach(peer -> network.send(peer, Topic.EXCHANGE, bytes));
   }
 
   private void retryBatch(EarlyBatches.Entry entry) {

@@ -274,10 +274,13 @@ final class ChainSubscriptions {
   /** A stream that stops on an idle link has a gap, above which its window is exhausted. */
   private void restartBlockedStream() {
     if (chainBehind
-        && streamStarted && scheduler.getMonotonicNanos() > Math.max(senderBusyUntilNanos, senderSilentNanos + POLICY.getScoringNanos())
+        && streamStarted
+        && scheduler.getMonotonicNanos()
+            > Math.max(senderBusyUntilNanos, senderSilentNanos + POLICY.getScoringNanos())
         && sender != null
         && roundTrips.isAnsweringPromptly(sender)) {
-      streamStarted = false; restartStream();
+      streamStarted = false;
+      restartStream();
     }
   }
 

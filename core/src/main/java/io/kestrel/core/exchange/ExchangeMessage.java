@@ -21,7 +21,9 @@ public sealed interface ExchangeMessage extends Encodable {
     FETCH,
     BATCH,
     FETCH_END,
-    ECHO, PIN, GAP
+    ECHO,
+    PIN,
+    GAP
   }
 
   /** What a subscriber gets. */
@@ -227,7 +229,8 @@ public sealed interface ExchangeMessage extends Encodable {
       case ECHO -> new Echo(reader.readLong());
       case PIN -> new Pin(reader.readShort());
       case GAP -> new Gap(reader.readShort(), reader.readNonNegativeLong("height"));
- case FETCH -> new Fetch(
+      case FETCH ->
+          new Fetch(
               reader.readShort(),
               reader.readNonNegativeLong("firstHeight"),
               reader.readNonNegativeLong("lastHeight"),

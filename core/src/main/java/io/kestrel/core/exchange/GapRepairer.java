@@ -44,7 +44,7 @@ final class GapRepairer {
 
   private @Nullable OpenFetch fetch;
   private boolean lastFetchFailed;
- private long routeGapHeight;
+  private long routeGapHeight;
 
   private long catchUpHeight;
   private long catchUpProgressNanos;
@@ -245,8 +245,10 @@ final class GapRepairer {
       graceNanos =
           policy.getRemoteJitterNanos()
               + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos());
-      if (routeGapHeight == verifier.getReceivedHeight() + 1) { graceNanos += PARITY_NANOS; }
- if (roundTrips.wasRecentlyCongested(clusterId)) {
+      if (routeGapHeight == verifier.getReceivedHeight() + 1) {
+        graceNanos += PARITY_NANOS;
+      }
+      if (roundTrips.wasRecentlyCongested(clusterId)) {
         // Such a link has little parity, so the transport is probably repeating a lost packet.
         graceNanos += roundTrip.getTimeoutNanos();
       }
@@ -339,7 +341,13 @@ final class GapRepairer {
       diagnostics.countEvent("batch_fetch_failed");
       claims.recordFailure(finished.source, nowNanos);
       // Its link may be out, so a silent sender is replaced only once another one works.
-      boolean silentSender = !directory.isLocalPeer(finished.source) && !answered && finished.source.equals(subscriptions.findSender()) && !roundTrips.hasAnsweredSince(finished.source, nowNanos - timing.getPolicy().getScoringNanos()) && roles.computeRank(directory.getIdentityKey()) == 0;
+      boolean silentSender =
+          !directory.isLocalPeer(finished.source)
+              && !answered
+              && finished.source.equals(subscriptions.findSender())
+              && !roundTrips.hasAnsweredSince(
+                  finished.source, nowNanos - timing.getPolicy().getScoringNanos())
+              && roles.computeRank(directory.getIdentityKey()) == 0;
       if (!silentSender && !roundTrips.isCongested(finished.source)) {
         subscriptions.onPeerFailed(finished.source);
       }

@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.function.Predicate;
 import io.kestrel.client.Outcome;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.runtime.Environment;
@@ -22,6 +21,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,8 @@ final class ExchangeScenario {
   final Map<SimulatedReplica, UnaryOperator<byte[]>> rules = new HashMap<>();
 
   /** Selects the batches that {@link #batchDelay} applies to: by default, the last of an epoch. */
-  Predicate<ExchangeMessage.BatchDelivery> isDelayedBatch = batch -> batch.decodeBatch().getHeader().nextConfigurationHash() != null;
+  Predicate<ExchangeMessage.BatchDelivery> isDelayedBatch =
+      batch -> batch.decodeBatch().getHeader().nextConfigurationHash() != null;
 
   /** How late those batches leave for their subscribers. */
   Duration batchDelay = Duration.ZERO;
@@ -222,8 +223,7 @@ final class ExchangeScenario {
                       if (sent != null && topic == Topic.EXCHANGE && isDelayed(sent)) {
                         environment
                             .scheduler()
-                            .schedule(
-                                batchDelay.toNanos(), () -> network.send(peer, topic, sent));
+                            .schedule(batchDelay.toNanos(), () -> network.send(peer, topic, sent));
                       } else if (sent != null) {
                         network.send(peer, topic, sent);
                       }
