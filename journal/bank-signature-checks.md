@@ -86,6 +86,7 @@ A quarter of the `faults` scenario's seeds raise the estimated cost of a check, 
 
 **The first version made overload worse.** Seven replicas on 8 cores, offered 18,000/s, saved 14,000/s against 17,100 before, with about 5.5 checks per request instead of the intended 3. By reading, a fixed timeout made
 every voter verify the late bundles, and followers discarded attested requests after 300 ms. The timeout now follows the voter's own delay, and those requests stay. That run was not repeated.
+Four replicas on 8 shared cores, offered 24,000/s while their leader was killed, then saved 21,100/s against 12,800 before all this work. Each ran once, and neither had a violation.
 
 **A vote still waited for the proposal's attestations,** although every voter held the results. Without that wait, and on other machines, Frankfurt's median validation at 90,000/s took 1.1 ms instead of 12.4.
 

@@ -163,7 +163,7 @@ repay a hand-off, and writes and snapshots were on other threads already. A vote
 | change | its own gain |
 | --- | --- |
 | Cuts from 512 entries are hashed on their own thread, while they execute. A checkpoint follows its cut's hashing; one that starts an epoch is computed at once. | 0.06 to 0.08 core leaves the replica thread near 300,000/s, which then uses 0.25 to 0.35. Not timed alone. |
-| [Shared verification](bank-signature-checks.md#sharing-the-signatures) | Of seven voters, the busiest and the idlest spent 0.70 and 0.03 core on checks before, and 0.52 and 0.42 after. |
+| [Shared verification](bank-signature-checks.md#sharing-the-signatures) | Of seven voters, the busiest and the idlest spent 0.70 and 0.03 core on checks before, and 0.52 and 0.42 after, in overloaded runs. |
 | Executed chain links are encoded in one array, and the survivor spaces have 36 MB and 15 ages instead of 12 MB and 1. | Promotion fell from 0.35 to 0.9 MB/s at 30,000/s, to 0.03 MB/s at 20,000/s. With the links and an earlier eviction of bundles alone it was 0.2 MB/s at 24,000/s. |
 | The balance index reads its accounts ahead. | 0.6 µs per entry before, and about 0.35 after, on different machines. |
 | Encodings use a buffer per thread. A batch is decoded once for its agreement, and waits for its cut as bytes. | Not measured alone. Buffer growth and copies were the largest items of the allocation profile. |
