@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The promises about order and availability, with their deadlines on virtual time. */
+@Execution(ExecutionMode.CONCURRENT)
 class OrderingSimulationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int FRANKFURT = 0;

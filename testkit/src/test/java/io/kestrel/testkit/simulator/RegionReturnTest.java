@@ -16,10 +16,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A region returns after an absence, over links with loss, handshakes and congestion control. */
+@Execution(ExecutionMode.CONCURRENT)
 class RegionReturnTest extends MembershipScenario {
   private static final String REGION = "sao-paulo";
   private static final int BANK_ID = SimulatedBanks.getFirstBankId(SAO_PAULO);
