@@ -1,5 +1,8 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.core.acceptance.AcceptanceMessage;
+import io.kestrel.protocol.crypto.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
@@ -23,6 +26,7 @@ class AcceptanceVoteTest {
   private static final int LAGOS = 3;
 
   private final Set<Integer> stalledClusterIds = new HashSet<>();
+  private final Set<String> voteRoutes = new HashSet<>();
   private Simulation simulation;
 
   /** In a cluster of 10, the votes reach the followers through their leader. */
@@ -82,6 +86,20 @@ class AcceptanceVoteTest {
         .isGreaterThan((getHeight(0) - firstCutHeight) * 3 / 2);
   }
 
+  /** Singapore's own acceptance precedes its majority by 85 ms, and Sydney's completes it. */
+  @Test
+  void votesSkipTheCoordinatorAndAClusterThatDoesNotWaitForItsOwn() {
+    startSimulation(4, 4, 4, 4, 4);
+    submitEachMillisecond(400);
+    voteRoutes.clear();
+
+    submitEachMillisecond(100);
+
+    assertThat(voteRoutes)
+        .contains("singapore to sydney", "sydney to singapore", "sydney to sydney")
+        .doesNotContain("singapore to singapore", "singapore to frankfurt");
+  }
+
   private void submitEachMillisecond(int transferCount) {
     for (int count = 0; count < transferCount; count++) {
       var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(SINGAPORE));
@@ -122,6 +140,16 @@ class AcceptanceVoteTest {
     simulation.getBanks().awaitReceipts(List.of(SINGAPORE, SAO_PAULO), TIMEOUT);
   }
 
+  private void recordVoteRoute(int senderClusterId, PublicKey peer, Topic topic, byte[] message) {
+    if (topic == Topic.ACCEPTANCES
+        && ByteReader.decode(message, AcceptanceMessage::decode) instanceof AcceptanceMessage.Votes) {
+      simulation.getReplicas().stream()
+          .filter(replica -> replica.getMember().identityKey().equals(peer))
+          .map(replica -> simulation.getRegions().get(senderClusterId) + " to " + replica.getHost().region())
+          .forEach(voteRoutes::add);
+    }
+  }
+
   private ServerHooks createStallingHooks(int clusterId) {
     return new ServerHooks() {
       @Override
@@ -130,6 +158,7 @@ class AcceptanceVoteTest {
             new InterceptedNetwork(
                 environment.network(),
                 (peer, topic, message) -> {
+                  recordVoteRoute(clusterId, peer, topic, message);
                   if (topic != Topic.AGREEMENT || !stalledClusterIds.contains(clusterId)) {
                     environment.network().send(peer, topic, message);
                   }
