@@ -70,7 +70,8 @@ public final class AcceptanceVoter implements ChainListener {
   /**
    * What the other components know about this replica.
    *
-   * @param subscribers the replicas that receive the own chain's batches from this one
+   * @param subscribers the replicas that receive the own chain from this one, and whose links have
+   *     the capacity for votes
    * @param lockSyncNanos the duration of the last sync of a lock
    */
   public record Roles(

@@ -109,9 +109,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
                 entry -> entry.getValue().isRelaying() || publisher.hasSubscribers(entry.getKey()));
   }
 
-  /** Returns the peers that receive the own chain's batches from this replica. */
-  public List<PublicKey> listOwnChainSubscribers() {
-    return publisher.listSubscribers(chains.getOwnClusterId());
+  /** Returns the peers that get the own chain from this replica on a link with spare capacity. */
+  public List<PublicKey> listUncongestedSubscribers() {
+    return publisher.listUncongestedSubscribers(chains.getOwnClusterId());
   }
 
   public void onMessage(PublicKey sender, byte[] bytes) {

@@ -125,10 +125,10 @@ final class BatchPublisher implements ChainListener {
     return false;
   }
 
-  /** Returns the peers that receive the batches of a chain from this replica. */
-  List<PublicKey> listSubscribers(int clusterId) {
+  /** Returns the peers that receive a chain from this replica on a link with spare capacity. */
+  List<PublicKey> listUncongestedSubscribers(int clusterId) {
     return getLeases(clusterId).entrySet().stream()
-        .filter(lease -> lease.getValue().getContent() == Content.BATCHES)
+        .filter(lease -> lease.getValue().hasSpareCapacity())
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -502,7 +502,13 @@ final class ChainSubscriptions {
                   peer,
                   Topic.EXCHANGE,
                   new ExchangeMessage.Subscribe(
-                          clusterId, peerContent, height, needsBacklog(peer), streamId, nowNanos)
+                          clusterId,
+                          peerContent,
+                          height,
+                          needsBacklog(peer),
+                          streamId,
+                          nowNanos,
+                          !isCapacityLimited())
                       .toBytes()));
     }
   }

@@ -68,6 +68,7 @@ public sealed interface ExchangeMessage extends Encodable {
    * @param resumes whether a new stream starts above {@code heldHeight}, or else with the next new
    *     batch
    * @param streamId a higher value than before starts a new stream
+   * @param hasSpareCapacity whether the link can carry more than the batches
    */
   record Subscribe(
       int clusterId,
@@ -75,7 +76,8 @@ public sealed interface ExchangeMessage extends Encodable {
       long heldHeight,
       boolean resumes,
       long streamId,
-      long timestamp)
+      long timestamp,
+      boolean hasSpareCapacity)
       implements ExchangeMessage {
     @Override
     public void encode(ByteWriter writer) {
@@ -87,7 +89,8 @@ public sealed interface ExchangeMessage extends Encodable {
           .writeLong(heldHeight)
           .writeBoolean(resumes)
           .writeLong(streamId)
-          .writeLong(timestamp);
+          .writeLong(timestamp)
+          .writeBoolean(hasSpareCapacity);
     }
   }
 
@@ -225,7 +228,8 @@ public sealed interface ExchangeMessage extends Encodable {
               reader.readNonNegativeLong("heldHeight"),
               reader.readBoolean(),
               reader.readLong(),
-              reader.readLong());
+              reader.readLong(),
+              reader.readBoolean());
       case ECHO -> new Echo(reader.readLong());
       case PIN -> new Pin(reader.readShort());
       case GAP -> new Gap(reader.readShort(), reader.readNonNegativeLong("height"));

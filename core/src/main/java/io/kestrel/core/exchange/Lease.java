@@ -31,6 +31,7 @@ final class Lease {
   private long periodEndNanos = Long.MIN_VALUE;
   private long periodStartHeight;
   private boolean current;
+  private boolean spareCapacity;
   private long previousPeriodBatchCount;
   private long pushEndNanos = Long.MIN_VALUE;
 
@@ -66,6 +67,7 @@ final class Lease {
     // A chain can speed up fiftyfold between two renewals, so a current stream has no limit.
     current = local || heldHeight + windowBatchCount >= chain.getHeight();
     content = subscribe.content();
+    spareCapacity = subscribe.hasSpareCapacity();
     endNanos = nowNanos + TimingPolicy.DEFAULT.leaseNanos();
     recordSent(heldHeight);
   }
@@ -76,6 +78,11 @@ final class Lease {
 
   long getStreamStartNanos() {
     return streamStartNanos;
+  }
+
+  /** Returns whether the subscriber gets new batches, on a link that can carry more than those. */
+  boolean hasSpareCapacity() {
+    return content == Content.BATCHES && current && spareCapacity;
   }
 
   long getHeldHeight() {

@@ -63,7 +63,13 @@ final class ReturnRoute {
       reportedHeight = chain.getHeight();
       ExchangeMessage message =
           new ExchangeMessage.Subscribe(
-              chain.getClusterId(), Content.BATCHES, reportedHeight, true, 0, nowNanos);
+              chain.getClusterId(),
+              Content.BATCHES,
+              reportedHeight,
+              true,
+              0,
+              nowNanos,
+              /* hasSpareCapacity= */ false);
       context.environment().network().send(source, Topic.EXCHANGE, message.toBytes());
     }
   }

@@ -254,7 +254,7 @@ final class Ordering {
         new AcceptanceVoter.Roles(
             this::findLeader,
             epochKeys::findSigningKey,
-            exchange::listOwnChainSubscribers,
+            exchange::listUncongestedSubscribers,
             agreement::getLastSyncNanos),
         environment);
   }

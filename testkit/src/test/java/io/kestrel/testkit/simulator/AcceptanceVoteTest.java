@@ -1,14 +1,14 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.core.acceptance.AcceptanceMessage;
-import io.kestrel.protocol.crypto.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.core.acceptance.AcceptanceMessage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.HashSet;
@@ -142,10 +142,16 @@ class AcceptanceVoteTest {
 
   private void recordVoteRoute(int senderClusterId, PublicKey peer, Topic topic, byte[] message) {
     if (topic == Topic.ACCEPTANCES
-        && ByteReader.decode(message, AcceptanceMessage::decode) instanceof AcceptanceMessage.Votes) {
+        && ByteReader.decode(message, AcceptanceMessage::decode)
+            instanceof AcceptanceMessage.Votes(var votes)
+        && votes.getFirst().acceptance().clusterId() == senderClusterId) {
       simulation.getReplicas().stream()
           .filter(replica -> replica.getMember().identityKey().equals(peer))
-          .map(replica -> simulation.getRegions().get(senderClusterId) + " to " + replica.getHost().region())
+          .map(
+              replica ->
+                  simulation.getRegions().get(senderClusterId)
+                      + " to "
+                      + replica.getHost().region())
           .forEach(voteRoutes::add);
     }
   }

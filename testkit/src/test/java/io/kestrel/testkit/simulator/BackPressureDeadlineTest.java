@@ -33,6 +33,7 @@ class BackPressureDeadlineTest {
   private ExchangeScenario scenario;
   private Simulation simulation;
   private int heavyBankId;
+  private boolean hasIdleCores;
   private MaxLatency heavyLatency = new MaxLatency();
   private MaxLatency otherLatency = new MaxLatency();
 
@@ -53,6 +54,13 @@ class BackPressureDeadlineTest {
 
     assertThat(onsetLatency.awaitMaxMillis()).isLessThan(2_000);
     assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
+  }
+
+  /** Idle cores enable the acceptance votes, which must stay off a full link. */
+  @Test
+  void overloadDelaysOnlyItsSourceWithIdleCores() {
+    hasIdleCores = true;
+    overloadDelaysOnlyItsSource(SINGAPORE);
   }
 
   @Test
@@ -103,7 +111,7 @@ class BackPressureDeadlineTest {
   /** The seed also selects the region of the heavy bank. */
   private void startNetwork(long seed) {
     scenario = new ExchangeScenario(SimulationSettings.create(seed, 4, 4, 4));
-    simulation = scenario.simulation;
+    simulation = scenario.simulation.setIdleCores(_ -> hasIdleCores);
     heavyBankId = SimulatedBanks.getFirstBankId((int) (seed % REGION_COUNT));
   }
 
