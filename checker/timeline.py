@@ -17,6 +17,7 @@ DEGRADING_ACTIONS = {
     "periodic_pause",
     "slow_disk",
     "hung_disk",
+    "packet_loss",
 }
 # A killed replica's event completes when its process starts. It counts as degraded for this long
 # afterwards, by the state of its disk.

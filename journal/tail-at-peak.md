@@ -14,7 +14,7 @@ Variants alternated every 5 s within one run of 60 s, with three replacements. C
 | A local hop took 1.3 ms in Sydney and up to 2.9 ms in Frankfurt. | The delay grows with a machine's packets per second. | The coordinator's banks have 90 ms to spare, so they linger 10 ms, and its replicas bundle for 10 ms instead of 3. |
 | As root, the compiler threads ran at nice −4. | `ThreadPriorityPolicy=1` maps their default priority there. | They run at nice 0. Not measured alone. |
 | Each joiner paused for 35 to 70 ms about 2 s after its start, which is when it gets its vote. | The loaded classes passed the default threshold for a full collection. | `MetaspaceSize=128m` |
-| The worst region changed from run to run, and within a run. | About one machine in seven loses 5 to 40% of its time to other tenants. A leader or a client's replica on one doubles the p99 of `certification`. | [Such a voter drains](fast-failover.md). |
+| The worst region changed from run to run, and within a run. | About one machine in seven loses 5 to 40% of its time to other tenants. A leader or a client's replica on one doubles the p99 of `certification`. | Its mean sync takes 3.4 to 12 ms, against 0.8 to 2.3 ms. A voter that is so much slower than its peers [drains](../docs/monitoring.md#draining). A thread that timed its own wake-ups found only one of four such machines, and was dropped. |
 
 ## Variants
 

@@ -30,6 +30,7 @@ final class LeaderRole {
   private @Nullable LockedBatch highestReportedLock;
   private boolean collectingReports;
   private boolean graceElapsed;
+  private int skippedIndex = VoterSet.NOT_A_VOTER;
 
   LeaderRole(AgreementHost host, VoterSet voters, VoteGate gate, long view) {
     this.host = host;
@@ -55,6 +56,14 @@ final class LeaderRole {
   /** Ends the wait for the reports beyond the quorum, one of which may have the highest lock. */
   void onGraceElapsed() {
     graceElapsed = true;
+  }
+
+  /**
+   * Does not wait for the previous leader, which has probably failed. If it alone holds a lock and
+   * this view fails for that reason, the next leader waits for every report.
+   */
+  void skipReportOf(int previousLeaderIndex) {
+    skippedIndex = previousLeaderIndex;
   }
 
   /** Handles a status of this view whose height is at most that of {@code round}. */
@@ -102,8 +111,11 @@ final class LeaderRole {
     long highestLockView = getHighestLockView(round);
     long reportCount =
         Arrays.stream(reportedLockViews).filter(view -> view <= highestLockView).count();
+    boolean isSkipping =
+        skippedIndex != VoterSet.NOT_A_VOTER && reportedLockViews[skippedIndex] == NO_REPORT;
+    int expectedCount = voters.getVoterCount() - (isSkipping ? 1 : 0);
     return reportCount
-        >= (graceElapsed ? voters.getConfiguration().getQuorumSize() : voters.getVoterCount());
+        >= (graceElapsed ? voters.getConfiguration().getQuorumSize() : expectedCount);
   }
 
   private long getHighestLockView(Round round) {

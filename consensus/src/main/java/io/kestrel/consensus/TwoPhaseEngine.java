@@ -248,7 +248,12 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
         voters.getConfiguration().voters().get(leaderIndex).member().name());
     detector.onViewChanged(leaderIndex, voters.getConfiguration());
     scheduler.schedule(detector.getAnnouncementTimeoutNanos(), this::checkLeader);
+    int previousLeaderIndex = votingRound.getLeaderIndex();
+    boolean isFirstChange = viewHasCommitted;
     enterView();
+    if (leaderRole != null && isFirstChange) {
+      leaderRole.skipReportOf(previousLeaderIndex);
+    }
     broadcastStatus();
     replayFutureMessages();
   }

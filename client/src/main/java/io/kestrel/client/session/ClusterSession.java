@@ -268,7 +268,7 @@ public final class ClusterSession {
 
   void onTick() {
     links.forEach(ReplicaLink::onTick);
-    selector.replaceDisconnectedVoters();
+    selector.replaceUnavailableVoters();
     updateLinks();
     follower.fetchProofs(clusterId, this::listLinksAhead);
     links.forEach(confirmer::requestConfirmation);

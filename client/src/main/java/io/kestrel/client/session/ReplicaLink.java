@@ -164,6 +164,10 @@ public final class ReplicaLink implements FrameListener {
     return authenticator != null && authenticator.hasAcceptedPrincipal();
   }
 
+  boolean isDraining() {
+    return state != null && state.getDraining();
+  }
+
   boolean acceptsWrites() {
     ReplicaState current = getState();
     return current != null && !current.hasWriteRefusal();

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses among a cluster's voters, which it keeps in an order of preference. Principals use the
- * first {@link #PREFERRED_VOTER_COUNT}. One that fails or leaves is replaced by the next, and a new
- * voter goes last. So a change moves only the principals of the affected voter, and not to a
- * process that has just started.
+ * first {@link #PREFERRED_VOTER_COUNT}. One that fails, drains or leaves is replaced by the next,
+ * and a new voter goes last. So a change moves only the principals of the affected voter, and not
+ * to a process that has just started.
  *
  * <p>Up to f penalized voters are used only as a last resort: more cannot all be faulty. They are
  * those with the latest faults, so a voter that goes on lying displaces one that has recovered.
@@ -70,7 +70,7 @@ public final class ReplicaSelector {
 
   /** Returns the voter for the given attempt of a write, or null if none accepts writes. */
   public @Nullable ReplicaLink selectForWrite(int spreadIndex, int attemptIndex) {
-    replacePreferredVoters(link -> isWritable(link) && !link.isPenalized());
+    replacePreferredVoters(link -> isWritable(link) && !link.isPenalized() && !link.isDraining());
     return select(ReplicaSelector::isWritable, spreadIndex, attemptIndex);
   }
 
@@ -101,11 +101,13 @@ public final class ReplicaSelector {
   }
 
   /**
-   * Replaces the preferred voters whose connection has ended, also while nothing is sent. A voter
-   * that has restarted is slow for a while: all its clients are connecting, and its code is cold.
+   * Replaces the preferred voters that drain or have disconnected, also while nothing is sent. A
+   * voter that has restarted is slow for a while: all its clients are connecting, and its code is
+   * cold.
    */
-  void replaceDisconnectedVoters() {
-    replacePreferredVoters(link -> link.getState() != null || link.isFirstConnectionPending());
+  void replaceUnavailableVoters() {
+    replacePreferredVoters(
+        link -> (link.getState() != null && !link.isDraining()) || link.isFirstConnectionPending());
   }
 
   /** Moves each unsuitable preferred voter to the end, if a suitable one can take its index. */

@@ -134,6 +134,10 @@ final class CheckpointCertifier {
     return newestRound != null && newestRound.getCheckpoint().epoch() == epoch;
   }
 
+  boolean hasWaits() {
+    return !waits.isEmpty();
+  }
+
   /** Subscribes ahead of a wait, so that the signatures are on their way when it starts. */
   void expectDemand() {
     boolean subscribed = tick < demandUntilTick;

@@ -147,6 +147,17 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     return sessions.openSession(sink);
   }
 
+  /** While {@code draining}, clients are asked to send new calls to other voters. */
+  public void setDraining(boolean draining) {
+    state.setDraining(draining);
+    sessions.pushStateChange();
+  }
+
+  /** Returns whether a client waits here for a receipt that is likely to come. */
+  public boolean isServingSubmissions() {
+    return !refusesWrites && (router.submissions().hasOpenCalls() || certifier.hasWaits());
+  }
+
   /** Ends all sessions, and refuses new ones, with {@code reason}. */
   public void stopAnswering(String reason) {
     sessions.closeAllSessions(reason);

@@ -25,6 +25,7 @@ final class ExecutedState {
   private final ChainStore chains;
   private final CutExecutor executor;
   private final WriteAvailability availability;
+  private boolean draining;
 
   ExecutedState(
       Ledger ledger,
@@ -106,11 +107,16 @@ final class ExecutedState {
     return refusal == null ? null : Failures.convertRefusal(refusal);
   }
 
+  void setDraining(boolean isDraining) {
+    draining = isDraining;
+  }
+
   ReplicaState describeReplica() {
     ReplicaState.Builder state =
         ReplicaState.newBuilder()
             .setChainTimeMillis(getChainTimeMillis())
             .setEpoch(getEpoch())
+            .setDraining(draining)
             .setLedgerSize(getSize())
             .setExecutedTimeMillis(getExecutedTimeMillis())
             .setNetworkEpoch(ledger.getTopology().networkEpoch());

@@ -105,6 +105,10 @@ final class Submissions {
     return commitLatency.getTotals();
   }
 
+  boolean hasOpenCalls() {
+    return !openSubmissions.isEmpty();
+  }
+
   void submit(ClientSession session, ClientFrame frame) {
     Request request = Call.decodeField("request", frame.getSubmit().getRequest(), Request::decode);
     int bankId = request.getHeader().bankId();

@@ -263,6 +263,14 @@ public final class PeerDirectory implements ChainListener {
         : List.copyOf(relays);
   }
 
+  /** Returns whether operators have asked for this replica to be removed or replaced. */
+  public boolean isOwnRemovalPending() {
+    MemberState member = ledger.findMember(chains.getOwnClusterId(), identityKey);
+    return member != null
+        && getVoters(chains.getOwnClusterId()).contains(identityKey)
+        && isLeaving(chains.getOwnClusterId(), member);
+  }
+
   private boolean isLeaving(int clusterId, MemberState voter) {
     Configuration decided = ledger.findDecidedConfiguration(clusterId);
     ClusterState cluster = Objects.requireNonNull(ledger.findCluster(clusterId));

@@ -95,9 +95,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
         .anyMatch(follower -> follower.getRepairer().isBehindPrunedLog());
   }
 
-  /** Asks the peers to take over this replica's routes, because it is about to stop. */
-  public void handOverRoutes() {
-    warmUp.recordDeclaration(directory.getIdentityKey(), true);
+  /** While {@code draining}, the peers take over this replica's routes. */
+  public void setDraining(boolean draining) {
+    warmUp.recordDeclaration(directory.getIdentityKey(), draining);
     publisher.broadcastStatus();
   }
 

@@ -21,7 +21,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,17 @@ public final class HealthMonitor {
   private static final int MIN_PAUSED_SAMPLE_COUNT = 2;
   private static final long MAX_LOSS_PER_MILLION = 5_000;
   private static final int MEDIAN_SAMPLE_COUNT = 5;
+  private static final Set<Cause> DEVICE_CAUSES =
+      Set.of(Cause.HUNG_DISK, Cause.SLOW_DISK, Cause.PACKET_LOSS);
 
   /** A peer lags if it lacks what this replica had this many samples ago: 2 to 3 s. */
   private static final int LAG_SAMPLE_COUNT = 3;
+
+  // A machine that other tenants slow down shows it in its syncs; see journal/tail-at-peak.md.
+  private static final double MAX_FOLLOWER_SYNC_RATIO = 1.7;
+  private static final double MAX_LEADER_SYNC_RATIO = 2.2;
+  private static final long MIN_SYNC_EXCESS_MICROS = 1_200;
+  private static final int MIN_COMPARED_SYNC_COUNT = 150;
 
   private final SampleWindow window;
   private final ReplicaLog log;
@@ -51,6 +61,7 @@ public final class HealthMonitor {
   private final Supplier<@Nullable OrderingStatus> orderingStatus;
   private final Environment environment;
   private final Map<PublicKey, PeerHealth> peers = new HashMap<>();
+  private final ImpairmentTracker impairment;
   private HostProbe hostProbe = HostProbe.NONE;
   private long startNanos;
   private long sampleStartNanos;
@@ -77,6 +88,7 @@ public final class HealthMonitor {
     this.directory = directory;
     this.orderingStatus = orderingStatus;
     this.environment = environment;
+    this.impairment = new ImpairmentTracker(environment.scheduler(), this::isMajorityImpaired);
   }
 
   public void setHostProbe(HostProbe probe) {
@@ -95,6 +107,11 @@ public final class HealthMonitor {
             ByteReader.decode(message, HealthReport::decode),
             window.listSamples(LAG_SAMPLE_COUNT).getLast().progress,
             getNowNanos());
+  }
+
+  /** Returns whether this replica is impaired, and at least half of the voters are not. */
+  public boolean shouldDrain() {
+    return impairment.shouldDrain();
   }
 
   public HealthStatus getStatus() {
@@ -129,12 +146,21 @@ public final class HealthMonitor {
     Sample sample = window.getOpenSample();
     sample.maxLagNanos = Math.max(sample.maxLagNanos, lagNanos);
     // A process that has just started loads classes and catches up, which is no fault.
-    sample.totalLagNanos += sampleCount < SampleWindow.SAMPLE_COUNT ? 0 : lagNanos;
+    long pauseNanos = sampleCount < SampleWindow.SAMPLE_COUNT ? 0 : lagNanos;
+    sample.totalLagNanos += pauseNanos;
+    // The diagnosis needs a second pause, which the roles should not wait for.
+    if (pauseNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)) {
+      boolean isReported = impairment.isImpaired();
+      impairment.recordSymptom(Scheduler.TICK_NANOS);
+      if (!isReported) {
+        sendReports(diagnoseReplica());
+      }
+    }
     measureSyncStall(sample);
     measureChainStalls(sample);
     if (sampleCount == 0 || getNowNanos() - sampleStartNanos >= SAMPLE_NANOS) {
       closeSample(sample);
-      sendReports(sample.progress);
+      updateDiagnosis();
     }
     scheduleTick();
   }
@@ -195,20 +221,60 @@ public final class HealthMonitor {
     }
   }
 
-  private void sendReports(Progress progress) {
+  private void updateDiagnosis() {
     peers.keySet().removeIf(key -> !directory.isLocalPeer(key));
+    for (PublicKey key : directory.getLocalPeers()) {
+      getPeer(key).recordPackets(hostProbe.packetCounter().apply(key));
+    }
     Diagnosis diagnosis = diagnoseReplica();
     if (diagnosis.cause() != reportedCause) {
       reportedCause = diagnosis.cause();
       environment.diagnostics().recordEvent("diagnosis_changed", "%s", diagnosis);
     }
-    for (PublicKey key : directory.getLocalPeers()) {
-      PeerHealth peer = getPeer(key);
-      peer.recordPackets(hostProbe.packetCounter().apply(key));
-      environment
-          .network()
-          .send(key, Topic.HEALTH, peer.createReport(diagnosis, progress, getNowNanos()).toBytes());
+    if (DEVICE_CAUSES.contains(diagnosis.cause()) || isSlowerThanPeers(diagnosis.syncMicros())) {
+      impairment.recordSymptom(SAMPLE_NANOS + Scheduler.TICK_NANOS);
     }
+    sendReports(diagnosis);
+  }
+
+  private void sendReports(Diagnosis diagnosis) {
+    Progress progress = window.listSamples(1).getFirst().progress;
+    for (PublicKey key : directory.getLocalPeers()) {
+      HealthReport report =
+          getPeer(key).createReport(diagnosis, impairment.isImpaired(), progress, getNowNanos());
+      environment.network().send(key, Topic.HEALTH, report.toBytes());
+    }
+  }
+
+  /** Returns whether at least half of the voters sync much faster than {@code syncMicros}. */
+  private boolean isSlowerThanPeers(long syncMicros) {
+    OrderingStatus status = orderingStatus.get();
+    long syncCount =
+        window.listSamples(MEDIAN_SAMPLE_COUNT).stream()
+            .mapToLong(sample -> sample.getCount(Stage.LOG_SYNC))
+            .sum();
+    if (status == null
+        || syncCount < MIN_COMPARED_SYNC_COUNT
+        || !environment.workers().hasIdleCores()) {
+      return false;
+    }
+    double maxRatio = status.leading() ? MAX_LEADER_SYNC_RATIO : MAX_FOLLOWER_SYNC_RATIO;
+    double fastMicros =
+        Math.min(syncMicros / maxRatio, (double) (syncMicros - MIN_SYNC_EXCESS_MICROS));
+    return !isSharedByMajority(peer -> peer.getSyncMicros(getNowNanos()) > fastMicros);
+  }
+
+  private boolean isMajorityImpaired() {
+    return isSharedByMajority(peer -> peer.isImpaired(getNowNanos()));
+  }
+
+  /** Returns whether this replica and the peers with {@code hasSymptom} are most of the voters. */
+  private boolean isSharedByMajority(Predicate<PeerHealth> hasSymptom) {
+    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
+    return voters.stream()
+            .filter(key -> key.equals(directory.getIdentityKey()) || hasSymptom.test(getPeer(key)))
+            .count()
+        > voters.size() / 2;
   }
 
   private Diagnosis diagnoseReplica() {

@@ -7,6 +7,7 @@ import io.kestrel.protocol.codec.Encodable;
 /**
  * What a replica sends to each member of its cluster once a second.
  *
+ * @param impaired whether the sender has recently had a pause, a slow disk or packet loss
  * @param sendNanos the sender's monotonic time
  * @param echoNanos the receiver's last {@code sendNanos} plus the time since its arrival, or 0
  * @param receiverLags whether the receiver's last report was seconds behind the sender
@@ -14,6 +15,7 @@ import io.kestrel.protocol.codec.Encodable;
  */
 record HealthReport(
     Diagnosis diagnosis,
+    boolean impaired,
     Progress progress,
     long sendNanos,
     long echoNanos,
@@ -23,6 +25,7 @@ record HealthReport(
   static HealthReport decode(ByteReader reader) {
     return new HealthReport(
         Diagnosis.decode(reader),
+        reader.readBoolean(),
         Progress.decode(reader),
         reader.readLong(),
         reader.readLong(),
@@ -32,7 +35,8 @@ record HealthReport(
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.write(diagnosis).write(progress).writeLong(sendNanos).writeLong(echoNanos);
+    writer.write(diagnosis).writeBoolean(impaired).write(progress);
+    writer.writeLong(sendNanos).writeLong(echoNanos);
     writer.writeBoolean(receiverLags).writeLong(lossPerMillion);
   }
 }

@@ -31,10 +31,11 @@ final class PeerHealth {
     retransmittedCount = retransmittedCount * DECAY_PER_SAMPLE + counts.retransmittedCount();
   }
 
-  HealthReport createReport(Diagnosis diagnosis, Progress progress, long nowNanos) {
+  HealthReport createReport(
+      Diagnosis diagnosis, boolean impaired, Progress progress, long nowNanos) {
     long echoNanos = report == null ? 0 : report.sendNanos() + nowNanos - arrivalNanos;
     return new HealthReport(
-        diagnosis, progress, nowNanos, echoNanos, lags, getOutboundLossPerMillion());
+        diagnosis, impaired, progress, nowNanos, echoNanos, lags, getOutboundLossPerMillion());
   }
 
   /** A hung disk soon blocks the replica thread too, so it remains the cause of a silence. */
@@ -44,6 +45,19 @@ final class PeerHealth {
     }
     HealthReport recent = findRecentReport(nowNanos);
     return recent != null && isResponsive ? recent.diagnosis() : Diagnosis.SILENT;
+  }
+
+  /** A voter without a recent report can take no role either. */
+  boolean isImpaired(long nowNanos) {
+    HealthReport recent = findRecentReport(nowNanos);
+    return recent == null || recent.impaired();
+  }
+
+  long getSyncMicros(long nowNanos) {
+    HealthReport recent = findRecentReport(nowNanos);
+    return recent != null && recent.diagnosis().voting()
+        ? recent.diagnosis().syncMicros()
+        : Long.MAX_VALUE;
   }
 
   boolean isAhead(long nowNanos) {

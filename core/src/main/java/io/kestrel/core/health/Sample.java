@@ -36,6 +36,10 @@ final class Sample {
     totalsByStage.merge(stage, new StageTotal(1, durationNanos, durationNanos), StageTotal::add);
   }
 
+  long getCount(Stage stage) {
+    return totalsByStage.getOrDefault(stage.getLabel(), EMPTY_TOTAL).count;
+  }
+
   long getMaxNanos(Stage stage) {
     return totalsByStage.getOrDefault(stage.getLabel(), EMPTY_TOTAL).maxNanos;
   }

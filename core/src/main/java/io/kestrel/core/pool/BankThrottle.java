@@ -162,17 +162,27 @@ final class BankThrottle {
       return Long.MAX_VALUE;
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    long ageNanos = batches.isEmpty() ? 0 : nowNanos - batches.getFirst().certifiedNanos();
+    long ageNanos = getOldestAgeNanos(nowNanos);
     return Math.max(
-        window.getCongestionWindowBytes(nowNanos), window.computeExemptBytes(ageNanos, nowNanos));
+        Math.min(
+            window.getCongestionWindowBytes(nowNanos),
+            window.computeOverdueWindowBytes(ageNanos, nowNanos)),
+        window.computeExemptBytes(ageNanos, nowNanos));
+  }
+
+  private long getOldestAgeNanos(long nowNanos) {
+    return batches.isEmpty() ? 0 : nowNanos - batches.getFirst().certifiedNanos();
   }
 
   private boolean mayBeThrottled(int bankId) {
+    long nowNanos = scheduler.getMonotonicNanos();
     return exceedsShare(
         (long) (FOLLOWER_TOLERANCE * unordered.getBankBytes(bankId)),
         (long) (FOLLOWER_TOLERANCE * unordered.totalBytes),
         unordered.bytesByBankId.size(),
-        window.estimateLeaderWindowBytes(scheduler.getMonotonicNanos()));
+        Math.min(
+            window.estimateLeaderWindowBytes(nowNanos),
+            window.computeOverdueWindowBytes(getOldestAgeNanos(nowNanos), nowNanos)));
   }
 
   private boolean exceedsShare(

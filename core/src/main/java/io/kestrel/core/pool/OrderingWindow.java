@@ -90,6 +90,18 @@ final class OrderingWindow {
         : Long.MAX_VALUE;
   }
 
+  /**
+   * Returns the window while the oldest unordered batch has {@code ageNanos}. That age shows a
+   * queue before any late cut does, since a cut reports its delay only after the queue.
+   */
+  long computeOverdueWindowBytes(long ageNanos, long nowNanos) {
+    // The rate that was ordered until now continues, since the cause may be a change of leader.
+    double bytesPerNano = (double) deliveredBytes / (baseDelayNanos + MAX_QUEUE_NANOS);
+    return nowNanos < baseExpiryNanos && ageNanos > baseDelayNanos + MAX_QUEUE_NANOS / 2
+        ? Math.max(MIN_CONGESTION_WINDOW_BYTES, (long) (EXEMPTION_FACTOR * bytesPerNano * ageNanos))
+        : Long.MAX_VALUE;
+  }
+
   /** Returns the congestion window of a leader that has measured somewhat longer delays. */
   long estimateLeaderWindowBytes(long nowNanos) {
     return nowNanos < possibleCongestionExpiryNanos

@@ -74,8 +74,12 @@ public final class LeaderMonitor {
     slowSampleCount = 0;
   }
 
-  /** Takes one sample, and returns the reason to replace the leader, or null. */
-  @Nullable String sampleLeader(Chain chain, PublicKey leader) {
+  /**
+   * Takes one sample, and returns the reason to replace the leader, or null.
+   *
+   * @param ownSyncNanos the time of this voter's sync, by which any leader's batch would be late
+   */
+  @Nullable String sampleLeader(Chain chain, PublicKey leader, long ownSyncNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (backoffExponent > 0 && nowNanos - backoffChangeNanos > BACKOFF_DECAY_NANOS) {
       backoffExponent--;
@@ -105,7 +109,8 @@ public final class LeaderMonitor {
         > Math.max(expectedImportsNanos, leaderStartNanos)) {
       reason = "it leaves out imports " + expectedImports;
     } else if (isPersistentlySlow(
-        Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos), nowNanos)) {
+        Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos),
+        nowNanos - ownSyncNanos)) {
       reason = "it is persistently slow";
     } else if (isChainTimeStalled(chain, nowNanos)) {
       reason = "it does not advance chain time";

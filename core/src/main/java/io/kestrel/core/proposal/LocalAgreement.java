@@ -39,12 +39,16 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the cluster's {@link AgreementEngine} on this replica's chains, pools and log. */
 public final class LocalAgreement implements AgreementHost, ChainListener, ExecutionListener {
+  /** A view that returns to a draining voter this soon has found no better leader. */
+  private static final long MIN_HANDOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final PeerDirectory directory;
   private final ChainStore chains;
   private final ReplicaLog log;
@@ -73,6 +77,8 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private long batchTimerNanos;
   private long lastSyncNanos;
   private long proposalDueNanos = Long.MAX_VALUE;
+  private long nextHandoverNanos = Long.MIN_VALUE;
+  private boolean draining;
   private boolean started;
   private boolean tipChanged;
   private boolean stepScheduled;
@@ -142,6 +148,12 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       announceTip(engine);
       engine.handOverLeadership();
     }
+  }
+
+  /** While {@code isDraining}, this replica hands over each view that it leads. */
+  public void setDraining(boolean isDraining) {
+    draining = isDraining;
+    scheduleStep();
   }
 
   /** Returns whether this replica could vote if it were promoted, or its cluster started, now. */
@@ -377,6 +389,9 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     }
     if (!leader.equals(directory.getIdentityKey())) {
       expectProposal(chain);
+    } else if (draining && scheduler.getMonotonicNanos() >= nextHandoverNanos) {
+      nextHandoverNanos = scheduler.getMonotonicNanos() + MIN_HANDOVER_INTERVAL_NANOS;
+      engine.handOverLeadership();
     } else if (!tipChanged && isBatchDue(chain)) {
       engine.onBatchDue();
     }
@@ -433,7 +448,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     runStep();
     AgreementStatus status = engine.getStatus();
     if (status.voting() && !status.leader().equals(directory.getIdentityKey())) {
-      String reason = leaderMonitor.sampleLeader(chain, status.leader());
+      String reason = leaderMonitor.sampleLeader(chain, status.leader(), lastSyncNanos);
       if (reason != null) {
         engine.suspectLeader(reason);
       }

@@ -66,6 +66,7 @@ public final class Replica {
   private final Ordering ordering;
   private final ClientService api;
   private final HealthMonitor health;
+  private final DrainController drain;
   private final GatedNetwork network;
   private final DivergenceMonitor divergence;
 
@@ -165,6 +166,9 @@ public final class Replica {
             state.directory,
             ordering.agreement::findStatus,
             environment);
+    drain =
+        new DrainController(
+            state.directory, health, ordering.agreement, exchange, api, environment);
     addListeners();
   }
 
@@ -198,6 +202,7 @@ public final class Replica {
     api.start();
     divergence.start();
     health.start();
+    drain.start();
   }
 
   /** Returns the entry point for clients' sessions. */
@@ -210,16 +215,14 @@ public final class Replica {
     ordering.agreement.handOverLeadership();
   }
 
-  /** Starts passing on the leadership and the routes between regions, before a planned stop. */
+  /** Starts passing on the leadership, the routes and the clients, before a planned stop. */
   public void handOverRoles() {
-    handOverLeadership();
-    exchange.handOverRoutes();
+    drain.drainForShutdown();
   }
 
   /** Returns whether stopping now would delay transfers. */
   public boolean holdsRoles() {
-    OrderingStatus status = ordering.agreement.findStatus();
-    return (status != null && status.leading()) || exchange.carriesTransfers();
+    return drain.holdsRoles();
   }
 
   /** Returns the executed state, for reading on the replica thread. */

@@ -27,6 +27,12 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   /** Records are written at this volume even if nobody waits for them. */
   private static final int WRITE_THRESHOLD_BYTES = 1 << 20;
 
+  /**
+   * The threshold after a requested sync. The next request is near, and on a slow disk it would
+   * wait for the sync of these records before its own.
+   */
+  private static final int DEFERRED_WRITE_THRESHOLD_BYTES = 8 << 20;
+
   /** Above this volume of unwritten records, an append waits for the disk. */
   private static final int MAX_PENDING_BYTES = 64 << 20;
 
@@ -47,6 +53,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   private @Nullable ByteWriter spareBuffer;
   private long pendingBytes;
   private boolean isCommitRunning;
+  private int writeThresholdBytes = WRITE_THRESHOLD_BYTES;
 
   /** Where the next group starts; 0 before the replay. */
   private long nextGroupAddress;
@@ -86,6 +93,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   public long append(Encodable record) {
     long address;
     long totalBytes;
+    boolean isWriteDue;
     synchronized (this) {
       CommitGroup group = getOrCreateOpenGroup();
       address = group.getEndAddress();
@@ -98,11 +106,12 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
           MAX_RECORD_BYTES);
       pendingBytes += frameBytes;
       totalBytes = pendingBytes;
+      isWriteDue = pendingBytes >= writeThresholdBytes;
       if (LogAddress.getFileOffset(group.getEndAddress()) >= rotationOffset) {
         closeGroup(group);
       }
     }
-    if (totalBytes >= WRITE_THRESHOLD_BYTES) {
+    if (isWriteDue) {
       startCommit();
     }
     if (totalBytes > MAX_PENDING_BYTES) {
@@ -226,6 +235,8 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       if (!callbacks.isEmpty()) {
         replicaThread.execute(() -> callbacks.forEach(Runnable::run));
       }
+      writeThresholdBytes =
+          callbacks.isEmpty() ? WRITE_THRESHOLD_BYTES : DEFERRED_WRITE_THRESHOLD_BYTES;
       hasMoreGroups = isCommitNeeded();
       isCommitRunning = hasMoreGroups;
     }
@@ -239,8 +250,6 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     CommitGroup oldest = pendingGroups.peekFirst();
     boolean isOldestClosed = pendingGroups.size() > 1 || openGroup == null;
     return oldest != null
-        && (isOldestClosed
-            || !oldest.callbacks().isEmpty()
-            || pendingBytes >= WRITE_THRESHOLD_BYTES);
+        && (isOldestClosed || !oldest.callbacks().isEmpty() || pendingBytes >= writeThresholdBytes);
   }
 }

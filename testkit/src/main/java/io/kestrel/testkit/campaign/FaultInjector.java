@@ -62,7 +62,10 @@ final class FaultInjector {
       case ISOLATION -> isolate(findLeaderOr(replica).getHost());
       case PARTITION -> partitionRegions();
       case BROKEN_LINKS -> breakLinks();
-      case MESSAGE_NOISE -> addNoise();
+      case MESSAGE_NOISE -> {
+        addNoise();
+        dropPackets(findLeaderOr(replica));
+      }
       case CLOCK_STEP -> stepClocks(random.nextBoolean() ? region : selectSubset(region));
       case SLOW_DISK -> slowDisks(random.nextBoolean() ? region : selectSubset(region));
       case BURST -> submitBurst();
@@ -103,6 +106,14 @@ final class FaultInjector {
         FaultKind.HUNG_DISK,
         listNames(replicas),
         () -> replicas.forEach(replica -> replica.setDiskHung(false)));
+  }
+
+  private void dropPackets(SimulatedReplica replica) {
+    replica.setPacketLossRate(0.05);
+    timeline.addFault(
+        FaultKind.MESSAGE_NOISE,
+        "packet loss at " + replica.getName(),
+        () -> replica.setPacketLossRate(0));
   }
 
   private void starveCpu(List<SimulatedReplica> replicas) {

@@ -69,6 +69,11 @@ public final class LocalReplica {
     return !processes.isEmpty();
   }
 
+  /** Returns the ID of the running process, or null if there is none. */
+  public synchronized @Nullable Long findProcessId() {
+    return current == null ? null : current.getProcess().pid();
+  }
+
   /** Starts the replica for the first time, or undoes one {@link #kill}. */
   public synchronized void start() throws IOException {
     if (--killCount > 0) {

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.runner;
 
+import io.kestrel.testkit.emulation.PacketLossFilter;
 import io.kestrel.testkit.fixture.StateCorruption;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
@@ -7,6 +8,7 @@ import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -51,6 +53,7 @@ final class FaultActions {
               replicas, (1 - cpuShare) * SLOW_PERIOD_SECONDS, SLOW_PERIOD_SECONDS, endSeconds);
       case Action.PeriodicPause(double pauseSeconds, double periodSeconds) ->
           pausePeriodically(replicas, pauseSeconds, periodSeconds, endSeconds);
+      case Action.PacketLoss(double lossRate) -> dropPackets(replicas, lossRate, endSeconds);
       case Action.Restart _ -> {
         for (LocalReplica replica : replicas) {
           replica.shutDown();
@@ -95,6 +98,28 @@ final class FaultActions {
       clock.sleepUntil(endSeconds);
     } finally {
       replicas.forEach(replica -> replica.setSuspended(false));
+    }
+  }
+
+  private void dropPackets(List<LocalReplica> replicas, double lossRate, double endSeconds)
+      throws IOException, InterruptedException {
+    List<PacketLossFilter> filters =
+        replicas.stream()
+            .map(LocalReplica::findProcessId)
+            .filter(Objects::nonNull)
+            .map(processId -> new PacketLossFilter(processId, lossRate))
+            .toList();
+    try {
+      while (clock.getSeconds() < endSeconds) {
+        for (PacketLossFilter filter : filters) {
+          filter.updateSockets();
+        }
+        clock.sleepUntil(Math.min(endSeconds, clock.getSeconds() + 1));
+      }
+    } finally {
+      for (PacketLossFilter filter : filters) {
+        filter.close();
+      }
     }
   }
 

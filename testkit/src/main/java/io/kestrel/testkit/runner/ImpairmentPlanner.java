@@ -87,6 +87,7 @@ final class ImpairmentPlanner {
             Action.Restart _,
             Action.PeriodicPause _,
             Action.Pause _,
+            Action.PacketLoss _,
             Action.Slow _,
             Action.Corrupt _,
             Action.Leave _,

@@ -22,6 +22,7 @@ public final class LinkModel {
   private final ToLongBiFunction<String, String> oneWayNanos;
   private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
   private final Map<List<String>, PacketLink> packetLinksByRegions = new HashMap<>();
+  private final HostPacketLoss hostLoss;
   private @Nullable PacketConditions packetConditions;
   private long jitterNanos = LOCAL_DELAY_NANOS;
   private double lossProbability;
@@ -31,6 +32,11 @@ public final class LinkModel {
   public LinkModel(RandomGenerator random, ToLongBiFunction<String, String> oneWayNanos) {
     this.random = random;
     this.oneWayNanos = oneWayNanos;
+    this.hostLoss = new HostPacketLoss(random);
+  }
+
+  HostPacketLoss getHostLoss() {
+    return hostLoss;
   }
 
   /** Drops what each sender sends to each receiver that {@code isCut} selects, until cancelled. */
@@ -77,6 +83,9 @@ public final class LinkModel {
 
   /** Returns the result of {@link PacketLink#admitPacket}, or 0 where no conditions apply. */
   long admitPacket(Host sender, Host receiver, long nowNanos, int sizeBytes, boolean isUdp) {
+    if (hostLoss.drawLoss(sender, receiver)) {
+      return PacketLink.LOST;
+    }
     return hasPacketConditions(sender, receiver)
         ? getPacketLink(sender.region(), receiver.region())
             .admitPacket(Objects.requireNonNull(packetConditions), nowNanos, sizeBytes, isUdp)
@@ -91,7 +100,7 @@ public final class LinkModel {
   long drawDelayNanos(Host sender, Host receiver) {
     long baseNanos =
         sender.region().equals(receiver.region())
-            ? LOCAL_DELAY_NANOS
+            ? LOCAL_DELAY_NANOS + hostLoss.drawRetransmissionNanos(sender, receiver)
             : oneWayNanos.applyAsLong(sender.region(), receiver.region());
     return baseNanos + random.nextLong(jitterNanos);
   }

@@ -53,6 +53,7 @@ public final class SimulatedBanks {
   private final RandomGenerator random;
   private final RefusalChecker refusalChecker = new RefusalChecker();
   private final List<BankClient> clients = new ArrayList<>();
+  private final List<RegionConnection> connections = new ArrayList<>();
   private final Set<UUID> scriptedIds = new HashSet<>();
   private final List<Submission> submissions = new ArrayList<>();
   private final Map<BankClient, Long> verifiedSizeByClient = new HashMap<>();
@@ -85,6 +86,11 @@ public final class SimulatedBanks {
 
   public List<Submission> getSubmissions() {
     return Collections.unmodifiableList(submissions);
+  }
+
+  /** Returns how many calls the banks have sent again, to another voter. */
+  public long countFailovers() {
+    return connections.stream().mapToLong(opened -> opened.getStatistics().failoverCount()).sum();
   }
 
   public int getOpenSubmissionCount() {
@@ -201,6 +207,7 @@ public final class SimulatedBanks {
         ADMISSION_TIMEOUT);
     for (int clusterId = 0; clusterId < regionCount; clusterId++) {
       RegionConnection connection = simulation.openConnection("banks-" + clusterId, clusterId);
+      connections.add(connection);
       for (int bankId = getFirstBankId(clusterId);
           bankId < getFirstBankId(clusterId + 1);
           bankId++) {

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.core.health.HostProbe.PacketCounts;
 import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
@@ -122,6 +123,14 @@ final class SimulatedNetwork {
           deliver(receiver, false, 0, () -> {});
         }
       }
+    }
+
+    PacketCounts takePacketCounts(PublicKey peer) {
+      return channels.keySet().stream()
+          .filter(other -> other.member.identityKey().equals(peer))
+          .findFirst()
+          .map(other -> links.getHostLoss().takeCounts(host.name(), other.host.name()))
+          .orElse(PacketCounts.ZERO);
     }
 
     /** Ends this process's connections. Peers notice at once only if {@code resetsConnections}. */

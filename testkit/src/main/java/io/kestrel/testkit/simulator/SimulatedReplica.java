@@ -4,6 +4,7 @@ import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.compact.CompactProposalNetwork;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
+import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Environment;
@@ -48,6 +49,7 @@ public final class SimulatedReplica {
   private ServerHooks hooks = ServerHooks.NONE;
   private long clockOffsetMillis;
   private int diskDelayFactor = 1;
+  private long extraSyncNanos;
   private boolean diskHung;
   private boolean diskFull;
   private boolean destroyed;
@@ -167,6 +169,16 @@ public final class SimulatedReplica {
   /** Makes each disk operation take {@code factor} times as long as usual. */
   public void setDiskDelayFactor(int factor) {
     diskDelayFactor = factor;
+  }
+
+  /** Makes each commit of the log, which is two disk operations, take this much longer. */
+  public void setSyncDuration(Duration duration) {
+    extraSyncNanos = duration.toNanos();
+  }
+
+  /** Loses this share of the packets from and to the machine. */
+  public void setPacketLossRate(double lossRate) {
+    simulation.getLinks().getHostLoss().setRate(host, lossRate);
   }
 
   /** While the disk is hung, no background write or sync completes. */
@@ -310,7 +322,8 @@ public final class SimulatedReplica {
                     disk,
                     task ->
                         process.schedule(
-                            random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor),
+                            extraSyncNanos / 2
+                                + random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor),
                             () -> runDiskTask(process, task)),
                     task -> process.schedule(0, task),
                     FastSignatureScheme.INSTANCE,
@@ -330,6 +343,7 @@ public final class SimulatedReplica {
             storage,
             new SimulatedAddressProber(simulation, host, process),
             hooks.getMergeProtocol());
+    replica.setHostProbe(new HostProbe(() -> 0, endpoint::takePacketCounts));
     OrderChecker checker = simulation.getOrderChecker();
     replica.addChainListener((_, batch, _) -> checker.checkBatch(getName(), batch.batch()));
     replica.addExecutionListener(

@@ -45,6 +45,9 @@ public sealed interface Action {
   /** No {@code fsync} returns. */
   record HungDisk() implements Effect {}
 
+  /** The kernel drops {@code lossRate} of the replica's IP packets. */
+  record PacketLoss(double lossRate) implements Effect {}
+
   /** Loss of all links, including those of clients. */
   record Isolate() implements Effect {}
 

@@ -89,6 +89,10 @@ final class EventParser {
         "slow_disk",
         table -> new Action.SlowDisk(table.getChild("sync_ms").getNumber(0.1, 60_000)),
         "sync_ms");
+    defineFault(
+        "packet_loss",
+        table -> new Action.PacketLoss(table.getChild("loss_percent").getNumber(0.01, 50) / 100),
+        "loss_percent");
     defineFault("isolate", _ -> new Action.Isolate());
     defineFault(
         "kill",

@@ -8,9 +8,13 @@ import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.Frames;
+import io.kestrel.storage.disk.StorageThreads;
+import io.kestrel.storage.log.FileLog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,6 +47,25 @@ class WriteAheadLogTest {
           });
     }
     checkRecovery(harness.openStorage());
+  }
+
+  @Test
+  void requestedSyncDoesNotWaitForASyncOfTheRecordsSinceThePreviousOne() {
+    Queue<Runnable> logTasks = new ArrayDeque<>();
+    StorageThreads threads =
+        new StorageThreads(name -> name.equals("log") ? logTasks::add : _ -> {}, Runnable::run);
+    FileLog log = new FileLog(new SimulatedDisk().getRoot(), 8 << 20, threads, new Random(1));
+    assertThat(log.replay((_, _) -> {})).isTrue();
+    appendRecord(log, new byte[2 << 20]);
+    assertThat(logTasks).as("writes of a replica that requests no sync").isNotEmpty();
+    log.sync(() -> {});
+    while (!logTasks.isEmpty()) {
+      logTasks.remove().run();
+    }
+
+    appendRecord(log, new byte[2 << 20]);
+
+    assertThat(logTasks).isEmpty();
   }
 
   @Test

@@ -47,12 +47,12 @@ class BackPressureDeadlineTest {
     startNetwork(seed);
     throttleOtherRegions();
     MaxLatency onsetLatency = otherLatency;
-    submitTransfers(OVERLOAD_PER_SECOND, 4);
+    submitTransfers(OVERLOAD_PER_SECOND, 2.5);
     otherLatency = new MaxLatency();
 
     submitTransfers(OVERLOAD_PER_SECOND, 0.8);
 
-    assertThat(onsetLatency.awaitMaxMillis()).isLessThan(2_000);
+    assertThat(onsetLatency.awaitMaxMillis()).isLessThan(850);
     assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
   }
 
@@ -77,7 +77,7 @@ class BackPressureDeadlineTest {
         Duration.ofSeconds(3));
 
     assertThat(heavyLatency.awaitMaxMillis()).isEqualTo(Long.MAX_VALUE);
-    assertThat(otherLatency.awaitMaxMillis()).isLessThan(1_000);
+    assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
     assertThat(simulation.getOrderChecker().getEntries().size())
         .as("three quarters of the capacity")
         .isGreaterThan(14 * OVERLOAD_PER_SECOND * 3 / 8);

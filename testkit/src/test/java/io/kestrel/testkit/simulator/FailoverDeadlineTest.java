@@ -1,11 +1,12 @@
 package io.kestrel.testkit.simulator;
 
+import static io.kestrel.testkit.simulator.DeadlineScenario.FRANKFURT;
+import static io.kestrel.testkit.simulator.DeadlineScenario.REGION_COUNT;
+import static io.kestrel.testkit.simulator.DeadlineScenario.SINGAPORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.Outcome;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -16,16 +17,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The highest latency of the healthy regions while a machine or a region fails under load. */
 @Execution(ExecutionMode.CONCURRENT)
 class FailoverDeadlineTest {
-  private static final int FRANKFURT = 0;
-  private static final int SINGAPORE = 1;
-  private static final int REGION_COUNT = 5;
-  private static final Duration SUBMISSION_INTERVAL = Duration.ofMillis(20);
-
   /** A sync is two disk operations of up to this many milliseconds each. */
   private static final int SLOW_DISK_FACTOR = 100;
 
   private Simulation simulation;
-  private long maxLatencyMillis;
+  private DeadlineScenario scenario;
 
   static LongStream listSeeds() {
     return LongStream.range(0, 20);
@@ -37,7 +33,7 @@ class FailoverDeadlineTest {
     startNetwork(seed);
     simulation.findLeader(FRANKFURT).setPaused(true);
 
-    assertThat(measureMaxLatencyMillis(SINGAPORE, Duration.ofSeconds(1))).isLessThan(700);
+    assertThat(scenario.measureMaxLatencyMillis(SINGAPORE, Duration.ofSeconds(1))).isLessThan(700);
     assertThat(simulation.getLog().getCount("term_changed")).isZero();
   }
 
@@ -47,7 +43,7 @@ class FailoverDeadlineTest {
     startNetwork(seed);
     simulation.getReplicas().get((int) seed).setPaused(true);
 
-    assertThat(measureMaxLatencyMillis(FRANKFURT, Duration.ofSeconds(1))).isLessThan(700);
+    assertThat(scenario.measureMaxLatencyMillis(FRANKFURT, Duration.ofSeconds(1))).isLessThan(700);
   }
 
   @ParameterizedTest
@@ -56,47 +52,96 @@ class FailoverDeadlineTest {
     startNetwork(seed);
     simulation.findLeader((int) seed % REGION_COUNT).getReplica().handOverLeadership();
 
-    assertThat(measureMaxLatencyMillis(FRANKFURT, Duration.ofMillis(500))).isLessThan(380);
+    assertThat(scenario.measureMaxLatencyMillis(FRANKFURT, Duration.ofMillis(500))).isLessThan(380);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void leaderStopsWithoutAResend(long seed) {
+    startNetwork(seed);
+    SimulatedReplica leader = simulation.findLeader((int) seed % REGION_COUNT);
+    leader.getReplica().handOverRoles();
+    for (int step = 0; leader.getReplica().holdsRoles(); step++) {
+      assertThat(step).as("steps of 20 ms until the roles have moved").isLessThan(200);
+      scenario.submitTransfers(FRANKFURT, Duration.ofMillis(20));
+    }
+    leader.kill();
+
+    assertThat(scenario.measureMaxLatencyMillis(FRANKFURT, Duration.ofMillis(500))).isLessThan(380);
+    assertThat(simulation.getBanks().countFailovers()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void leaderIsReplacedWithoutAResend(long seed) {
+    scenario = new DeadlineScenario(seed, Duration.ZERO, Duration.ZERO);
+    simulation = scenario.simulation;
+    int clusterId = (int) seed % REGION_COUNT;
+    SimulatedReplica leader = simulation.findLeader(clusterId);
+    simulation.getOperator().replaceMember(leader);
+    for (int step = 0; simulation.getVoters(clusterId).contains(leader); step++) {
+      assertThat(step).as("steps of 100 ms until the replacement").isLessThan(300);
+      scenario.submitTransfers(FRANKFURT, Duration.ofMillis(100));
+    }
+
+    assertThat(scenario.measureMaxLatencyMillis(FRANKFURT, Duration.ofMillis(500))).isLessThan(380);
+    assertThat(simulation.getBanks().countFailovers()).isZero();
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void coordinatingRegionIsLost(long seed) {
     startNetwork(seed);
-    submitTransfers(SINGAPORE, Duration.ofMillis(400));
+    scenario.submitTransfers(SINGAPORE, Duration.ofMillis(400));
     simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::losePower);
 
-    assertThat(measureMaxLatencyMillis(SINGAPORE, Duration.ofSeconds(1))).isLessThan(1_300);
+    assertThat(scenario.measureMaxLatencyMillis(SINGAPORE, Duration.ofSeconds(1)))
+        .isLessThan(1_300);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void degradedOrFlappingCoordinatorLosesTheRoleAndDoesNotRegainIt(long seed) {
     startNetwork(seed);
-    submitTransfers(SINGAPORE, Duration.ofMillis(400));
+    scenario.submitTransfers(SINGAPORE, Duration.ofMillis(400));
     List<SimulatedReplica> replicas = simulation.getReplicas(FRANKFURT);
     if (seed % 2 == 0) {
       replicas.forEach(replica -> replica.setDiskDelayFactor(2 * SLOW_DISK_FACTOR));
     } else {
       alternatePauses(replicas, true);
     }
-    submitTransfers(SINGAPORE, Duration.ofSeconds(5));
-    maxLatencyMillis = 0;
+    scenario.submitTransfers(SINGAPORE, Duration.ofSeconds(5));
+    scenario.resetMaxLatency();
 
-    assertThat(measureMaxLatencyMillis(SINGAPORE, Duration.ofSeconds(9))).isLessThan(450);
+    assertThat(scenario.measureMaxLatencyMillis(SINGAPORE, Duration.ofSeconds(9))).isLessThan(450);
   }
 
   @Test
   void noRoleMovesWhileEveryDiskIsSlow() {
     startNetwork(1);
     simulation.getReplicas().forEach(replica -> replica.setDiskDelayFactor(SLOW_DISK_FACTOR));
-    submitTransfers(FRANKFURT, Duration.ofSeconds(20));
+    scenario.submitTransfers(FRANKFURT, Duration.ofSeconds(20));
     long viewChangeCount = simulation.getLog().getCount("view_changed");
 
-    submitTransfers(FRANKFURT, Duration.ofSeconds(10));
+    scenario.submitTransfers(FRANKFURT, Duration.ofSeconds(10));
 
     assertThat(simulation.getLog().getCount("term_changed")).isZero();
     assertThat(simulation.getLog().getCount("view_changed")).isEqualTo(viewChangeCount);
+  }
+
+  @Test
+  void newLeaderDoesNotWaitForTheReportOfTheSilentOne() {
+    startNetwork(1);
+    simulation.findLeader(FRANKFURT).setPaused(true);
+    SimulatedReplica follower = simulation.getReplicas(FRANKFURT).getLast();
+    while (simulation.getLog().getCount("view_changed") == 0) {
+      scenario.submitTransfers(FRANKFURT, Duration.ofMillis(20));
+    }
+    long height = follower.getReplica().getStatus().ordering().height();
+
+    simulation.runFor(Duration.ofMillis(30));
+
+    assertThat(follower.getReplica().getStatus().ordering().height()).isGreaterThan(height);
   }
 
   @Test
@@ -105,17 +150,13 @@ class FailoverDeadlineTest {
     SimulatedReplica leader = simulation.findLeader(FRANKFURT);
     leader.setDiskDelayFactor(1_000_000);
 
-    assertThat(measureMaxLatencyMillis(FRANKFURT, Duration.ofSeconds(2))).isLessThan(380);
+    assertThat(scenario.measureMaxLatencyMillis(FRANKFURT, Duration.ofSeconds(2))).isLessThan(380);
     assertThat(simulation.findLeader(FRANKFURT)).isNotEqualTo(leader);
   }
 
   private void startNetwork(long seed) {
-    simulation =
-        new Simulation(SimulationSettings.create(seed, 4, 4, 4, 4, 4))
-            .setIdleCores(_ -> seed % 4 < 2)
-            .start();
-    submitTransfers(FRANKFURT, Duration.ofMillis(3_000 + 37 * seed));
-    maxLatencyMillis = 0;
+    scenario = new DeadlineScenario(seed);
+    simulation = scenario.simulation;
   }
 
   private void alternatePauses(List<SimulatedReplica> replicas, boolean paused) {
@@ -123,44 +164,5 @@ class FailoverDeadlineTest {
     simulation
         .getEvents()
         .schedule(Duration.ofSeconds(1).toNanos(), () -> alternatePauses(replicas, !paused));
-  }
-
-  /**
-   * Includes the transfers that were open at the call. A transfer that is not saved is infinite.
-   */
-  private long measureMaxLatencyMillis(int firstClusterId, Duration duration) {
-    submitTransfers(firstClusterId, duration);
-    simulation.runUntil(
-        "every submission has an outcome",
-        () -> simulation.getBanks().getOpenSubmissionCount() == 0,
-        Duration.ofSeconds(60));
-    return maxLatencyMillis;
-  }
-
-  /** Submits transfers in the regions from {@code firstClusterId} on. */
-  private void submitTransfers(int firstClusterId, Duration duration) {
-    for (int round = 0; round < duration.dividedBy(SUBMISSION_INTERVAL); round++) {
-      int bankIndex = round % SimulatedBanks.BANKS_PER_REGION;
-      IntStream.range(firstClusterId, REGION_COUNT)
-          .forEach(
-              clusterId -> submitTransfer(SimulatedBanks.getFirstBankId(clusterId) + bankIndex));
-      simulation.runFor(SUBMISSION_INTERVAL);
-    }
-  }
-
-  private void submitTransfer(int bankId) {
-    long startNanos = simulation.getEvents().getNowNanos();
-    var _ =
-        simulation
-            .getBanks()
-            .submitNew(bankId)
-            .thenAccept(
-                outcome -> {
-                  long millis = (simulation.getEvents().getNowNanos() - startNanos) / 1_000_000;
-                  maxLatencyMillis =
-                      Math.max(
-                          maxLatencyMillis,
-                          outcome instanceof Outcome.Saved ? millis : Long.MAX_VALUE);
-                });
   }
 }

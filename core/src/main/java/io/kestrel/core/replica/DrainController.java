@@ -1,0 +1,89 @@
+package io.kestrel.core.replica;
+
+import io.kestrel.core.api.ClientService;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.exchange.BatchExchange;
+import io.kestrel.core.health.HealthMonitor;
+import io.kestrel.core.proposal.LocalAgreement;
+import io.kestrel.core.proposal.OrderingStatus;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.Locale;
+
+/**
+ * Moves the leadership, the routes and the clients away from this replica. It keeps voting, and
+ * performs each role until another voter has it. See journal/draining.md.
+ */
+final class DrainController {
+  private enum Reason {
+    NONE,
+    /** The ledger already excludes it from the routes, and the next epoch names another leader. */
+    REMOVAL,
+    IMPAIRMENT,
+    SHUTDOWN
+  }
+
+  private final PeerDirectory directory;
+  private final HealthMonitor health;
+  private final LocalAgreement agreement;
+  private final BatchExchange exchange;
+  private final ClientService api;
+  private final Environment environment;
+  private Reason reason = Reason.NONE;
+
+  DrainController(
+      PeerDirectory directory,
+      HealthMonitor health,
+      LocalAgreement agreement,
+      BatchExchange exchange,
+      ClientService api,
+      Environment environment) {
+    this.directory = directory;
+    this.health = health;
+    this.agreement = agreement;
+    this.exchange = exchange;
+    this.api = api;
+    this.environment = environment;
+  }
+
+  void start() {
+    environment.scheduler().schedulePeriodically(Scheduler.TICK_NANOS, this::onTick);
+  }
+
+  void drainForShutdown() {
+    setReason(Reason.SHUTDOWN);
+  }
+
+  /** Returns whether stopping now would delay transfers. */
+  boolean holdsRoles() {
+    OrderingStatus status = agreement.findStatus();
+    return (status != null && status.leading())
+        || exchange.carriesTransfers()
+        || api.isServingSubmissions();
+  }
+
+  private void onTick() {
+    if (reason == Reason.SHUTDOWN) {
+      return;
+    }
+    if (health.shouldDrain()) {
+      setReason(Reason.IMPAIRMENT);
+    } else {
+      setReason(directory.isOwnRemovalPending() ? Reason.REMOVAL : Reason.NONE);
+    }
+  }
+
+  private void setReason(Reason newReason) {
+    if (newReason == reason) {
+      return;
+    }
+    reason = newReason;
+    environment
+        .diagnostics()
+        .recordEvent("drain_changed", "reason=%s", reason.name().toLowerCase(Locale.ROOT));
+    boolean drainsAllRoles = reason == Reason.IMPAIRMENT || reason == Reason.SHUTDOWN;
+    agreement.setDraining(drainsAllRoles);
+    exchange.setDraining(drainsAllRoles);
+    api.setDraining(reason != Reason.NONE);
+  }
+}
