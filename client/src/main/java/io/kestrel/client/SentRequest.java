@@ -143,6 +143,9 @@ final class SentRequest {
   boolean resendIfDue(long nowNanos, boolean mayProbe) {
     SubmitAttempt lastAttempt = attempts.get(attempts.size() - 1);
     ReplicaLink lastLink = lastAttempt.getLink();
+    if (sendCount == 1 && lastAttempt.isOpen()) {
+      lastLink.onRequestOpen();
+    }
     boolean isProbe = lastAttempt.isOpen() && lastLink.isResponsive() && !lastLink.isPenalized();
     boolean isDue = nowNanos - nextSendNanos >= 0 || !lastLink.isResponsive();
     if (rejection != null || !isDue || (isProbe && !mayProbe) || !session.isWritable()) {

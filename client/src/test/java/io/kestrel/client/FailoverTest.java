@@ -64,6 +64,14 @@ class FailoverTest extends ScriptedTestBase {
   }
 
   @Test
+  void resendsOnceAHungVoterHasMissedOnePush() {
+    BankClient bank = openActiveBank();
+    getPreferredVoter().hang();
+
+    assertSaved(bank.submit(createTransfer(7)), ONE_COMMIT.plusMillis(400));
+  }
+
+  @Test
   void avoidsVoterThatWithholdsReceipts() {
     assertFaultCostsOneTimeout(
         voter -> voter.filterOutput(frame -> frame.hasReceipts() ? null : frame));

@@ -57,6 +57,7 @@ public final class ReplicaLink implements FrameListener {
   // A tick is 100 ms. Silence counts from the last frame, less the excess of the announced interval
   // over the minimum.
   private static final int UNRESPONSIVE_TICK_COUNT = 6;
+  private static final int MISSED_PUSH_TICK_COUNT = 4;
   private static final int STALE_STATE_TICK_COUNT = 15;
   private static final int CONNECT_TICK_COUNT = 25;
   private static final int DISCONNECT_TICK_COUNT = 80;
@@ -131,6 +132,17 @@ public final class ReplicaLink implements FrameListener {
    */
   public void onOvertaken() {
     if (silentTickCount + excessTickCount > 1) {
+      silentTickCount = Math.max(silentTickCount, UNRESPONSIVE_TICK_COUNT);
+    }
+  }
+
+  /**
+   * Reports a request that is open here. If this replica has missed a push, it is unresponsive
+   * until its next frame. No request is overtaken while a silent leader stalls the other voters
+   * too.
+   */
+  public void onRequestOpen() {
+    if (silentTickCount >= MISSED_PUSH_TICK_COUNT) {
       silentTickCount = Math.max(silentTickCount, UNRESPONSIVE_TICK_COUNT);
     }
   }
