@@ -60,6 +60,30 @@ while Lagos caught up. Runs 3 and 4 suggest that the fifth core is worth about 1
 | Only f + 1 voters and a few spares verify a cut's acceptances | About 0.09 core, by arithmetic, but every replica that serves a client must verify them, and with 10,000 connections that is all of them. |
 | A batch interval of 70 ms | About 40 ms less for 0.1 core more, by arithmetic. `batch_interval_ms = 8` gives 72 ms; it was not run. |
 
+## On real links, with datagrams
+
+**1,000 replicas have not run on the datagram transport.** Only these models ran, once each, on builds between `dfbdec05` and `6abee304`.
+
+| model | result |
+| --- | --- |
+| simulator, 25 × 40 | A replica sends 634 messages and verifies 4,621 signatures a second; 0.1.0 had 500 and 4,549. Health and state reports add 68 of the messages. Acceptance votes are off above 12 clusters. |
+| simulator, a coordinator of 22 and 24 clusters of 4, 0.1% loss, no CPU cost | The second-worst region's highest latency is about 440 ms in each second. It is 554 ms when three voters of the coordinator are killed, and 460 ms when one is replaced. |
+| 173 replicas on 24 machines of 8 cores, at 40,000 transfers/s | Below. |
+
+So the batch interval of 90 ms leaves only 60 ms of the target of 500 ms for all computation. Halving it would about double the signature checks, to half a core.
+
+The real run had Frankfurt and Lagos with 40 voters, on 8 and 6 machines, and 23 clusters of 4 or 5 on 10 machines. Five sites had the default round trips, 0.1% loss and an MTU of 1500.
+Each site held five regions, so 50 of the 300 region pairs had no delay and no loss. The events were those of `thousand-replicas.toml`, with fewer kills in the small clusters.
+
+**The run failed, and gives no figure for the target.** Machines with ten replicas filled their disks of 8 GiB in the last 25 s, and those replicas stopped. Before that:
+
+- The machines of the two large clusters were 45 to 68% busy. Lagos had a p99 of 640 to 800 ms in each of the first ten seconds, and the median region 700 to 1,000 ms.
+- The small clusters' machines were 69 to 88% busy. Some of those clusters kept changing their leader, and at least two refused transfers during a replacement. The datagram threads took a whole core of one such machine:
+  a leader sends each batch and at least three parity packets to 24 regions, however small the batch is.
+- The commit stalled in every region for about 0.9 s twice: at the end of a `leave` in an overloaded cluster, and when four voters of the coordinator were killed. The second stall changed the coordinator.
+  The simulator shows no such stall after a kill or a replacement, and **the cause was not found**. We suspect a cut that covered a batch which an overloaded leader had delivered only to the coordinator.
+- Lagos, restarted after 10 s, did not accept writes in the following 29 s. Its processes took 8 s to start, its machines stayed 86 to 98% busy, and it changed its leader 17 times. That build did not yet jump to a snapshot on return.
+
 ## Wrong guesses
 
 - TLS handshakes were expected to limit the start. All 1,000 replicas accepted writes 39 s after the first started, and 15 s after the last host did. Connection set-up is unchanged.
