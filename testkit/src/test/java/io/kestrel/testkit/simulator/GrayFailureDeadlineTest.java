@@ -81,7 +81,7 @@ class GrayFailureDeadlineTest {
     SimulatedReplica leader = simulation.findLeader(FRANKFURT);
     leader.setDiskDelayFactor(12);
 
-    simulation.runFor(Duration.ofSeconds(6));
+    scenario.submitTransfers(FRANKFURT, Duration.ofSeconds(6));
 
     assertThat(simulation.findLeader(FRANKFURT)).isNotEqualTo(leader);
   }
@@ -94,7 +94,7 @@ class GrayFailureDeadlineTest {
       voter.setDiskDelayFactor(voter.equals(leader) ? 12 : 7);
     }
 
-    simulation.runFor(Duration.ofSeconds(10));
+    scenario.submitTransfers(FRANKFURT, Duration.ofSeconds(10));
 
     assertNoRoleMoved();
   }
