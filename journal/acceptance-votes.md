@@ -46,6 +46,14 @@ and the extra batches slow the coordinator by as much. We had expected 25 ms fro
 
 The simulator, with hops of 1.8 ms and syncs of 2 ms, showed 2 to 4 ms. It charges nothing for CPU time, so its agreements end within the batch interval and no acceptance waits for a height.
 
+## Votes filled thin links
+
+A vote is one datagram outside congestion control, and a cluster of 4 sends about 0.5 Mbit/s of them to each relay. The tests of thin links had no idle cores, so they ran without votes.
+With idle cores, another bank's overload on a link of 3 Mbit/s delayed transfers by 1.5 s instead of under 0.5, and a region did not recover from an outage within 40 s.
+
+A subscription now says whether its link has spare capacity, and only then gets votes. The overload test also runs with idle cores. The outage test was run with them for 6 seeds, which passed.
+Two of those had failed on an older build of the exchange, with this change. The gains above were measured before it.
+
 ## Checks
 
 `bin/check-models` runs both models at the sizes that take under a minute. `merge TERM_COUNT=2 CUTS_PER_TERM=1 EPOCH_CHANGE=1 VOTES=1` was run once: 20 million states in 13 minutes, without an error.
