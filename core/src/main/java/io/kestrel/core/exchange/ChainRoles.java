@@ -91,6 +91,11 @@ final class ChainRoles {
     pinEndNanosByReplica.put(localReplica, nowNanos + TimingPolicy.DEFAULT.leaseNanos());
   }
 
+  /** Returns whether a local replica reports that the chain's link lacks spare capacity. */
+  boolean isPinned() {
+    return pinEndNanosByReplica.keySet().stream().anyMatch(this::hasPinned);
+  }
+
   /** Returns what this replica, which has {@code rank}, subscribes to. */
   Content selectContent(int rank) {
     if (isOwnChain()) {

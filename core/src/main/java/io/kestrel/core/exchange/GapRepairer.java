@@ -279,7 +279,7 @@ final class GapRepairer {
     started.maxBatchCount =
         Math.min(
             getMaxFetchBatchCount(),
-            local || !subscriptions.isRouteOverloaded()
+            local || !(subscriptions.isRouteOverloaded() || (rank > 0 && roles.isPinned()))
                 ? Integer.MAX_VALUE
                 : MAX_URGENT_BATCH_COUNT);
     // The batches above a buffered one are on their way.
