@@ -43,6 +43,10 @@ the link has a spare third, so each second of duplicates costs three, and the de
 | A tunnel did not see its own losses. | It reads TCP's retransmissions. | 3 of 4 |
 | Each sender that was tried during the outage sent the backlog after it. | A silent sender stays until another answers, and one that still delivers stays longer. | 46 of 50 |
 | A standby took a backup for a batch that only waited for parity. A stream was restarted while TCP repaired it. | The relay announces its gap, which buys 80 ms. The restart waits 1.5 s. | 48 of 50 |
+| A fetch that timed out in the outage probably replaced the sender. | It no longer does. This row also has a region's fast return, which probably explains the halved median. | 49 of 50 |
+| A later rank fetched 256 batches beside the stream. | It fetches 64 while the relay has pinned its rank. | 50 of 50, in 8 to 36 s; median 10 |
+
+The changes were made against those same seeds, so another seed may still miss the limit.
 
 ## What remains
 
