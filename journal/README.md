@@ -89,6 +89,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The audit runs the replicas' state machine](audit.md)
 - [What a backup holds](backup.md)
 - [Where the web page runs](dashboard.md)
+- [Draining a voter, and the timelines of the failure rows](draining.md)
 - [Diagnosing gray failures](gray-failure-diagnosis.md)
 - [The workload runner](workload-runner.md)
 

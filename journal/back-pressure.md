@@ -58,11 +58,25 @@ Real processes, three regions of four on 8 shared cores, 180,000 transfers/s off
 
 No simulated test had a small region with a busy bank beside a large overloaded one.
 
+### The onset
+
+Other banks saw up to 1.9 s in the first 4 s at 3 Mbit/s. A late cut reports a queue only after it has passed through it, so the bank sent at twice the capacity for 400 ms.
+Standbys then found the batches late, and subscribed to 0.5 MB of copies. The age of the oldest unordered batch shows the queue after about 230 ms.
+
+| design | highest latency of other banks, over 6 or 12 seeds |
+| --- | --- |
+| late cuts only | 866 to 1,776 ms |
+| no backup for 1.1 s after a chain's rate has tripled | 634 to 1,026 ms |
+| a window while the oldest batch is overdue | 459 to 793 ms |
+| both | 457 to 646 ms |
+
+Only the window was kept: the other rule would also excuse a lying sender. A fixed overdue window throttled a healthy bank in a change of coordinator (1,537 ms), so it grows at the bank's recent rate.
+This change was not run on real processes.
+
 ## What still limits it
 
-- **The onset.** The first 1 MiB passes unconditionally, since a step to 40,000 transfers/s must. At 3 Mbit/s other banks see up to 1.9 s in the first 4 s, and then under 500 ms (20 seeds).
-  The worst case is a heavy bank in the coordinator: a standby subscribes before its link counts as full, and 0.5 MB of copies delay the chain that it relays.
-  The deadline test's first limits, 1.5 s for 2.5 s, were fitted to runs that missed this case.
+- **The onset.** Nothing reports a queue within one ordering delay, in which twice the capacity queues as much again. Standbys still add copies before their link counts as full.
+  The deadline test allows 850 ms for 2.5 s, and then 500 ms.
 - **An overload that grows slowly,** or a link that becomes too thin, meets only the wide window until the exempt rate has fallen below the capacity. For the first, that is about 25 s by calculation.
 - **Three or more equally heavy banks** in one region meet only the wide window: about 700 ms of ordering delay, or 1 MiB if that takes longer. Only a unit test covers this case.
 - **A healthy network at 250,000 transfers/s or more** was not run. A unit test shows a window of over 12 MB for a chain with 6 MB unordered.

@@ -38,6 +38,8 @@ The run with a degraded coordinator is void: an earlier event had already moved 
 
 ## What still limits it
 
+[Draining](draining.md) has later figures, and the timeline of each row.
+
 - A silent leader costs the usual 340 ms, about 220 ms of detection, and the view change. Followers that exchange votes can also certify a last batch that the leader never sends, which cost
   a wide-area fetch: 1.2 s instead of 0.6 s in two of seven simulated runs. The standbys now get that batch unasked. The figures above precede that change.
 - With slow disks everywhere, three agreements lie in series. Each has a sync, and each waits for the previous height, whose sync is as slow. Only two heights at once would remove those waits.

@@ -28,7 +28,9 @@ Three regions of four real processes on 8 shared cores, 1,000 transfers/s, one r
 | 0.6 s of pause in every 2.6 s | about 3 s |
 
 No other replica reported a problem during the faults. The highest healthy values that the run logged were 26 ms per sync and 0.06% of retransmissions, both during the start; the thresholds are 50 ms and 0.5%.
-Packet loss at one machine is tested only with simulated counts.
+
+In one run of `bin/check-diagnoses`, on an idle region of four processes, `kestrel status` named a slow disk after 3.2 s, a hung disk after 2.4 s, pauses after 3.3 s, and 10% packet loss after 2.0 s.
+Prometheus fired the alert of each, and none for a replacement with a backfill of 200,000 entries. That backfill is shorter than most rules' waiting times; `deploy/alerts-test.yml` covers one of eight hours.
 
 ## What was wrong at first
 
