@@ -73,7 +73,7 @@ class AuditCommandTest {
     assertThat(rows.get(0)).endsWith(",scope,command_hash,expiry_ms,signers,operations");
     assertThat(rows.get(1).replaceAll("\\p{XDigit}{64}", "HEX"))
         .contains(
-            ",network,HEX,,HEX HEX,admit_bank(bank_id=1 name=",
+            ",network,HEX,253370764800000,HEX HEX,admit_bank(bank_id=1 name=",
             " open_accounts(bank_id=1 first_account=0 ",
             " currency=EUR credit_limit=");
     assertThat(rows.get(2)).endsWith(",,,,,,");
