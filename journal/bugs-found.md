@@ -20,6 +20,7 @@ None broke safety. Each stalled a cluster or a client, stopped a replica, leaked
 | A `ThreadLocal` cursor referred to its entry store, so no closed store was collected. A server has one store; a campaign ran out of memory. | The cursor is a static class. | a campaign of 1,000 seeds |
 | The SDK signed an empty request, and threw, when chain time jumped while a look-up had found all of a request's transfers. | It finishes such a request first. | 1 of 16,000 seeds |
 | A removal from six voters was accepted while an addition was queued. The addition went first, and the removal, which now lowered f, waited for ever. | It is refused unless it allows a lower f. | 2 of 40,000 seeds |
+| A transfer had no outcome for 2 minutes. Its region was retired with a chain time 125 s ahead, and its replacement request expired at the successor. The SDK asked for a proof of absence past the first request's expiry, which the successor could not sign yet, and sent nothing meanwhile. | The look-up covers only the expired requests. An ID with a later expiry is sent again, and is not refused before that expiry. | `mixed` seed 86441; the scripted clusters of the SDK's tests had shared one clock |
 
 A removal can still come to wait like that, if a later addition overtakes it or an earlier removal is cancelled. `member cancel` ends it.
 

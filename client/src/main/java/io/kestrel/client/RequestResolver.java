@@ -72,8 +72,10 @@ final class RequestResolver {
       requests.add(request);
       submissions.addAll(open);
     }
+    // A replaced request of a retired cluster may expire far ahead of this cluster's chain time.
+    // RefusalCheck sends its IDs again, and refuses none of them before that expiry.
     long beforeMillis =
-        submissions.stream().mapToLong(Submission::getExpiryMillis).max().orElse(0) + 1;
+        requests.stream().mapToLong(SentRequest::getExpiryMillis).max().orElse(0) + 1;
     SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions);
     busyBanks.add(bank);
     new TransferLookup(

@@ -401,6 +401,41 @@ class MembershipTest extends ScriptedTestBase {
   }
 
   @Test
+  void resendsExpiredReplacementWhileRetiredRegionsRequestIsUnexpired() {
+    CompletableFuture<Outcome> outcome = submitUntilReplacementExpires();
+
+    network.getCluster(1).getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+
+    assertSaved(outcome, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void refusesOnlyAfterExpiryOfRetiredRegionsRequest() {
+    CompletableFuture<Outcome> outcome = submitUntilReplacementExpires();
+    long expiryMillis = getPreferredVoter().getReceivedRequests().get(1).getHeader().expiryMillis();
+
+    assertRefused(outcome, ErrorCode.EXPIRED, Duration.ofMinutes(3));
+
+    assertThat(scheduler.getWallClockMillis()).isGreaterThan(expiryMillis);
+  }
+
+  /** Retires a home whose chain time is 2 minutes ahead. Its successor rejects all requests. */
+  private CompletableFuture<Outcome> submitUntilReplacementExpires() {
+    BankClient bank = openActiveBank().withTimeout(Duration.ofMinutes(5));
+    getHome().advanceChainTime(Duration.ofMinutes(2));
+    scheduler.advance(Duration.ofSeconds(1));
+    getHome().getVoters().forEach(ScriptedReplica::hang);
+    for (ScriptedReplica voter : network.getCluster(1).getVoters()) {
+      voter.overrideCalls(call -> call.hasSubmit() ? createFailure(ErrorCode.OVERLOADED) : null);
+    }
+    CompletableFuture<Outcome> outcome = bank.submit(createTransfer(2));
+    scheduler.advance(Duration.ofSeconds(5));
+    network.retireCluster(0, 1);
+    scheduler.advance(Duration.ofSeconds(15));
+    return outcome;
+  }
+
+  @Test
   void leavesRetiredRegionThatStillRunsAndNeverReturns(@TempDir Path directory) {
     RegionConnection.Builder builder = createBuilder().stateFile(directory.resolve("client.state"));
     BankClient bank = openActiveBank(openConnection(builder));

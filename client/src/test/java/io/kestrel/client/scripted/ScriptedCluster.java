@@ -28,6 +28,7 @@ public final class ScriptedCluster {
   private final List<ByteString> proofs = new ArrayList<>();
   private List<ScriptedReplica> voters;
   private EpochKeys epochKeys;
+  private long chainTimeOffsetMillis;
   private @Nullable Certified<Checkpoint> checkpoint;
 
   /** The chain time at which the quorum was lost, or null while the cluster commits. */
@@ -61,7 +62,13 @@ public final class ScriptedCluster {
   }
 
   long getChainTimeMillis() {
-    return stoppedAtMillis != null ? stoppedAtMillis : network.getScheduler().getWallClockMillis();
+    return stoppedAtMillis != null
+        ? stoppedAtMillis
+        : network.getScheduler().getWallClockMillis() + chainTimeOffsetMillis;
+  }
+
+  public void advanceChainTime(Duration offset) {
+    chainTimeOffsetMillis += offset.toMillis();
   }
 
   public void loseQuorum() {
