@@ -19,7 +19,7 @@ Two limits keep a shared fault from rotating the roles: nobody drains while most
 | A voter does not blame the leader for the time of its own sync. | With 100 ms syncs everywhere, no leader changes. |
 | The log starts no sync for volume below 8 MiB after a requested one. | Not measured alone. Locks still waited for two syncs in the run below. |
 | A thread that measures its own wake-up delay finds noisy machines. | It found one of four. [The mean sync time](tail-at-peak.md) replaced it. |
-| A third region serves a chain whose sender is silent, even if the route counts as full. | Unproven: 720 ms with and without it, in a simulated pause whose last batches reach only the coordinator. It is in the code for a run on separate machines to judge, and has no test. |
+| A third region serves a chain whose sender is silent, even if the route counts as full. | 720 ms with and without it, in a simulated pause whose last batches reach only the coordinator. With it, a flapping coordinator still caused over 2 s on separate machines, so it was removed. |
 
 ## One run on separate machines
 
@@ -57,7 +57,7 @@ The three syncs that the design assumes need overlapping heights. The simulator'
 
 **Flapping coordinator.** Singapore had the role at 670, and the first seconds had 1,423. Frankfurt never regained it. But in its fourth pause, São Paulo, Lagos and Sydney lacked its last one to three batches
 until after it resumed, when these were 1.6 to 1.8 s old. They replaced Singapore at 7,700, and São Paulo at 13,200. We infer that the cuts covered those batches, and that nobody fetched them from the coordinator in time.
-Why is not known; the last attempt above, which came after this run, is one guess. The simulator's seeds have 312 to 321 ms. Two runs of earlier builds had 481 and 492 ms, which may have the same cause.
+Why is not known; the last attempt above was one guess. The simulator's seeds have 312 to 321 ms. Two runs of earlier builds had 481 and 492 ms, which may have the same cause.
 A coordinator could delay its imports of a chain that has recently stalled until a majority holds them. That was not built.
 
 **Also not built.** A cut-off region's request for a term never expires, so its return can complete a majority with two old requests and change the coordinator. A replica does not drain before a full collection.

@@ -193,14 +193,6 @@ public final class PeerDirectory implements ChainListener {
         || (contact != null && contact.responsiveUntilNanos > scheduler.getMonotonicNanos());
   }
 
-  /** Returns whether {@code peerKey} has sent no message for {@code durationNanos}. */
-  public boolean isSilentFor(PublicKey peerKey, long durationNanos) {
-    Contact contact = contacts.get(peerKey);
-    return contact == null
-        || contact.responsiveUntilNanos
-            < scheduler.getMonotonicNanos() + RESPONSE_TIMEOUT_NANOS - durationNanos;
-  }
-
   /** Counts the voters of {@code configuration} that have a key and respond. */
   public int countResponsiveVoters(Configuration configuration) {
     int count = 0;

@@ -220,20 +220,7 @@ final class GapRepairer {
         && verifier.countMissingBatches() <= MAX_URGENT_BATCH_COUNT
         && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT
         && subscriptions.hasSpareCapacity(source)
-        && (directory.isLocalPeer(source)
-            || !subscriptions.isRouteOverloaded()
-            || bypassesSilentSender(source));
-  }
-
-  /**
-   * The pauses of a region lengthen its round trips as a full link does, but a full link keeps
-   * delivering. Its last batches may have reached only the coordinator, whose cuts then need them.
-   */
-  private boolean bypassesSilentSender(PublicKey source) {
-    PublicKey sender = subscriptions.findSender();
-    return sender != null
-        && !directory.getVoters(clusterId).contains(source)
-        && directory.isSilentFor(sender, timing.getPolicy().getRenewalNanos() / 2);
+        && (directory.isLocalPeer(source) || !subscriptions.isRouteOverloaded());
   }
 
   /** Returns how long a claim of {@code source} must be unmet before it is fetched. */
