@@ -45,6 +45,16 @@ spreading the signature checks over all voters, were not.
 
 **This is a regression, and it remains.** We blamed the smaller requests, but restoring their size left the extra CPU time at 13% instead of 14%. It was not profiled.
 
+Three more rounds each ran the baseline, 0.1.0 and `f27cea43`, at 2.5 to 3.0 transfers per signature. The extra CPU time is now 18%, and still not profiled. The p99s overlap, and the medians do not.
+
+| build | worst p50, ms | worst p99, ms | CPU time of replicas and clients, s |
+| --- | --- | --- | --- |
+| baseline | 383, 3,044, 354 | 510, refusals, 1,049 | 2,641, 1,718, 2,417 |
+| 0.1.0 | 302, 308, 301 | 1,159, 348, 365 | 2,252, 2,180, 2,271 |
+| `f27cea43` | 332, 340, 381 | 733, 430, 1,402 | 2,666, 2,620, 2,725 |
+
+During the second runs of the baseline and 0.1.0, the virtual cores waited 1,215 s for the host, against 2 to 59 s in the others. The baseline then refused 1.4% of its transfers, at 19 per signature.
+
 ## Campaign
 
 On `58cc8c9e`, 99,198 seeds passed and 2 failed, for [lack of a bootstrap address](bugs-found.md) in the simulator. The last 800 had not finished when the run was ended.

@@ -82,7 +82,7 @@ Each site held five regions, so 50 of the 300 region pairs had no delay and no l
   a leader sends each batch and at least three parity packets to 24 regions, however small the batch is.
 - The commit stalled in every region for about 0.9 s twice: at the end of a `leave` in an overloaded cluster, and when four voters of the coordinator were killed. The second stall changed the coordinator.
   The simulator shows no such stall after a kill or a replacement, and **the cause was not found**. We suspect a cut that covered a batch which an overloaded leader had delivered only to the coordinator.
-- Lagos, restarted after 10 s, did not accept writes in the following 29 s. Its processes took 8 s to start, its machines stayed 86 to 98% busy, and it changed its leader 17 times. That build did not yet jump to a snapshot on return.
+- Lagos, restarted after 10 s, did not accept writes in the following 29 s. Its processes took 8 s to start, its machines stayed 86 to 98% busy, and it changed its leader 17 times. That build predates the fast return of a region.
 
 ## Wrong guesses
 
