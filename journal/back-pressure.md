@@ -70,8 +70,8 @@ Standbys then found the batches late, and subscribed to 0.5 MB of copies. The ag
 | a window while the oldest batch is overdue | 459 to 793 ms |
 | both | 457 to 646 ms |
 
-Only the window was kept: the other rule would also excuse a lying sender. A fixed overdue window throttled a healthy bank in a change of coordinator (1,537 ms), so it grows at the bank's recent rate.
-This change was not run on real processes.
+At first only the window was kept, because the other rule also excuses a slow lying sender, for 1.1 s in 30 s at most. With later changes of the exchange one seed then had 908 ms, so both are in the code: 458 to 799 ms over 20 seeds. A fixed overdue window throttled a healthy bank in a change of coordinator (1,537 ms), so it grows at the bank's recent rate.
+Neither was run on real processes.
 
 ## What still limits it
 

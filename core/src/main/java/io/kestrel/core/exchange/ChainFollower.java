@@ -94,6 +94,7 @@ final class ChainFollower {
 
   /** Notes that the chain has grown. */
   void recordArrival() {
+    repairer.recordArrival(chains.getChain(clusterId).getLastLink());
     long height = chains.getHeight(clusterId);
     long nowNanos = scheduler.getMonotonicNanos();
     if (lateImports.recordArrival(height, nowNanos, timing.getPolicy())) {

@@ -1,6 +1,7 @@
 package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.RoundTripEstimator;
@@ -41,6 +42,7 @@ final class GapRepairer {
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final ClaimTracker claims = new ClaimTracker();
+  private final SurgeDetector surge = new SurgeDetector();
 
   private @Nullable OpenFetch fetch;
   private boolean lastFetchFailed;
@@ -108,6 +110,14 @@ final class GapRepairer {
     boolean changed = height != routeGapHeight;
     routeGapHeight = height;
     return changed;
+  }
+
+  /** Notes that the chain has grown by {@code link}. */
+  void recordArrival(ChainLink link) {
+    surge.recordBatch(
+        link.getTip().header().timestampMillis(),
+        link.getLocation().payloadSizeBytes(),
+        scheduler.getMonotonicNanos());
   }
 
   boolean isFetchingFrom(PublicKey peer) {
@@ -231,6 +241,11 @@ final class GapRepairer {
     }
     if (directory.isLocalPeer(source)) {
       return policy.jitterNanos();
+    }
+    if (surge.isSurging(scheduler.getMonotonicNanos())
+        && idleNanos < 3 * policy.getRemoteJitterNanos()) {
+      // The batches are probably queued on the link, where a second copy would delay them further.
+      return Long.MAX_VALUE;
     }
     RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
     long graceNanos = 2L * (1 + rank) * (roundTrip.getTimeoutNanos() + policy.jitterNanos());
