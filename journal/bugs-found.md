@@ -21,6 +21,7 @@ None broke safety. Each stalled a cluster or a client, stopped a replica, leaked
 | The SDK signed an empty request, and threw, when chain time jumped while a look-up had found all of a request's transfers. | It finishes such a request first. | 1 of 16,000 seeds |
 | A removal from six voters was accepted while an addition was queued. The addition went first, and the removal, which now lowered f, waited for ever. | It is refused unless it allows a lower f. | 2 of 40,000 seeds |
 | A transfer had no outcome for 2 minutes. Its region was retired with a chain time 125 s ahead, and its replacement request expired at the successor. The SDK asked for a proof of absence past the first request's expiry, which the successor could not sign yet, and sent nothing meanwhile. | The look-up covers only the expired requests. An ID with a later expiry is sent again, and is not refused before that expiry. | `mixed` seed 86441; the scripted clusters of the SDK's tests had shared one clock |
+| The freshness check took the signer of a read's checkpoint for the reader's home, and reported a correct read as a violation of P3. | It uses the connection's home cluster and its successors. | seed 51166 |
 
 A removal can still come to wait like that, if a later addition overtakes it or an earlier removal is cancelled. `member cancel` ends it.
 
@@ -63,6 +64,10 @@ and then checks every cut again. A disk that is lost counts as before. `SavedDat
 **The simulated network had no bootstrap address.** In seeds 64523 and 97078 a client's region was retired, and the client was cut off while every voter of the other genesis regions
 was replaced and destroyed. No address that it could know led to a voter. That is what bootstrap addresses are for, and the outage scenario now has them. They answer only after the faults, and only once
 no voter has an address of the genesis: addresses that always answer would hide faults in the client's other ways to find the voters. `BootstrapSimulationTest` has the case.
+
+**The freshness check took a fallback cluster for the home.** In seed 51166 a bank of Frankfurt began a read at 15.631 s, and all four of its voters confirmed size 25, which covered Frankfurt's receipts.
+Frankfurt lost power 3 ms later. The read ended at 32.796 s under São Paulo's checkpoint of size 26, so the check required São Paulo's earlier receipt at size 27, for a transfer that São Paulo had ordered.
+P3 covers only the home's receipts. The same mistake let a fallback's answer pass without them. `FreshnessCheckerTest` has both cases.
 
 **A repaired replica reported a whole history too early.** `DivergenceProcessTest` found this one on a loaded machine. Entries that were executed again were compared with the disk only at the next flush, up to a
 snapshot interval later. If that flush was the shutdown's, it quarantined the file and left a gap. A start now flushes after the replay, and the history is complete only after that.

@@ -95,7 +95,7 @@ final class RestartingClient implements ClientStateStore {
   }
 
   private CompletableFuture<?> readHead(BankClient bank) {
-    Consumer<Verified<?>> checkFreshness = freshnessChecker.startRead();
+    Consumer<Verified<?>> checkFreshness = freshnessChecker.startRead(clusterId);
     CompletableFuture<Verified<Checkpoint>> head = bank.getLedgerHead();
     banks.checkOnCompletion(
         head,

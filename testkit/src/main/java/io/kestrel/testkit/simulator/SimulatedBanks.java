@@ -71,7 +71,10 @@ public final class SimulatedBanks {
   SimulatedBanks(Simulation simulation, EntryChecker entryChecker) {
     this.simulation = simulation;
     this.entryChecker = entryChecker;
-    this.freshnessChecker = new FreshnessChecker(simulation.getLog().createDiagnostics("banks"));
+    this.freshnessChecker =
+        new FreshnessChecker(
+            simulation.getLog().createDiagnostics("banks"),
+            simulation.getOrderChecker().getEntries());
     this.random = simulation.splitRandom();
   }
 
@@ -295,7 +298,7 @@ public final class SimulatedBanks {
 
   private void readBalance(int bankId) {
     long minSize = verifiedSizeByClient.getOrDefault(getClient(bankId), 0L);
-    Consumer<Verified<?>> checkFreshness = freshnessChecker.startRead();
+    Consumer<Verified<?>> checkFreshness = freshnessChecker.startRead(bankId / BANKS_PER_REGION);
     checkOnCompletion(
         getClient(bankId).getBalance(bankId),
         verified -> {
