@@ -165,6 +165,7 @@ final class RequestTracker {
       } else if (isExpired) {
         expired.add(request);
         expiredRequests.add(request);
+        request.releaseBankWindow();
       } else {
 
         unexpired.add(request);

@@ -54,6 +54,7 @@ final class SentRequest {
   private int firstOpenIndex;
 
   private boolean isFinished;
+  private boolean isInBankWindow = true;
   private @Nullable SubmissionIndex index;
   private @Nullable FailureTally failures;
   private @Nullable Failure lastFailure;
@@ -216,10 +217,18 @@ final class SentRequest {
     markFinished();
   }
 
+  /** Subtracts this expired or finished request from its {@link BankWindow}. Idempotent. */
+  void releaseBankWindow() {
+    if (isInBankWindow) {
+      isInBankWindow = false;
+      bank.getWindow().recordFinished(request.getTransferCount());
+    }
+  }
+
   private void markFinished() {
     if (!isFinished) {
       isFinished = true;
-      bank.getWindow().recordFinished(request.getTransferCount());
+      releaseBankWindow();
       finishListener.accept(this);
     }
   }
