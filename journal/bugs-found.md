@@ -22,6 +22,7 @@ None broke safety. Each stalled a cluster or a client, stopped a replica, leaked
 | A removal from six voters was accepted while an addition was queued. The addition went first, and the removal, which now lowered f, waited for ever. | It is refused unless it allows a lower f. | 2 of 40,000 seeds |
 | A transfer had no outcome for 2 minutes. Its region was retired with a chain time 125 s ahead, and its replacement request expired at the successor. The SDK asked for a proof of absence past the first request's expiry, which the successor could not sign yet, and sent nothing meanwhile. | The look-up covers only the expired requests. An ID with a later expiry is sent again, and is not refused before that expiry. | `mixed` seed 86441; the scripted clusters of the SDK's tests had shared one clock |
 | The freshness check took the signer of a read's checkpoint for the reader's home, and reported a correct read as a violation of P3. | It uses the connection's home cluster and its successors. | seed 51166 |
+| An added region stayed pending. Its seed addresses were in a retired region, the other genesis voters were replaced and destroyed, and simulated replicas have no bootstrap address. No current voter connected to it. | Every 5 s, replicas connect to the unresponsive members of a pending region, which then request the configuration proofs from them. | mixed seed 35901; `BootstrapSimulationTest` has the case |
 
 A removal can still come to wait like that, if a later addition overtakes it or an earlier removal is cancelled. `member cancel` ends it.
 

@@ -66,6 +66,7 @@ public final class StateSync implements ExecutionListener {
   private final StoredHistory storedHistory;
   private final HistoryHandover handover;
   private final SnapshotFetcher fetcher;
+  private final PendingRegionConnector pendingRegionConnector;
 
   private long previousCutLedgerSize;
 
@@ -113,6 +114,7 @@ public final class StateSync implements ExecutionListener {
             storage, archive, offerSigner, storedHistory, directory, bytesPerSecond, environment);
 
     client = new SyncClient(environment);
+    pendingRegionConnector = new PendingRegionConnector(ledger, directory, client);
     handover = new HistoryHandover(settings.clusterId(), identityKey, ledger, client);
     // One for each kind of data: a peer may lack one kind, and their rates are not comparable.
     Supplier<PeerSelector> selectorFactory =
@@ -270,6 +272,7 @@ public final class StateSync implements ExecutionListener {
     archive.pruneExpired();
     throttle.onTick(scheduler.getMonotonicNanos());
     catchUp.onTick(locator);
+    pendingRegionConnector.onTick();
     storedHistory.onTick();
     handover.requestConfirmations();
     continueBackfill();
