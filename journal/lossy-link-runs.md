@@ -1,6 +1,6 @@
 # Runs on lossy links, and what they cost on one machine
 
-[docs/performance.md](../docs/performance.md) has the figures of `b75bb298`. Its runs used three sets of machines at the same time, which may share hosts.
+This entry is about `b75bb298`; [its figures](#figures) are at the end. Its runs used three sets of machines at the same time, which may share hosts.
 
 ## Peak
 
@@ -59,3 +59,61 @@ During the second runs of the baseline and 0.1.0, the virtual cores waited 1,215
 
 On `58cc8c9e`, 99,198 seeds passed and 2 failed, for [lack of a bootstrap address](bugs-found.md) in the simulator. The last 800 had not finished when the run was ended.
 On `fa4ae6b6`, seeds 1 to 100,000 passed.
+
+## Figures
+
+### Peak
+
+`peak.toml` is 40,000 transfers/s, about 2 per signature, for 110 s during three replacements. No transfer was refused in these runs. **None meets its goal for latency.**
+
+| run | p50, ms | p99, ms | p99.9, ms | goal for p99 |
+| --- | --- | --- | --- | --- |
+| `peak.toml`, on three sets of machines | 331, 340, 333 | **376, 397, 385** | 416, 430, 459 | 320 |
+| with 1% loss | 339 | 388 | 416 | 350 |
+| with UDP blocked between regions | 420 | 1,607 | 2,104 | 650 |
+| `peak-reads.toml`: 20,000 reads/s in Frankfurt, on the first set | 334 | 393 | 419 | 320 |
+| 600 s at that rate, without events or reads | 322 | 374 | 476 | 320 |
+
+Every read of `peak-reads.toml` was answered, with a p99 of 8.6 s. Its replicas ended with equal roots, but its ledger was not kept for the other checks.
+
+`burst.toml` jumps from 63 to 40,000 transfers/s. Its worst second has a p99 of 375 ms, which meets the goal of 400 ms.
+
+### Stages
+
+The replicas time each stage, and the report and the [metrics](../docs/monitoring.md) show the means. These are of the first run above, in ms. The stages overlap:
+`certification` and `global_order` add up to most of the latency.
+
+| stage | interval | Frankfurt | Singapore | Sydney |
+| --- | --- | --- | --- | --- |
+| `certification` | from a client's request to its batch's certificate | 37.8 | 31.2 | 20.0 |
+| `batch_wait` | from a request's arrival at the leader to its proposal | 13.1 | 9.6 | 7.8 |
+| `import_wait` | from a remote batch's arrival to the proposal that imports it | 7.0 | 4.5 | 1.6 |
+| `validation` | from a proposal's arrival to the prepare vote | 0.4 | 0.2 | 0.3 |
+| `log_sync` | from writing a vote state until it is durable | 2.5 | 2.2 | 1.9 |
+| `agreement` | from a proposal to its certificate | 11.9 | 11.6 | 8.5 |
+| `global_order` | from a batch's certificate to its execution | 189.1 | 287.7 | 296.5 |
+| `execution` | the execution of one cut | 1.0 | 1.0 | 0.8 |
+
+[The journal](idle-cores.md) has the roofline.
+
+### Capacity
+
+Capacity is the highest rate at which everything is saved with a p99 of at most 500 ms. `--rate` sets the rate. These runs last 30 s on an empty ledger, so they do not establish a sustained capacity.
+
+| workload | offered | result | goal |
+| --- | --- | --- | --- |
+| `capacity-single.toml`: one signature per transfer | 60,000/s | all saved, p99 666 ms | 150,000/s |
+| | 75,000/s | 2.2% refused | |
+| `capacity-batched.toml`: 23 per signature | 200,000/s | all saved, p99 445 ms | 500,000/s |
+
+### Failures
+
+At 40,000 transfers/s, with the files of `workloads/failures/`. A latency is the healthy regions' p99 in their worst second. They refused no transfer.
+
+| event | workload | result | goal |
+| --- | --- | --- | --- |
+| The coordinating leader, another leader, or a follower goes silent. | `silent-machine.toml` | 953, 922 and 591 ms | 700 ms |
+| Every disk of the coordinating region takes 200 ms to sync. | `coordinator-degraded.toml` | 1.5 s; at most 440 ms from 3 s on | 450 ms from 5 s on |
+| A region returns after 25 s. | `region-returns.toml` | It has receipts 5 to 6 s later. The others stay under 430 ms. ([A later build](region-return.md).) | 5 s |
+
+[The journal](fast-failover.md) has earlier builds' figures for other failures.

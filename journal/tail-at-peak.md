@@ -39,3 +39,17 @@ The third row saves a wait of 2 ms, and loses it again: the voters then check th
 - **A replica thread that never sleeps** gained 0 to 6 ms on one set of machines, for a whole core.
 - **A linger of 1 ms without bundling, in every region,** lost 8 to 12 ms. Packets cost more than those waits.
 - We first blamed the runner for the stalls before replacements, and almost warmed up its status call. The sampler had shown no stall of the replica thread, because the datagram thread fed the same heartbeat.
+
+## What still limits it
+
+The p99 of `peak.toml` is 340 to 353 ms on `d79289e3`, and 30 to 38 ms above the median. Singapore is the worst region in every run, by 14 to 19 ms. Its `certification` takes 25 to 29 ms, against 13 to 20 ms
+in the three smaller regions. It has ten voters and 12,000 transfers/s, and unlike the coordinator it sends small requests, three bundles per interval and acceptance votes. We suspect that packet rate. Fewer bundles there are untried.
+
+In a cluster of four, a joiner gets its vote about 2 s after its start, while it still lags by 100 to 300 ms. With one more slow machine, agreements then took 20 to 60 ms for a second. A longer time as a learner was not built.
+
+Draining slow machines was not measured alone. Neither was its effect on the number of leader changes in ten undisturbed minutes.
+
+The one run of `peak-history.toml` lacked the banks of Lagos and Sydney, a tenth of the load, because their machines missed the start. São Paulo had a p99 of 534 ms, and Singapore 391 ms. That was not traced.
+In that run one Singapore voter rejected a barrier of a correct leader, for a cut that it may have voted for. The cause is unknown.
+
+Not run on this build: 1% loss, links without loss, and loss at one machine.
