@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a decided configuration takes effect, and when it must not. */
-class ActivationTest extends DefaultSnapshotScenario {
+class ActivationTest extends ReviewScenario {
   private static final Duration LONG_WAIT = Duration.ofSeconds(15);
 
   private final Map<SimulatedReplica, BiPredicate<PublicKey, Topic>> dropRules = new HashMap<>();

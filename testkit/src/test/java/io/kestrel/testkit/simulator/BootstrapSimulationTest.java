@@ -7,7 +7,7 @@ import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class BootstrapSimulationTest extends DefaultSnapshotScenario {
+class BootstrapSimulationTest extends ReviewScenario {
   @Test
   void clientThatMissedItsRetirementAndEveryReplacementRecoversThroughABootstrapAddress() {
     startNetwork(4, 4);

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Days close under load, with wrong clocks, outages, restarts and a joiner. */
-class ClosedDayTest extends DefaultSnapshotScenario {
+class ClosedDayTest extends ReviewScenario {
   private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /** A simulation starts at midnight. */

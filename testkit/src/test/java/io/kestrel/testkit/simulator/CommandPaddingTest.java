@@ -42,8 +42,7 @@ final class CommandPaddingTest extends ApiScenario {
   void leaderThatRepeatsACommandIsReplacedWithinItsBudget() throws ReflectiveOperationException {
     EncodedCommand command = createVariant(0);
     Object queue =
-        DefaultSnapshotScenario.readField(
-            leader.getReplica(), "ordering", "controlRecords", "commands");
+        ReviewScenario.readField(leader.getReplica(), "ordering", "controlRecords", "commands");
     Method add =
         queue.getClass().getDeclaredMethod("add", Object.class, PublicKey.class, long.class);
     add.setAccessible(true);
@@ -65,7 +64,7 @@ final class CommandPaddingTest extends ApiScenario {
     SimulatedReplica follower = simulation.getReplicas(HOME).getLast();
     ControlRecordPool pool =
         (ControlRecordPool)
-            DefaultSnapshotScenario.readField(follower.getReplica(), "ordering", "controlRecords");
+            ReviewScenario.readField(follower.getReplica(), "ordering", "controlRecords");
     List<EncodedCommand> variants = IntStream.range(0, 100).mapToObj(this::createVariant).toList();
 
     for (EncodedCommand variant : variants) {

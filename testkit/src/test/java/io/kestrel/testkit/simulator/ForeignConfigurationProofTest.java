@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Reproduces the rejected signature of voter 9 in journal/separate-machines.md. */
-class ForeignConfigurationProofTest extends DefaultSnapshotScenario {
+class ForeignConfigurationProofTest extends ReviewScenario {
   @Test
   void executionReplacesTheStoredProofOfAnotherRun() {
     createNetwork(4, 10, 4);

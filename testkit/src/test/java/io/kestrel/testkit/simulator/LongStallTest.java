@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Outages long enough for {@code BatchBuilder.isIsolated}, or for a rotation of all voters. */
 @Execution(ExecutionMode.CONCURRENT)
-class LongStallTest extends DefaultSnapshotScenario {
+class LongStallTest extends ReviewScenario {
   private static final Duration ISOLATION_DURATION = Duration.ofMinutes(25);
 
   @ParameterizedTest
