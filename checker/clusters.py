@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from hashlib import sha256
 
+from checker.epoch_keys import EpochKeys
 from checker.formats import Configuration
 from checker.violations import Promise
 
@@ -32,7 +33,7 @@ class Clusters:
     def __init__(self, genesis_regions, violations):
         self.violations = violations
         self.clusters = {}
-        self.signing_keys = set()
+        self.epoch_keys = EpochKeys()
         self.next_sequences = {}
         self.recorded_commands = set()
         self.withdrawn_commands = set()
@@ -92,6 +93,10 @@ class Clusters:
                 self.withdrawn_commands.add((scope, command_hash))
             case ("retire_region", cluster_id, successor_id):
                 self.requested_retirements.add((cluster_id, successor_id))
+            case ("register_epoch_keys", keys):
+                self.epoch_keys.register_keys(scope.identity_key, keys)
+            case ("replace_epoch_keys", keys, _):
+                self.epoch_keys.replace_keys(scope.identity_key, keys)
 
     def apply_membership(self, position, cluster_id, membership):
         cluster = self.clusters[cluster_id]
@@ -140,7 +145,6 @@ class Clusters:
         if sum(voter.signing_key is None for voter in voters) > tolerance:
             self.report_violation(position, f"more than f={tolerance} voters have no signing key")
         for voter in voters:
-            if voter.signing_key in self.signing_keys:
+            if not self.epoch_keys.is_allowed(voter):
                 self.report_violation(position, f"voter={voter.name} reuses a signing key")
-            if voter.signing_key is not None:
-                self.signing_keys.add(voter.signing_key)
+            self.epoch_keys.record_listing(voter)

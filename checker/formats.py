@@ -23,7 +23,8 @@ Scope = namedtuple("Scope", "cluster_id identity_key")
 Membership = namedtuple("Membership", "previous_position configuration")
 Topology = namedtuple("Topology", "cluster_ids additions retirements")
 Configuration = namedtuple("Configuration", "cluster_id epoch voters")
-Voter = namedtuple("Voter", "name signing_key complete")
+# next_keys are the keys that the genesis registers for later epochs.
+Voter = namedtuple("Voter", "name signing_key complete identity_key next_keys", defaults=[()])
 
 
 class FormatError(ValueError):
@@ -101,9 +102,13 @@ def read_operator_set(reader):
     return reader.read_u8(), read_keys(reader)
 
 
+def read_member(reader):
+    """Returns the name and the identity key."""
+    return (reader.read_string(), reader.read_key(), reader.read_string(), reader.read_string())[:2]
+
+
 def read_member_name(reader):
-    name, *_ = reader.read_string(), reader.read_key(), reader.read_string(), reader.read_string()
-    return name
+    return read_member(reader)[0]
 
 
 def read_member_names(reader):
@@ -111,9 +116,15 @@ def read_member_names(reader):
 
 
 def read_voter(reader):
-    name = read_member_name(reader)
+    name, identity_key = read_member(reader)
     signing_key = reader.read_key() if reader.read_u8() else None
-    return Voter(name, signing_key, bool(reader.read_u8()))
+    return Voter(name, signing_key, bool(reader.read_u8()), identity_key)
+
+
+def read_genesis_voter(reader):
+    name, identity_key = read_member(reader)
+    signing_key, *next_keys = read_keys(reader)
+    return Voter(name, signing_key, True, identity_key, tuple(next_keys))
 
 
 def read_configuration(reader):
@@ -240,9 +251,7 @@ def decode_genesis(data):
     regions = []
     for cluster_id in range(reader.read_u31()):
         region, *_ = reader.read_string(), reader.read_string(), read_operator_set(reader)
-        voters = reader.read_list(
-            lambda _: Voter(read_member_name(reader), read_keys(reader)[0], complete=True)
-        )
+        voters = reader.read_list(read_genesis_voter)
         regions.append((region, Configuration(cluster_id, 0, voters)))
     reader.check_end()
     return regions

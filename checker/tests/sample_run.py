@@ -67,7 +67,7 @@ def encode_genesis():
     clusters = []
     for region in REGIONS:
         voters = [
-            encode_member(name) + encode_list([create_key(f"{name}/0")])
+            encode_member(name) + encode_list([create_key(f"{name}/{epoch}") for epoch in (0, 1)])
             for name in list_genesis_voters(region)
         ]
         clusters.append(
