@@ -148,3 +148,44 @@ The kills are now concurrent, and the margin is unchanged.
 The old test depended on its seed: on 0.1.0 it fails in 2 of 12 seeds. The change was accepted.
 
 The changes to `DurabilityChecker` (8ad78ac3, 9dd50bbd) and `ReconfigurationSimulationTest` (a0139a9c) were checked by reading, and accepted.
+
+## After acceptance votes, fast returns, shared verification, tunnels and draining
+
+The runs used real processes on 16 cores of a shared machine, at a load average of 25 to 245. The runner and `bin/check-run` checked each. No run had a wrong answer or a lost transfer.
+On f27cea43, 20 of 27 runs passed. Each failed workload was repeated with less contention, and then passed. That fits starvation, but does not prove it: no earlier commit ran under the same contention.
+
+| commit | workloads | result |
+| --- | --- | --- |
+| c52611c5 | `crash-loop`, `full-turnover`, `liars-in-new-epochs`, `lost-disks`, `region-moves`, `shrinking-network`; three at a time, beside other jobs | **P6 missed** in all, from the warm-up on. `lost-disks` saved nothing; its mean agreement took up to 2.8 s. |
+| f27cea43 | `late-return`, `liars-and-crashes`, `one-region`, `split-network`, `wide-cluster`, `blocked-udp-and-disks`, `crash-loop`, `full-turnover`, `liars-in-new-epochs`, `region-moves` | no violation |
+| f27cea43 | new: `votes-and-term-changes`, `returns-with-retries`, `overlapping-drains`, `shared-verification` | no violation |
+| f27cea43 | `clock-steps`, `corrupted-memory`, `lost-disks` | **P6 missed** at the cold start; no violation in the second run |
+| f27cea43 | `blackout` | **P6 missed** twice after the restart of all replicas, with event-loop lags of up to 2.6 s in the first run; no violation in the third |
+| f27cea43 | new: `returns-on-tcp` | **P6 missed** and two events failed, at a load average of 230; no violation in the second run |
+| f27cea43 | `rolling-disks` | **A region lost its quorum permanently**, and 1,149 outcomes stayed unknown; no violation in the second run |
+
+Six files were not run on f27cea43: `burst-loss-and-liars`, `changes-in-outages`, `failovers-on-narrow-links`, `hot-accounts`, `shrinking-network` and `withholding-relays`. No run has the fixes after that commit.
+
+Votes need idle cores, so they committed cuts in only seven runs on f27cea43, and not in `votes-and-term-changes`. Repeat that one on an idle machine.
+Four of the new files had passed on earlier commits. Before that, two had missed P6 on four contended cores.
+
+The six scripted accidents passed on f27cea43, and so did the tests of the alerts. The seventh script ends with `BEHIND`; see [test-changes.md](test-changes.md#a-read-behind-a-receipt).
+
+### Findings
+
+**`rolling-disks` exceeds f on a slow machine.** It wipes a voter every 16 s without waiting. The third had reported new keys, but its renewal was not certified when the fourth was wiped. Two of four voters then had no key.
+
+**A starved cluster changes its leader again and again. Open.** After a restart, clusters went through 6 to 8 views before their first batch. A new leader had about 0.3 s to announce itself, also in the later views.
+
+**The checker rejected a key that awaits its renewal. Fixed.** In `full-turnover` a wiped voter kept its key for one more epoch, as rules version 2 specify. The checker still had the rule of version 1.
+It now follows each member's registered keys, and accepts only the current key of a voter that has used or lost them all. Test: `test_epoch_keys.py`. Not checked by a second reader.
+
+Reading the changes against the safety argument gave no counterexample to acceptance by votes or to shared verification. It found these faults:
+
+| fault | outcome |
+| --- | --- |
+| A second jump dropped the skipped IDs during a look-up, so a correct voter could sign the absence of a recorded ID. | The IDs stay until they are indexed. |
+| The runbook wiped a retired region once the others accepted writes, which no longer implied that they had the history. | It also waits for the backfill. |
+| The limit on a returning chain's imports also applied to the coordinator's, so a voter would have refused each barrier. | Only the coordinator applies it. |
+| Archived links kept their share of the payload cache after a jump. | They release it. |
+| One liar could fill the memory of a prefetching leader with unverified certificates. | Prefetching was dropped, for lack of a gain. |

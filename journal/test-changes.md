@@ -31,3 +31,19 @@ computed one from a receipt could not know the account's other entries. The paye
 `ReadAfterRestartTest` replaces it with the same steps on real replicas. It requires `BEHIND`, exit code 1 and no output from both balances and from the look-up, which the script only printed.
 It kills the feed with SIGKILL, not SIGTERM. It also requires that Lagos answers a client that has not seen the entry, and that both balances are right once Frankfurt returns.
 A second reader ran those steps as a script: 0.1.0 fails them with the old balances, and this version passes.
+
+A second reader confirmed that the script is wrong and that the test is stricter, and ran the test's steps as a script on both versions. Release 0.1.0 returns both old balances with exit code 0, and
+`NOT_FOUND` for the look-up. Version 0.2.0 gives `BEHIND` three times, and the right balances afterwards.
+
+## Version 0.2.0
+
+These were checked by reading alone.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `RequestPoolTest` | It counts the requests over several batches, since one ordering window no longer holds all 32. | Accepted; the counts are still exact. |
+| `OpenFileLimitTest` | It expects `api_connection_evicted`, which replaced `api_connection_refused`. | Accepted |
+| `ApiLimitTest`, `DevCommandTest` | Values for string fields; locks on the ports of a stopped sandbox. | Accepted; no assertion was removed. |
+| `BackPressureDeadlineTest` | The onset lasts 2.5 s instead of 4, with a limit of 850 ms instead of 2,000. | Stricter; the recovery is required sooner. |
+| `ThinLinkTest` | 20 phases for the recovery instead of 60. | Stricter |
+| `FreshnessChecker` | It uses the reader's home, not the signer of the answer, after seed 51166 failed. | Accepted; it now checks what `outcomes.md` promises. |
