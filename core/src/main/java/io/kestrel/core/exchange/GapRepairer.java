@@ -45,6 +45,10 @@ final class GapRepairer {
   private final SurgeDetector surge = new SurgeDetector();
 
   private @Nullable OpenFetch fetch;
+
+  /** The last remote fetch, if it timed out without an answer. */
+  private @Nullable OpenFetch timedOutFetch;
+
   private boolean lastFetchFailed;
   private long routeGapHeight;
 
@@ -56,6 +60,7 @@ final class GapRepairer {
   private static final class OpenFetch {
     final PublicKey source;
     long startHeight;
+    long claimedHeight;
     int maxBatchCount;
     long startNanos;
     long timeoutNanos;
@@ -140,6 +145,7 @@ final class GapRepairer {
   /** Ends the open fetch and returns true, unless {@code sender} is not its source. */
   boolean onFetchEnd(PublicKey sender, long baseHeight) {
     if (fetch == null || !fetch.source.equals(sender)) {
+      restartStreamAfterLateAnswer(sender);
       return false;
     }
     if (baseHeight > chains.getHeight(clusterId)) {
@@ -149,6 +155,19 @@ final class GapRepairer {
     }
     finishFetch(fetch, true);
     return true;
+  }
+
+  /** An answer that a queue delayed past its timeout restarts the stream as a timely one does. */
+  private void restartStreamAfterLateAnswer(PublicKey source) {
+    OpenFetch late = timedOutFetch;
+    if (late == null || !late.source.equals(source)) {
+      return;
+    }
+    timedOutFetch = null;
+    long height = verifier.getReceivedHeight();
+    if (height > late.startHeight && late.claimedHeight > height + MAX_URGENT_BATCH_COUNT) {
+      subscriptions.restartStream();
+    }
   }
 
   void onPeerFailed(PublicKey peer) {
@@ -286,6 +305,7 @@ final class GapRepairer {
     boolean local = directory.isLocalPeer(source);
     OpenFetch started = new OpenFetch(source);
     started.startHeight = height;
+    started.claimedHeight = claims.getClaimedHeight(source);
     started.deliveredHeight = height;
     started.startNanos = scheduler.getMonotonicNanos();
     started.deliveredNanos = started.startNanos;
@@ -344,6 +364,7 @@ final class GapRepairer {
     boolean succeeded = answered && chain.getHeight() > finished.startHeight;
     if (!directory.isLocalPeer(finished.source)) {
       lastFetchFailed = !succeeded;
+      timedOutFetch = answered ? null : finished;
       if (succeeded
           && claims.getClaimedHeight(finished.source)
               > chain.getHeight() + MAX_URGENT_BATCH_COUNT) {
