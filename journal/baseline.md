@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `d544529`, the first on which the whole test suite was run and passed. It already has attestations, the adaptive batch
+The baseline is commit `d544529`, the first on which the whole test suite was run and passed. It already has attestations, the adaptive batch
 interval and the JVM options.
 
 One run each, on one machine with 32 virtual cores of an AMD EPYC and a real disk. Signatures, TLS, `fsync` and client verification were on. No run had a
