@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Router;
