@@ -53,3 +53,7 @@ The one run of `peak-history.toml` lacked the banks of Lagos and Sydney, a tenth
 In that run one Singapore voter rejected a barrier of a correct leader, for a cut that it may have voted for. The cause is unknown.
 
 Not run on this build: 1% loss, links without loss, and loss at one machine.
+
+## Campaign
+
+On `d79289e3`, 3 of seeds 1 to 100,030 failed: [two faults of liveness, and one of the checker](bugs-found.md). On `b49ec565` all of them passed.
