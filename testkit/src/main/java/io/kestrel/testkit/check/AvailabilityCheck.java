@@ -7,7 +7,7 @@ import io.kestrel.testkit.history.RunRecord;
 import io.kestrel.testkit.history.SubmissionTable;
 import io.kestrel.testkit.history.SubmissionTable.Status;
 
-/** P6: while a cluster cannot commit, its new writes are refused and the other regions go on. */
+/** P6: a cluster that cannot commit refuses new writes, and every other one gives receipts. */
 final class AvailabilityCheck {
   private static final long DEADLINE_MICROS = 10_000_000;
 
@@ -26,26 +26,40 @@ final class AvailabilityCheck {
         if (outage.lostRegions().contains(table.getRegion())) {
           checkRefusals(table, outage, violations);
         } else if (outage.healthyRegions().contains(table.getRegion())) {
-          checkProgress(table.getRegion(), receipts, outage, violations);
+          checkProgress(table, receipts, outage, violations);
         }
       }
     }
   }
 
   private static void checkProgress(
-      String region, ReceiptTimes receipts, AvailabilityInterval outage, ViolationList violations) {
+      SubmissionTable table,
+      ReceiptTimes receipts,
+      AvailabilityInterval outage,
+      ViolationList violations) {
     // A later submission's deadline falls into the next interval, where other faults may apply.
     long endMicros = outage.endMicros() - DEADLINE_MICROS;
-    long stallMicros = receipts.findLongestStallMicros(outage.startMicros(), endMicros);
+    long stallMicros =
+        receipts.findLongestStallMicros(
+            outage.startMicros(),
+            endMicros,
+            row -> !outage.lostRegions().isEmpty() || isReceiptDue(table, row));
     if (stallMicros > DEADLINE_MICROS) {
       violations.addViolation(
           Promise.P6,
-          "region=%s stalled %s while %s could not commit, expected at most %d ms",
-          region,
+          "region=%s stalled %s with lostRegions=%s, expected at most %d ms",
+          table.getRegion(),
           stallMicros == ReceiptTimes.INFINITE ? "for good" : "for " + stallMicros / 1000 + " ms",
           outage.lostRegions(),
           DEADLINE_MICROS / 1000);
     }
+  }
+
+  /** After a refusal, only a later submission can get a receipt. */
+  private static boolean isReceiptDue(SubmissionTable table, int row) {
+    return table.getStatus(row) != Status.REFUSED
+        || table.getScheduledMicros(row) + DEADLINE_MICROS
+            < table.getScheduledMicros(table.getRowCount() - 1);
   }
 
   private static void checkRefusals(

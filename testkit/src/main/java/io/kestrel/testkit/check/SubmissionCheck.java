@@ -11,7 +11,7 @@ import java.util.BitSet;
 /**
  * Matches submissions and entries in both directions: every receipt holds (P1), a conflict is
  * reported exactly when the content differs (P4), and every recorded transfer was submitted (P7)
- * and not refused each time (P6).
+ * and not refused each time (P6). Every submission has an outcome (P8).
  */
 final class SubmissionCheck {
   private final RunRecord run;
@@ -51,6 +51,12 @@ final class SubmissionCheck {
     boolean hasSameContent = isRecorded && ledger.getTransfer(ledgerRow).equals(transfer);
     if (hasSameContent) {
       (status == Status.REFUSED ? refusedRows : acceptedRows).set(ledgerRow);
+    }
+    if (status == Status.UNKNOWN) {
+      violations.addViolation(
+          Promise.P8,
+          "%s has no outcome, expected a receipt or a refusal",
+          describeTransfer(transfer));
     }
     if (!status.hasReceipt()) {
       return;

@@ -1,6 +1,7 @@
 package io.kestrel.testkit.history;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** When one region received receipts for new transfers, from which its stalls follow. */
@@ -26,11 +27,19 @@ public final class ReceiptTimes {
    * endMicros}) to the region's next receipt.
    */
   public long findLongestStallMicros(long startMicros, long endMicros) {
+    return findLongestStallMicros(startMicros, endMicros, _ -> true);
+  }
+
+  /** Returns the longest stall that starts at a row that {@code rowFilter} accepts. */
+  public long findLongestStallMicros(long startMicros, long endMicros, IntPredicate rowFilter) {
     long longest = 0;
     int next = 0;
     for (int row = 0; row < table.getRowCount(); row++) {
       long scheduled = table.getScheduledMicros(row);
-      if (scheduled < startMicros || scheduled >= endMicros || !isNew(row)) {
+      if (scheduled < startMicros
+          || scheduled >= endMicros
+          || !isNew(row)
+          || !rowFilter.test(row)) {
         continue;
       }
       while (next < sortedMicros.length && sortedMicros[next] < scheduled) {

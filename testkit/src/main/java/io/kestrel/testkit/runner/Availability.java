@@ -45,6 +45,29 @@ record Availability(Set<String> lostRegions, Set<String> healthyRegions) {
     return new Availability(lost, healthy);
   }
 
+  /**
+   * Returns the regions whose banks must get receipts, also during changes of the membership.
+   *
+   * @param isRecovering whether a voter has just restarted, and need not vote yet
+   */
+  static Set<String> findServedRegions(NetworkState state, Predicate<ReplicaPlan> isRecovering) {
+    Predicate<ReplicaPlan> mustVote = isRecovering.or(state::isImpaired).negate();
+    List<String> regions = state.getRegions();
+    List<String> live =
+        regions.stream().filter(region -> hasQuorum(state, region, mustVote)).toList();
+    Set<String> served = new TreeSet<>(live);
+    served.removeIf(region -> countConnected(state, region, live, live) <= regions.size() / 2);
+    state
+        .getSuccessors()
+        .forEach(
+            (retired, successor) -> {
+              if (served.contains(successor)) {
+                served.add(retired);
+              }
+            });
+    return served;
+  }
+
   private static boolean hasQuorum(
       NetworkState state, String region, Predicate<ReplicaPlan> participates) {
     List<ReplicaPlan> voters = state.getVoters(region);

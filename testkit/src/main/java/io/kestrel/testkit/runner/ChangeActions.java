@@ -93,7 +93,7 @@ final class ChangeActions {
     operators.retireRegion(retirement.region(), retirement.successor(), viaRegion);
     tracker.changeState(
         state -> {
-          state.removeRegion(retirement.region());
+          state.removeRegion(retirement.region(), retirement.successor());
           state.setTopologyChanging(false);
         });
     execution.markCompleted(clock.getSeconds());

@@ -46,7 +46,10 @@ final class FaultActions {
     List<LocalReplica> replicas = network.findReplicas(targets);
     double endSeconds = execution.getEvent().endSeconds();
     switch (action.effect()) {
-      case Action.Kill(Action.Disk disk) -> killReplicas(replicas, disk, endSeconds);
+      case Action.Kill(Action.Disk disk) -> {
+        killReplicas(replicas, disk, endSeconds);
+        targets.forEach(target -> tracker.startRecovery(target, disk));
+      }
       case Action.Pause _ -> suspendReplicas(replicas, endSeconds);
       case Action.Slow(double cpuShare) ->
           pausePeriodically(

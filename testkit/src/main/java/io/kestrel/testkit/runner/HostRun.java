@@ -124,7 +124,7 @@ final class HostRun implements AutoCloseable {
         requiredSize,
         collector.collectRecords(),
         eventRecords,
-        tracker.getOutages(),
+        tracker.finishIntervals(),
         load.getAnsweredReads(),
         feeds,
         after.signed.requestCount() - before.signed.requestCount(),

@@ -18,6 +18,7 @@ final class NetworkState {
   private record Fault(ReplicaPlan replica, Effect effect) {}
 
   private final Map<String, List<ReplicaPlan>> votersByRegion = new LinkedHashMap<>();
+  private final Map<String, String> successorByRegion = new LinkedHashMap<>();
   private final List<Fault> faults = new ArrayList<>();
   private final List<Partition> partitions = new ArrayList<>();
 
@@ -51,8 +52,15 @@ final class NetworkState {
     requireNonNull(votersByRegion.get(replica.region())).remove(replica);
   }
 
-  void removeRegion(String region) {
+  void removeRegion(String region, String successor) {
     votersByRegion.remove(region);
+    successorByRegion.replaceAll((_, previous) -> previous.equals(region) ? successor : previous);
+    successorByRegion.put(region, successor);
+  }
+
+  /** Returns, for each retired region, the region that serves its banks. */
+  Map<String, String> getSuccessors() {
+    return Map.copyOf(successorByRegion);
   }
 
   void setEffect(ReplicaPlan replica, Effect effect, boolean active) {
@@ -99,6 +107,17 @@ final class NetworkState {
                 effect instanceof Action.Kill
                     || effect instanceof Action.Pause
                     || effect instanceof Action.Isolate);
+  }
+
+  /** Returns whether the replica has a fault that counts toward f. */
+  boolean isImpaired(ReplicaPlan replica) {
+    return !getEffects(replica).stream()
+        .allMatch(
+            effect ->
+                effect instanceof Action.Clock
+                    || effect instanceof Action.Corrupt
+                    || effect instanceof Action.Leave
+                    || effect instanceof Action.Replace);
   }
 
   /** Returns whether a partition loses what region {@code from} sends to region {@code to}. */

@@ -2,11 +2,14 @@ package io.kestrel.testkit.runner;
 
 import io.kestrel.testkit.history.AvailabilityInterval;
 import io.kestrel.testkit.network.LocalNetwork;
+import io.kestrel.testkit.network.ReplicaPlan;
+import io.kestrel.testkit.workload.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Owns the {@link NetworkState}. Each change of it is passed on to this machine's replicas and, if
@@ -21,6 +24,7 @@ final class StateTracker {
   private final ImpairmentPlanner planner;
   private final RunClock clock;
   private final List<AvailabilityInterval> outages = new ArrayList<>();
+  private final ServedIntervals servedIntervals;
   private Availability availability;
   private long availabilityStartMicros;
 
@@ -31,6 +35,7 @@ final class StateTracker {
     this.planner = planner;
     this.clock = clock;
     availability = Availability.evaluate(state);
+    servedIntervals = new ServedIntervals(state);
   }
 
   synchronized <T> T queryState(Function<NetworkState, T> query) {
@@ -41,15 +46,24 @@ final class StateTracker {
   void changeState(Consumer<NetworkState> change) {
     List<CompletableFuture<?>> answers;
     synchronized (this) {
+      long nowMicros = clock.getMicros();
+      servedIntervals.endRecoveries(nowMicros);
       change.accept(state);
+      servedIntervals.recordState(nowMicros);
       noteAvailability(Availability.evaluate(state));
       answers = planner.impairReplicas(network, state);
     }
     LocalNetwork.awaitAnswers(answers);
   }
 
-  synchronized List<AvailabilityInterval> getOutages() {
-    return List.copyOf(outages);
+  /** Reports the start of a killed replica, before its fault is removed from the state. */
+  synchronized void startRecovery(ReplicaPlan replica, Action.Disk disk) {
+    servedIntervals.startRecovery(replica, disk, clock.getMicros());
+  }
+
+  /** Returns the outages and the {@link ServedIntervals}, after the last event. */
+  synchronized List<AvailabilityInterval> finishIntervals() {
+    return Stream.concat(outages.stream(), servedIntervals.finishIntervals().stream()).toList();
   }
 
   private void noteAvailability(Availability current) {

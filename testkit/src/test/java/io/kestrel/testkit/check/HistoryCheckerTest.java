@@ -136,6 +136,26 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsASubmissionWithoutAnOutcome() {
+    run.submissions.recordStatus(29, Status.UNKNOWN, 90 * SECOND);
+
+    assertViolation(Promise.P8, "has no outcome");
+  }
+
+  @Test
+  void detectsARegionThatRefusesWithoutAnOutage() {
+    run.outages.add(
+        new AvailabilityInterval(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(), Set.of("frankfurt")));
+    for (int row = 29; row >= 18; row--) {
+      assertThat(HistoryChecker.findViolations(run.toRecord())).isEmpty();
+      run.submissions.recordStatus(row, Status.REFUSED, row * SECOND);
+      run.rows.removeLast();
+    }
+
+    assertViolation(Promise.P6, "stalled for good");
+  }
+
+  @Test
   void detectsAWriteSavedWithoutAQuorum() {
     run.outages.add(new AvailabilityInterval(SECOND, 2 * SECOND, Set.of("frankfurt"), Set.of()));
     assertViolation(Promise.P6, "status=SAVED, expected REFUSED");

@@ -10,6 +10,7 @@ import io.kestrel.testkit.workload.WorkloadParser;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What follows from the injected faults: who can commit, and whom the next event chooses. */
@@ -59,6 +60,30 @@ class NetworkStateTest {
   }
 
   @Test
+  void receiptsAreDueThroughoutARunWithoutAnOutage() {
+    ServedIntervals intervals = new ServedIntervals(state);
+    addEffect("a", 1, new Action.Pause());
+    addEffect("a", 4, new Action.Clock(60));
+    state.setTopologyChanging(true);
+    intervals.recordState(1_000_000);
+    state.removeRegion("a", "b");
+    intervals.recordState(2_000_000);
+
+    assertThat(listBounds(intervals, "a")).containsExactly(Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  @Test
+  void receiptsAreNotDueWhileTheQuorumNeedsARecoveringVoter() {
+    ServedIntervals intervals = new ServedIntervals(state);
+    intervals.startRecovery(plan.getReplicas("a").getLast(), Action.Disk.EMPTY, 0);
+    addEffect("a", 1, new Action.Pause());
+    intervals.recordState(1_000_000);
+
+    assertThat(listBounds(intervals, "a"))
+        .containsExactly(Long.MIN_VALUE, 1_000_000L, 15_000_000L, Long.MAX_VALUE);
+  }
+
+  @Test
   void targetsAvoidAffectedVotersAndFollowersAvoidTheLeader() {
     addEffect("a", 2, new Action.Pause());
 
@@ -92,5 +117,12 @@ class NetworkStateTest {
     Availability availability = Availability.evaluate(state);
     assertThat(String.join("", availability.lostRegions())).isEqualTo(lostRegions);
     assertThat(String.join("", availability.healthyRegions())).isEqualTo(healthyRegions);
+  }
+
+  private static List<Long> listBounds(ServedIntervals intervals, String region) {
+    return intervals.finishIntervals().stream()
+        .filter(interval -> interval.healthyRegions().contains(region))
+        .flatMap(interval -> Stream.of(interval.startMicros(), interval.endMicros()))
+        .toList();
   }
 }
