@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.Staleness;
-import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
@@ -20,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class BankLedger {
   private static final String NO_CURRENCY = "XXX";
 
-  private final BankClient bank;
+  private final LedgerClient bank;
 
-  BankLedger(BankClient bank) {
+  BankLedger(LedgerClient bank) {
     this.bank = bank;
   }
 

@@ -30,7 +30,7 @@ final class FileSubmission {
       "not sent: a file with the same IDs and other details was submitted; run that one again, and"
           + " give new payments new IDs";
 
-  private final BankClient bank;
+  private final LedgerClient bank;
   private final InstructionSpool spool;
   private final PaymentMatcher matcher;
   private final long initialLedgerSize;
@@ -53,7 +53,7 @@ final class FileSubmission {
 
   /** Reads what earlier runs have recorded, and makes the file's claims. Pays nothing. */
   FileSubmission(
-      BankClient bank, InstructionSpool spool, @Nullable NamedBatch batch, HistorySearch history)
+      LedgerClient bank, InstructionSpool spool, @Nullable NamedBatch batch, HistorySearch history)
       throws IOException, InterruptedException {
     this.bank = bank;
     this.spool = spool;
@@ -107,7 +107,7 @@ final class FileSubmission {
    * Waits for the payments of earlier runs that are in a batch, since those of version 0.1.0 have
    * no claims. Returns a stale head once the bank's timeout has passed.
    */
-  private static Verified<Checkpoint> waitForCurrentHead(BankClient bank)
+  private static Verified<Checkpoint> waitForCurrentHead(LedgerClient bank)
       throws InterruptedException {
     return Retries.repeatWhile(
         () -> bank.getDrainedLedgerHead().join(),

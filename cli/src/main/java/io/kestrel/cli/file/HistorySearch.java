@@ -1,8 +1,5 @@
 package io.kestrel.cli.file;
 
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.client.BankClient;
-import io.kestrel.client.Feed;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
@@ -13,19 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 
 /** Searches the bank's feed for payments of version 0.1.0, which recorded no claims. */
 final class HistorySearch {
-  private static final int ENTRIES_PER_PROGRESS_LINE = 250_000;
 
-  private final BankClient bank;
-  private final OutputOptions output;
+  private final LedgerClient bank;
+
   private final boolean isSkipped;
 
-  HistorySearch(BankClient bank, OutputOptions output, boolean isSkipped) {
+  HistorySearch(LedgerClient bank, boolean isSkipped) {
     this.bank = bank;
-    this.output = output;
+
     this.isSkipped = isSkipped;
   }
 
@@ -35,7 +30,7 @@ final class HistorySearch {
       return false;
     }
     AtomicBoolean isFound = new AtomicBoolean();
-    readTransfers(
+    bank.readTransfers(
         receipt -> isFound.compareAndSet(false, batch.isRemovedRow(receipt.getTransfer())));
     return isFound.get();
   }
@@ -67,7 +62,7 @@ final class HistorySearch {
       return Map.of();
     }
     Map<UUID, List<TransferReceipt>> candidates = new HashMap<>();
-    readTransfers(
+    bank.readTransfers(
         receipt -> {
           Transfer transfer = receipt.getTransfer();
           // Version 0.1.0 accepted any UUID as a UETR, so the form of the ID excludes no entry.
@@ -101,29 +96,5 @@ final class HistorySearch {
   /** The date decides nothing, since a resend may have a later one. */
   private static boolean hasEqualContent(Instruction row, Transfer recorded) {
     return recorded.equals(row.withAlias(recorded.id()).alias());
-  }
-
-  /** Reads the transfers that the bank has submitted. */
-  private void readTransfers(Consumer<TransferReceipt> consumer) {
-    long endPosition = bank.getCheckpoint().join().size();
-    long entryCount = 0;
-    try (Feed feed = bank.openFeed(0)) {
-      while (true) {
-        List<TransferReceipt> entries = feed.readAvailable().join().value();
-        for (TransferReceipt entry : entries) {
-          if (entry.getBankId() == bank.getBankId()) {
-            consumer.accept(entry);
-          }
-          if (++entryCount % ENTRIES_PER_PROGRESS_LINE == 0) {
-            output.printProgress(
-                "Searching for payments of version 0.1.0: position %d of %d. Pass --skip-history if that version paid no form of this file."
-                    .formatted(entry.getPosition(), endPosition));
-          }
-        }
-        if (entries.isEmpty() || entries.getLast().getPosition() + 1 >= endPosition) {
-          return;
-        }
-      }
-    }
   }
 }

@@ -132,9 +132,13 @@ public final class PaymentFile implements Closeable {
         options.receiptDirectory == null
             ? null
             : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
+    return submit(new SdkLedgerClient(bank, output), receipts, output);
+  }
+
+  boolean submit(LedgerClient bank, @Nullable ReceiptDirectory receipts, OutputOptions output)
+      throws IOException, InterruptedException {
     FileSubmission submission =
-        new FileSubmission(
-            bank, spool, batch, new HistorySearch(bank, output, options.skipsHistory));
+        new FileSubmission(bank, spool, batch, new HistorySearch(bank, options.skipsHistory));
     SubmissionSummary summary = new SubmissionSummary(submission.getInitialLedgerSize());
     // The result file appears whole or not at all, so a crash cannot leave one that looks complete.
     Path partialFile = Path.of(resultFile + ".partial");

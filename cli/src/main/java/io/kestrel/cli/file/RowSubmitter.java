@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.cli.common.TransferIdConverter;
-import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
@@ -33,11 +32,11 @@ final class RowSubmitter {
   private static final int RECORDED_UNDER_ALIAS = 2;
   private static final int PAID_BY_OTHER_FILE = 3;
 
-  private final BankClient bank;
+  private final LedgerClient bank;
   private final PaymentMatcher matcher;
   private final TransferIdMap recordedRows = new TransferIdMap();
 
-  RowSubmitter(BankClient bank, PaymentMatcher matcher) {
+  RowSubmitter(LedgerClient bank, PaymentMatcher matcher) {
     this.bank = bank;
     this.matcher = matcher;
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.cli.common.Amounts;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
@@ -18,6 +17,7 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.monitoring.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +122,40 @@ class RepeatedFileTest {
     assertThat(submitFile(extended, BATCH))
         .isEqualTo("1" + " already_settled".repeat(3) + " settled");
     assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " already_settled".repeat(4));
+  }
+
+  @Test
+  void neverPaysFilesOfTheSecondReleaseAgain() throws IOException {
+    network.executeCommand(
+        List.of(
+            new RegistryOperation.OpenAccounts(bankId, 2, 1, "USD", 1000_00),
+            new RegistryOperation.OpenAccounts(BANK_COUNT, 4, 1, "USD", 0)));
+    // One at a time, since a claim must precede its payment.
+    for (String line : readSecondReleaseFile("feed.jsonl").lines().toList()) {
+      submitTransfers(List.of(parseTransfer(line)));
+    }
+    String references = readSecondReleaseFile("batch-references.csv");
+    String message = readSecondReleaseFile("message.xml");
+    String feed = network.runAsBank(bankId, "feed").output();
+
+    assertThat(submitFile(readSecondReleaseFile("ids.csv")))
+        .isEqualTo("1" + " already_settled".repeat(4) + " failed");
+    assertThat(submitFile(readSecondReleaseFile("references.csv")))
+        .isEqualTo("0" + " already_settled".repeat(3));
+    assertThat(submitFile(readSecondReleaseFile("batch.csv"), BATCH))
+        .isEqualTo("0" + " already_settled".repeat(3));
+    assertThat(submitFile(references, "--batch=suppliers-2027-01"))
+        .isEqualTo("0" + " already_settled".repeat(4));
+    assertThat(submitFile(message)).isEqualTo("0" + " ACSC already_settled".repeat(3));
+    assertThat(submitFile(message.replaceAll("<UETR>5a.*", "")))
+        .isEqualTo("1" + " ACSC already_settled".repeat(3));
+    assertThat(network.runAsBank(bankId, "feed").output()).isEqualTo(feed);
+    assertThat(network.runAsBank(bankId, "account", "balance", 2).output()).contains("-365.50");
+  }
+
+  /** Reads a file that version 0.2.0 paid, or the transfers that it recorded. */
+  private static String readSecondReleaseFile(String name) throws IOException {
+    return Files.readString(RELEASED_DIRECTORY.resolveSibling("0.2.0").resolve(name));
   }
 
   @Test
@@ -271,8 +305,10 @@ class RepeatedFileTest {
     try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
         InstructionSpool spool = new InstructionSpool()) {
       spool.addInstruction(1, () -> row);
-      BankClient bank = connection.openBank(bankId, 0, profile.readSigner());
-      return new HistorySearch(bank, new OutputOptions(), /* isSkipped= */ false)
+      LedgerClient bank =
+          new SdkLedgerClient(
+              connection.openBank(bankId, 0, profile.readSigner()), new OutputOptions());
+      return new HistorySearch(bank, /* isSkipped= */ false)
           .findDroppedUetrs(new BankLedger(bank), spool);
     }
   }
@@ -419,8 +455,8 @@ class RepeatedFileTest {
         UUID.fromString(entry.path("transfer_id").stringValue()),
         entry.path("payer_account").longValue(),
         entry.path("payee_account").longValue(),
-        Amounts.parse(entry.path("amount").stringValue(), "EUR"),
-        "EUR",
+        new BigDecimal(entry.path("amount").stringValue()).unscaledValue().longValueExact(),
+        entry.path("currency").stringValue(),
         HexFormat.of().parseHex(entry.path("reference_hex").stringValue()));
   }
 

@@ -1,0 +1,73 @@
+package io.kestrel.cli.file;
+
+import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Feed;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Reaches the ledger through the SDK. */
+final class SdkLedgerClient implements LedgerClient {
+  private static final int ENTRIES_PER_PROGRESS_LINE = 250_000;
+
+  private final BankClient bank;
+  private final OutputOptions output;
+
+  SdkLedgerClient(BankClient bank, OutputOptions output) {
+    this.bank = bank;
+    this.output = output;
+  }
+
+  @Override
+  public Duration getTimeout() {
+    return bank.getTimeout();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Transfer transfer) {
+    return bank.submit(transfer);
+  }
+
+  @Override
+  public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids) {
+    return bank.findTransfers(ids);
+  }
+
+  @Override
+  public CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead() {
+    return bank.getDrainedLedgerHead();
+  }
+
+  @Override
+  public void readTransfers(Consumer<TransferReceipt> consumer) {
+    long endPosition = bank.getCheckpoint().join().size();
+    long entryCount = 0;
+    try (Feed feed = bank.openFeed(0)) {
+      while (true) {
+        List<TransferReceipt> entries = feed.readAvailable().join().value();
+        for (TransferReceipt entry : entries) {
+          if (entry.getBankId() == bank.getBankId()) {
+            consumer.accept(entry);
+          }
+          if (++entryCount % ENTRIES_PER_PROGRESS_LINE == 0) {
+            output.printProgress(
+                "Searching for payments of version 0.1.0: position %d of %d. Pass --skip-history if that version paid no form of this file."
+                    .formatted(entry.getPosition(), endPosition));
+          }
+        }
+        if (entries.isEmpty() || entries.getLast().getPosition() + 1 >= endPosition) {
+          return;
+        }
+      }
+    }
+  }
+}
