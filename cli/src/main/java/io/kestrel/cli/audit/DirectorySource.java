@@ -46,7 +46,7 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
           }
 
           @Override
-          public void visitUnreadableBytes(String fileName, long position, int byteCount) {
+          public void visitUnreadableBytes(String fileName, long position, long byteCount) {
             throw auditor.createFailure(
                 "the last %d bytes of %s fail their checksum: the file is damaged, or a write was in progress"
                     .formatted(byteCount, fileName));

@@ -59,7 +59,7 @@ final class ExportVerifier implements SegmentScanner.EntryVisitor {
   }
 
   @Override
-  public void visitUnreadableBytes(String fileName, long position, int byteCount) {
+  public void visitUnreadableBytes(String fileName, long position, long byteCount) {
     throw new CommandFailure(
         "the last %d bytes of %s, with the entries from position=%d, fail their checksum%s"
             .formatted(byteCount, fileName, position, NEXT_ACTION));

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Frames {
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+  /** The most that is read at once, unless it is one intact frame. */
+  static final int READ_CHUNK_BYTES = 1 << 20;
+
   private Frames() {}
 
   /** Returns one complete frame. The {@code body} must not be empty. */
@@ -64,15 +67,35 @@ public final class Frames {
     if (length <= 0 || length > Math.min(maxBodyBytes, file.getSize() - fileOffset)) {
       return null;
     }
+    // A damaged length may exceed the heap, so a long frame is verified before it is allocated.
+    if (length > READ_CHUNK_BYTES
+        && BigEndian.getInt(header, Integer.BYTES)
+            != computeStoredChecksum(file, fileOffset + HEADER_BYTES, length, seed)) {
+      return null;
+    }
     return decode(file.read(fileOffset, HEADER_BYTES + length), 0, seed);
   }
 
+  private static int computeStoredChecksum(DiskFile file, long bodyOffset, int length, long seed) {
+    CRC32C checksum = startChecksum(seed);
+    for (long offset = 0; offset < length; offset += READ_CHUNK_BYTES) {
+      checksum.update(
+          file.read(bodyOffset + offset, (int) Math.min(READ_CHUNK_BYTES, length - offset)));
+    }
+    return (int) checksum.getValue();
+  }
+
   private static int computeChecksum(byte[] buffer, int offset, long seed) {
+    CRC32C checksum = startChecksum(seed);
+    checksum.update(buffer, offset + HEADER_BYTES, getBodyLength(buffer, offset));
+    return (int) checksum.getValue();
+  }
+
+  private static CRC32C startChecksum(long seed) {
     byte[] seedBytes = new byte[Long.BYTES];
     BigEndian.putLong(seedBytes, 0, seed);
     CRC32C checksum = new CRC32C();
     checksum.update(seedBytes);
-    checksum.update(buffer, offset + HEADER_BYTES, getBodyLength(buffer, offset));
-    return (int) checksum.getValue();
+    return checksum;
   }
 }

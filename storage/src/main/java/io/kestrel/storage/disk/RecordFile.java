@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * An append-only file of frames that is read whole when opened. It ends at the first invalid frame,
- * so it suits data that can be recomputed or fetched again. Thread-safe.
+ * An append-only file of frames whose records are all visited when it is opened. It ends at the
+ * first invalid frame, so it suits data that can be recomputed or fetched again. Thread-safe.
  */
 public final class RecordFile implements AutoCloseable {
   private final DiskFile file;
@@ -20,7 +20,7 @@ public final class RecordFile implements AutoCloseable {
   /** Opens or creates the file, and passes each intact record to {@code visitor}. */
   public RecordFile(Directory directory, String name, Consumer<ByteReader> visitor) {
     file = directory.openForWriting(name);
-    truncate(visitRecords(file.read(0, Math.toIntExact(file.getSize())), visitor));
+    truncate(visitFile(file, file.getSize(), visitor));
   }
 
   /** Drops the records from {@code newSize}. */
@@ -36,6 +36,30 @@ public final class RecordFile implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Visits the intact records among the first {@code sizeBytes} of a file of any length, and
+   * returns their total size.
+   */
+  public static long visitFile(DiskFile file, long sizeBytes, Consumer<ByteReader> visitor) {
+    long offset = 0;
+    while (offset < sizeBytes) {
+      int chunkBytes = (int) Math.min(Frames.READ_CHUNK_BYTES, sizeBytes - offset);
+      int intactBytes = visitRecords(file.read(offset, chunkBytes), offset, visitor);
+      if (intactBytes == 0) {
+        int maxBodyBytes =
+            Math.clamp(sizeBytes - offset, 0, Integer.MAX_VALUE) - Frames.HEADER_BYTES;
+        ByteReader longRecord = Frames.read(file, offset, maxBodyBytes, offset);
+        if (longRecord == null) {
+          break;
+        }
+        intactBytes = Frames.HEADER_BYTES + longRecord.getRemaining();
+        visitor.accept(longRecord);
+      }
+      offset += intactBytes;
+    }
+    return offset;
   }
 
   /** Visits the intact records at the start of {@code content}, and returns their total size. */

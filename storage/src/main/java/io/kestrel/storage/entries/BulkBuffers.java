@@ -26,6 +26,9 @@ final class BulkBuffers {
 
   /** Returns an empty block. One range's calls count {@code blockIndex} up from 0. */
   MemoryBlock getBlock(int blockIndex, SegmentLayout layout, long start) {
+    if (blockIndex == 0) {
+      blocks.removeIf(MemoryBlock::isOversized);
+    }
     if (blockIndex < blocks.size()) {
       return blocks.get(blockIndex).reset(start);
     }

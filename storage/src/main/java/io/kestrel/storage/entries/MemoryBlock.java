@@ -92,6 +92,11 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     return entries.getBuffer().length + nodes.getBuffer().length;
   }
 
+  /** Returns whether large entries have grown the buffer, which {@link #reset} does not shrink. */
+  boolean isOversized() {
+    return entries.getBuffer().length > 8 * EXPECTED_ENTRY_BYTES * entryLengths.length;
+  }
+
   /** Bounds what {@link #encodeRange} writes. Its other fields are shorter than a hash. */
   int getMaxEncodedBytes() {
     return entries.getSize() + (layout.segmentLevel() - layout.blockLevel() + 2) * Hash.SIZE;

@@ -143,7 +143,7 @@ final class RecentEntries {
       MemoryBlock evicted = blocksByStart.pollFirstEntry().getValue();
       lastFoundBlock = null;
       writtenBytes -= evicted.getSizeBytes();
-      if (spareBlocks.size() < MAX_SPARE_BLOCK_COUNT) {
+      if (spareBlocks.size() < MAX_SPARE_BLOCK_COUNT && !evicted.isOversized()) {
         spareBlocks.add(evicted);
       }
     }

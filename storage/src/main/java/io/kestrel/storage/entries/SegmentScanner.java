@@ -26,7 +26,7 @@ public final class SegmentScanner {
      *
      * @param position the position after the file's last intact entry
      */
-    default void visitUnreadableBytes(String fileName, long position, int byteCount) {}
+    default void visitUnreadableBytes(String fileName, long position, long byteCount) {}
   }
 
   private static final long WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -73,17 +73,20 @@ public final class SegmentScanner {
   private boolean visitFile(Directory directory, SegmentFile file) {
     boolean isSealed = file.end() > file.start();
     String name = isSealed ? file.getName() : SegmentFile.getPartialName(file.start());
-    byte[] content = directory.readFile(name);
-    if (content == null) {
-      return false;
+    long sizeBytes;
+    long intactBytes;
+    try (DiskFile content = directory.openForReading(name)) {
+      if (content == null) {
+        return false;
+      }
+      sizeBytes = content.getSize();
+      intactBytes = RecordFile.visitFile(content, sizeBytes, this::visitFrame);
     }
-    int intactBytes = RecordFile.visitRecords(content, this::visitFrame);
     if (isSealed) {
       expectPosition(file.end());
     }
-    if (intactBytes < content.length
-        && (isSealed || !wasBeingWritten(directory, name, intactBytes))) {
-      visitor.visitUnreadableBytes(name, nextPosition, content.length - intactBytes);
+    if (intactBytes < sizeBytes && (isSealed || !wasBeingWritten(directory, name, intactBytes))) {
+      visitor.visitUnreadableBytes(name, nextPosition, sizeBytes - intactBytes);
     }
     return true;
   }
@@ -91,7 +94,7 @@ public final class SegmentScanner {
   /**
    * A running replica completes the block, or seals the file, soon after a read that saw a part.
    */
-  private static boolean wasBeingWritten(Directory directory, String name, int offset) {
+  private static boolean wasBeingWritten(Directory directory, String name, long offset) {
     LockSupport.parkNanos(WRITE_WAIT_NANOS);
     try (DiskFile file = directory.openForReading(name)) {
       return file == null

@@ -87,9 +87,10 @@ final class SegmentWriter implements AutoCloseable {
 
   private void recoverFrame(ByteReader frame) {
     if (StoredBlock.isBlock(frame)) {
+      long endOffset = index.getBlocksEndOffset() + Frames.HEADER_BYTES + frame.getRemaining();
       StoredBlock block = StoredBlock.decode(frame);
       end = block.getEnd();
-      index.addBlock(end, frame.getOffset(), block.nodes());
+      index.addBlock(end, endOffset, block.nodes());
     }
   }
 }
