@@ -8,6 +8,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class Link implements Connection.Owner {
   private final EventLoop loop;
   private final TransportLimits limits;
   private final Diagnostics diagnostics;
-  private final SendQueue queue;
+  private final SendQueue queue = new SendQueue();
   private final Runnable flushTask = this::flush;
   private final Backoff dialBackoff = new Backoff(MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
 
@@ -60,7 +61,6 @@ final class Link implements Connection.Owner {
     this.loop = loop;
     this.limits = limits;
     this.diagnostics = diagnostics;
-    this.queue = new SendQueue(limits.maxQueuedBytes());
   }
 
   /** Records the peer's address. Null keeps the last one, which a seed connection may have set. */
@@ -93,12 +93,16 @@ final class Link implements Connection.Owner {
   }
 
   int getQueuedBytes() {
-    return queue.getSizeBytes();
+    return queue.getMemoryBytes();
   }
 
-  void send(Topic topic, byte[] message) {
+  long measureUnsharedBytes(Set<byte[]> countedMessages) {
+    return queue.measureUnsharedBytes(countedMessages);
+  }
+
+  void send(Topic topic, byte[] message, int maxQueuedBytes) {
     idleTicks = 0;
-    if (!queue.offer(topic, message)) {
+    if (!queue.offer(topic, message, maxQueuedBytes)) {
       diagnostics.countEvent("peer_send_queue_full");
     } else if (isConnected()) {
       scheduleFlush();
@@ -147,6 +151,12 @@ final class Link implements Connection.Owner {
     if (++connectedTicks >= limits.keepaliveTicks()) {
       dialBackoff.reset();
     }
+  }
+
+  /** Also disconnects, because the first frame may be partly written. */
+  void dropQueue() {
+    queue.clear();
+    disconnect();
   }
 
   void disconnect() {

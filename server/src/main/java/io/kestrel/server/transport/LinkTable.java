@@ -5,10 +5,14 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.netty.channel.EventLoop;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +101,9 @@ final class LinkTable {
       diagnostics.countEvent("peer_address_unknown");
       return;
     }
-    getOrCreateLink(peer, address).send(topic, message);
+    int maxQueuedBytes =
+        address == null ? TransportLimits.MAX_UNKNOWN_PEER_QUEUED_BYTES : limits.maxQueuedBytes();
+    getOrCreateLink(peer, address).send(topic, message, maxQueuedBytes);
   }
 
   void recordDatagramTraffic(PublicKey peer) {
@@ -187,7 +193,31 @@ final class LinkTable {
     }
   }
 
+  /**
+   * Disconnects the peers with the longest queues until all queues together are within their limit.
+   */
+  private void enforceTotalQueueLimit() {
+    while (isOverTotalQueueLimit()) {
+      diagnostics.countEvent("peer_send_queue_full");
+      Collections.max(links.values(), Comparator.comparingInt(Link::getQueuedBytes)).dropQueue();
+    }
+  }
+
+  private boolean isOverTotalQueueLimit() {
+    long limit = limits.getMaxTotalQueuedBytes();
+    if (links.values().stream().mapToLong(Link::getQueuedBytes).sum() <= limit) {
+      return false;
+    }
+    // The receivers of a broadcast share one array.
+    Set<byte[]> countedMessages = Collections.newSetFromMap(new IdentityHashMap<>());
+    return links.values().stream()
+            .mapToLong(link -> link.measureUnsharedBytes(countedMessages))
+            .sum()
+        > limit;
+  }
+
   private void onTick() {
+    enforceTotalQueueLimit();
     unknownPeerThrottle.onTick();
     int connectedCount = 0;
     long totalQueuedBytes = 0;

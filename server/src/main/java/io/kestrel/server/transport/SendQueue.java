@@ -4,6 +4,7 @@ import io.kestrel.core.runtime.Topic;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.Set;
 
 /**
  * One peer's unsent messages. They stay in the sender's arrays, which all receivers of a broadcast
@@ -12,24 +13,21 @@ import java.util.ArrayDeque;
 final class SendQueue {
   private static final int MAX_MESSAGE_COUNT = 32_768;
   private static final int MAX_CHUNK_BYTES = 128 << 10;
+  private static final int FRAME_OVERHEAD_BYTES = 48;
 
   private record Frame(Topic topic, byte[] message) {}
 
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
-  private final int maxSizeBytes;
+
   private int sizeBytes;
 
   /** The bytes of the first frame that earlier chunks took: 0, or at least its header. */
   private int firstFrameOffset;
 
-  SendQueue(int maxSizeBytes) {
-    this.maxSizeBytes = maxSizeBytes;
-  }
-
-  /** Appends a message, or returns false if the queue is full. */
-  boolean offer(Topic topic, byte[] message) {
+  /** Appends a message, or returns false if the queue would take over {@code maxMemoryBytes}. */
+  boolean offer(Topic topic, byte[] message, int maxMemoryBytes) {
     int frameBytes = FrameFormat.HEADER_BYTES + message.length;
-    if (frames.size() == MAX_MESSAGE_COUNT || sizeBytes + frameBytes > maxSizeBytes) {
+    if (frames.size() == MAX_MESSAGE_COUNT || getMemoryBytes() + frameBytes > maxMemoryBytes) {
       return false;
     }
     frames.add(new Frame(topic, message));
@@ -76,7 +74,20 @@ final class SendQueue {
     return frames.isEmpty();
   }
 
-  int getSizeBytes() {
-    return sizeBytes;
+  int getMemoryBytes() {
+    return sizeBytes + frames.size() * FRAME_OVERHEAD_BYTES;
+  }
+
+  /**
+   * Returns the memory apart from the arrays in {@code countedMessages}, and adds the others to it.
+   */
+  long measureUnsharedBytes(Set<byte[]> countedMessages) {
+    long unsharedBytes = 0;
+    for (Frame frame : frames) {
+      unsharedBytes +=
+          FRAME_OVERHEAD_BYTES
+              + (countedMessages.add(frame.message()) ? frame.message().length : 0);
+    }
+    return unsharedBytes;
   }
 }

@@ -26,6 +26,12 @@ record TransportLimits(
   /** Half of what one AES-GCM key may encrypt in records of a datagram's size (RFC 8446, 5.5). */
   private static final long MAX_RECORDS_PER_KEY = 1L << 27;
 
+  /**
+   * The send queue of a peer that is not a member: the pages of proofs that may be pending, and
+   * one.
+   */
+  static final int MAX_UNKNOWN_PEER_QUEUED_BYTES = 5 * Network.MAX_UNKNOWN_PEER_MESSAGE_BYTES;
+
   static final TransportLimits DEFAULT =
       new TransportLimits(
           500,
@@ -53,5 +59,10 @@ record TransportLimits(
         maxUnknownPeerCount,
         maxUnknownPeerMessageBytes,
         MAX_RECORDS_PER_KEY);
+  }
+
+  /** Returns the memory that the send queues of all peers may retain from one tick to the next. */
+  long getMaxTotalQueuedBytes() {
+    return 3L * maxQueuedBytes;
   }
 }

@@ -283,6 +283,44 @@ class NettyNetworkTest {
   }
 
   @Test
+  void queuesLittleForAnUnknownPeerThatDoesNotRead() throws Exception {
+    limits = createLimits(NEVER, NEVER);
+    TestPeer sender = startPeer();
+
+    fillSendQueue(sender, startPeer());
+
+    waitUntil(() -> sender.network.getQueuedBytes() > 0);
+    assertThat(sender.network.getQueuedBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void disconnectsAPeerWhenAllQueuesTogetherExceedTheirLimit() throws Exception {
+    limits = createLimits(NEVER, NEVER);
+    TestPeer sender = startPeer();
+
+    for (int count = 0; count < 4; count++) {
+      assertThat(sender.disconnected).isEmpty();
+      fillSendQueue(sender, startPeerKnownTo(sender));
+    }
+
+    takeNext(sender.disconnected);
+    waitUntil(() -> sender.network.getQueuedBytes() <= 3L * limits.maxQueuedBytes());
+  }
+
+  /** Sends more than the queue and the sockets hold, on a connection that is not read. */
+  private static void fillSendQueue(TestPeer sender, TestPeer receiver) throws Exception {
+    writeRawBytes(receiver, sender, "kestrel-ordering/2", new byte[FrameFormat.HEADER_BYTES])
+        .config()
+        .setAutoRead(false);
+    takeNext(sender.connected);
+    for (int count = 0; count < 256; count++) {
+      sender.send(receiver, Topic.SYNC, new byte[256 << 10]);
+      // Waits for the flush, which follows the send.
+      sender.thread.submitQuery(() -> true).join();
+    }
+  }
+
+  @Test
   void resumesThrottledUnknownPeerInLaterTick() throws Exception {
     TestPeer receiver = startPeer();
     Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", new byte[1 << 16]);
