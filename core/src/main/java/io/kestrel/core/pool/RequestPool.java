@@ -225,9 +225,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     if (bankKey == null) {
       return null;
     }
+    // The quotas count the request, so it must not retain the rest of a peer's message.
     PendingRequest pending =
         new PendingRequest(
-            request,
+            request.trimBuffer(),
             bankKey,
             sender,
             origin,

@@ -65,6 +65,16 @@ public final class Request implements Encodable, Comparable<Request> {
     return new Request(reader.getBuffer(), start, reader.getOffset(), header, transferOffsets);
   }
 
+  /** Returns an equal request that retains no other bytes of this one's buffer. */
+  public Request trimBuffer() {
+    if (getSizeBytes() == buffer.length) {
+      return this;
+    }
+    int[] offsets = new int[transferOffsets.length];
+    Arrays.setAll(offsets, index -> transferOffsets[index] - start);
+    return new Request(Arrays.copyOfRange(buffer, start, end), 0, end - start, header, offsets);
+  }
+
   public RequestHeader getHeader() {
     return header;
   }

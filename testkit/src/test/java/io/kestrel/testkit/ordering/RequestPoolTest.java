@@ -379,6 +379,20 @@ class RequestPoolTest {
   }
 
   @Test
+  void requestOfAPeerRetainsNoOtherPartOfItsBundle() {
+    Request request = createRequest(BANK, 1);
+    Request ofUnknownBank = createRequest(BANK_COUNT, 1_024);
+
+    pool.onMessage(peer, new RequestBundle(List.of(ofUnknownBank, request), true).toBytes());
+    finishChecks();
+
+    Request pooled = pool.selectRequests(0, 1 << 20, false).getFirst().request();
+    assertThat(pooled).isEqualTo(request);
+    assertThat(pooled.getTransferKey(0)).isEqualTo(request.getTransferKey(0));
+    assertThat(pooled.getBuffer().length).isEqualTo(request.getSizeBytes());
+  }
+
+  @Test
   void repeatedBundleWithOtherVerifiersCausesNoCheck() {
     Request request = createRequest(BANK, 1);
     var _ = receiveSharedBundle(request, 2);
