@@ -1,6 +1,7 @@
 package io.kestrel.core.chain;
 
 import io.kestrel.core.ledger.ClusterState;
+import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -53,6 +54,9 @@ public final class PeerDirectory implements ChainListener {
   private double signatureFactor = 1;
   private double intervalFactor = 1;
   private boolean stale = true;
+
+  /** Falls when a retired cluster's chain is pruned, which ends its voters' access. */
+  private int chainCount;
 
   private static final class Contact {
     Peer peer;
@@ -205,10 +209,13 @@ public final class PeerDirectory implements ChainListener {
   }
 
   private void refresh() {
-    if (!stale && membershipVersion == ledger.getMembershipVersion()) {
+    if (!stale
+        && membershipVersion == ledger.getMembershipVersion()
+        && chainCount == chains.getChains().size()) {
       return;
     }
     stale = false;
+    chainCount = chains.getChains().size();
     membershipVersion = ledger.getMembershipVersion();
     Map<PublicKey, Peer> peers = new LinkedHashMap<>();
     votersByClusterId.clear();
@@ -281,7 +288,11 @@ public final class PeerDirectory implements ChainListener {
 
   private boolean isSuperseded(Configuration configuration) {
     Chain chain = chains.findChain(configuration.clusterId());
-    return chain != null && chain.getConfiguration().epoch() >= configuration.epoch();
+    if (chain != null) {
+      return chain.getConfiguration().epoch() >= configuration.epoch();
+    }
+    ClusterState cluster = ledger.findCluster(configuration.clusterId());
+    return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED;
   }
 
   private void addVoters(Map<PublicKey, Peer> peers, Configuration configuration) {

@@ -1,0 +1,62 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.sync.SyncFrame;
+import io.kestrel.core.sync.SyncMessage;
+import io.kestrel.core.sync.SyncRequest;
+import io.kestrel.core.sync.SyncResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+final class RetiredPeerTest extends MembershipScenario {
+  private static final long REQUEST_ID = 1L << 40;
+
+  @Test
+  void retiredVotersStopBeingPeersOnceTheirChainIsPruned() {
+    startNetwork(4, 4, 4);
+    saveTransfer(SAO_PAULO);
+    SimulatedReplica retired = simulation.getReplicas(SAO_PAULO).getFirst();
+    AtomicReference<Network> retiredNetwork = new AtomicReference<>();
+    liars.put(
+        retired,
+        (environment, _) -> {
+          retiredNetwork.set(environment.network());
+          return environment.network();
+        });
+    restartReplica(retired);
+
+    simulation.await(
+        "retirement", simulation.getOperator().retireRegion(SAO_PAULO, FRANKFURT), TIMEOUT);
+    simulation.runFor(LONG_OUTAGE);
+
+    List<SyncMessage> answers = new ArrayList<>();
+    interceptor.setRule(
+        transmission -> {
+          if (transmission.frame().requestId() == REQUEST_ID
+              && !transmission.sender().equals(retired)) {
+            answers.add(transmission.getMessage());
+          }
+          transmission.deliver();
+        });
+    byte[] request =
+        new SyncFrame(REQUEST_ID, new SyncRequest.GetEntries(new PositionRange(0, 1), 1)).toBytes();
+    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
+      retired
+          .findProcess()
+          .runTask(
+              () ->
+                  retiredNetwork
+                      .get()
+                      .send(voter.getMember().identityKey(), Topic.BULK_SYNC, request));
+    }
+    runUntil("all answers", () -> answers.size() == 4);
+
+    assertThat(answers).hasOnlyElementsOfType(SyncResponse.Unavailable.class);
+  }
+}
