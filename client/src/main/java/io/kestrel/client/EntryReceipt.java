@@ -48,6 +48,11 @@ public sealed class EntryReceipt permits TransferReceipt, CommandReceipt {
     return proof.getRange().entries().get(index);
   }
 
+  /** Returns the range that this receipt retains in memory. */
+  final RangeReceipt getSharedRange() {
+    return proof;
+  }
+
   public final Checkpoint getCheckpoint() {
     return proof.getCheckpoint();
   }

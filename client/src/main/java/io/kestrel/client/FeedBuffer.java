@@ -2,7 +2,9 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.entry.Entry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -16,11 +18,21 @@ import java.util.TreeSet;
 final class FeedBuffer {
   static final int MAX_ENTRY_COUNT = 16_384;
 
+  /** Limits the ranges that the entries retain. One entry has up to 35 KB. */
+  static final int MAX_RETAINED_BYTES = 16 << 20;
+
+  /**
+   * About the memory of a proof of its own, which an entry gets if it would retain more of others.
+   */
+  private static final int MAX_EXTRA_BYTES_PER_ENTRY = 2 << 10;
+
   private record Item(TransferReceipt receipt, long previousPosition) {}
 
   private final EntryList list;
   private final TreeMap<Long, Item> items = new TreeMap<>();
   private final TreeSet<Long> pageStarts = new TreeSet<>();
+  private final Map<RangeReceipt, Integer> itemCountByRange = new HashMap<>();
+  private long retainedBytes;
   private long nextPosition;
   private long newestPosition = Entry.NO_POSITION;
 
@@ -37,11 +49,28 @@ final class FeedBuffer {
   void addEntry(EntryReceipt entry) {
     long previousPosition = list.getPreviousPosition(entry);
     newestPosition = Math.max(newestPosition, entry.getPosition());
-    if (entry.getPosition() >= nextPosition) {
-      items.put(entry.getPosition(), new Item((TransferReceipt) entry, previousPosition));
-      if (items.size() > MAX_ENTRY_COUNT) {
-        items.pollLastEntry();
+    if (entry.getPosition() >= nextPosition
+        && items.putIfAbsent(
+                entry.getPosition(), new Item((TransferReceipt) entry, previousPosition))
+            == null) {
+      retainRange(entry.getSharedRange());
+      while (items.size() > MAX_ENTRY_COUNT
+          || (retainedBytes > MAX_RETAINED_BYTES && items.size() > 1)) {
+        releaseRange(items.pollLastEntry().getValue().receipt.getSharedRange());
       }
+    }
+  }
+
+  private void retainRange(RangeReceipt range) {
+    if (itemCountByRange.merge(range, 1, Integer::sum) == 1) {
+      retainedBytes += range.sumEntryBytes();
+    }
+  }
+
+  private void releaseRange(RangeReceipt range) {
+    if (itemCountByRange.merge(range, -1, Integer::sum) == 0) {
+      itemCountByRange.remove(range);
+      retainedBytes -= range.sumEntryBytes();
     }
   }
 
@@ -57,10 +86,30 @@ final class FeedBuffer {
     while (!items.isEmpty() && items.firstEntry().getValue().previousPosition < nextPosition) {
       TransferReceipt receipt = items.pollFirstEntry().getValue().receipt;
       entries.add(receipt);
+      releaseRange(receipt.getSharedRange());
       nextPosition = receipt.getPosition() + 1;
     }
     pageStarts.headSet(nextPosition).clear();
+    detachSparseEntries(entries);
     return entries;
+  }
+
+  /**
+   * Otherwise a voter could send each entry in a large range, which the application would retain.
+   */
+  private static void detachSparseEntries(List<TransferReceipt> entries) {
+    Map<RangeReceipt, Long> excessBytes = new HashMap<>();
+    for (TransferReceipt entry : entries) {
+      RangeReceipt range = entry.getSharedRange();
+      long previousBytes = excessBytes.computeIfAbsent(range, RangeReceipt::sumEntryBytes);
+      excessBytes.put(
+          range, previousBytes - entry.getEntryBytes().length - MAX_EXTRA_BYTES_PER_ENTRY);
+    }
+    entries.replaceAll(
+        entry ->
+            excessBytes.getOrDefault(entry.getSharedRange(), 0L) > 0
+                ? new TransferReceipt(new RangeReceipt(entry.getProof()), 0)
+                : entry);
   }
 
   /**

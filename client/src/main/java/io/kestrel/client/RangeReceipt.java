@@ -20,6 +20,10 @@ final class RangeReceipt {
     return receipt.range();
   }
 
+  long sumEntryBytes() {
+    return getRange().entries().stream().mapToLong(entry -> entry.length).sum();
+  }
+
   Checkpoint getCheckpoint() {
     return receipt.checkpoint().statement();
   }

@@ -6,8 +6,13 @@ import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FeedScan;
+import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,6 +181,36 @@ class FeedTest extends ScriptedTestBase {
     runTraffic.accept(6);
     assertThat(await(next, Duration.ZERO).get(0).getPosition()).isEqualTo(1);
     assertThat(events).contains("replica_avoided");
+  }
+
+  /** A voter proves each entry in a range with 8,191 earlier ones. */
+  @Test
+  void boundsTheBytesThatBufferedAndDeliveredEntriesRetain() {
+    int firstPosition = ProvenRange.MAX_ENTRY_COUNT - 1;
+    int size = firstPosition + 50;
+    recordTransfers(size);
+    FeedBuffer buffer = new FeedBuffer(new EntryList.Bank(PAYEE_BANK_ID), firstPosition);
+    for (long start = 0; start < 50; start++) {
+      ProvenEntries page =
+          network.proveEntries(
+              getHome(),
+              size,
+              1,
+              0,
+              LongStream.rangeClosed(start, start + firstPosition).boxed().toList());
+      EntryReceipt.listEntries(
+              new Receipt(
+                  FrameBytes.decode(page.getCheckpoint(), Checkpoint::decodeCertified),
+                  FrameBytes.decode(page.getRanges(0).getRange(), ProvenRange::decode)))
+          .forEach(buffer::addEntry);
+    }
+
+    List<TransferReceipt> entries = buffer.takeEntries();
+
+    assertThat(entries.size()).isBetween(1, 49);
+    assertThat(entries).allMatch(entry -> entry.getSharedRange().getRange().entries().size() == 1);
+    entries.forEach(entry -> entry.getProof().range().verify(entry.getCheckpoint()));
+    assertThat(buffer.findMissingPosition()).isEqualTo(size - 1);
   }
 
   @Test

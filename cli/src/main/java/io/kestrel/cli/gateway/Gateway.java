@@ -37,6 +37,7 @@ final class Gateway implements AutoCloseable {
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final List<Route> routes = new ArrayList<>();
   private final byte[] description = readDescription();
+  private final ResponseWriter responseWriter = new ResponseWriter();
   private final HttpServer server;
 
   /** Starts listening on {@code address}. */
@@ -90,7 +91,8 @@ final class Gateway implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       Response response = createResponse(exchange);
-      if (exchange.getRequestURI().getRawPath().startsWith("/v1/")) {
+      boolean isApiCall = exchange.getRequestURI().getRawPath().startsWith("/v1/");
+      if (isApiCall) {
         metrics.countResponse(response.status());
       }
       exchange.getRequestBody().close();
@@ -105,7 +107,7 @@ final class Gateway implements AutoCloseable {
         return;
       }
       exchange.sendResponseHeaders(response.status(), response.body().length);
-      exchange.getResponseBody().write(response.body());
+      responseWriter.writeBody(response.body(), isApiCall, exchange.getResponseBody());
     }
   }
 
@@ -157,6 +159,7 @@ final class Gateway implements AutoCloseable {
             "wrong_method",
             "method=%s, expected %s".formatted(exchange.getRequestMethod(), route.method()));
       }
+      responseWriter.requireCapacity();
       return route.handler().handleCall(new HttpCall(exchange, route, pathMatch));
     }
     throw new HttpError(

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * so a repeated poll or a second consumer nearby does not reopen the feed. Thread-safe.
  */
 final class SharedFeed {
-  /** Above the most that the SDK returns at once, so no entry is dropped before it is served. */
+  // Above the most that the SDK returns at once, so no entry is dropped before it is served.
   private static final int MAX_RETAINED_COUNT = 32_768;
+  private static final int MAX_RETAINED_BYTES = 32 << 20;
 
   /** How long a poll without entries keeps the others waiting. */
   private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
@@ -33,6 +34,7 @@ final class SharedFeed {
 
   // Guarded by the lock. The map holds every entry of the bank from firstPosition to endPosition.
   private final NavigableMap<Long, TransferReceipt> retainedEntries = new TreeMap<>();
+  private long retainedBytes;
   private long firstPosition;
   private long endPosition;
   private @Nullable Feed feed;
@@ -71,6 +73,7 @@ final class SharedFeed {
       }
       feed = bank.openFeed(position);
       retainedEntries.clear();
+      retainedBytes = 0;
       firstPosition = position;
       endPosition = position;
     }
@@ -106,8 +109,11 @@ final class SharedFeed {
   private void retainEntry(TransferReceipt entry) {
     retainedEntries.put(entry.getPosition(), entry);
     endPosition = entry.getPosition() + 1;
-    if (retainedEntries.size() > MAX_RETAINED_COUNT) {
-      firstPosition = retainedEntries.pollFirstEntry().getKey() + 1;
+    retainedBytes += entry.getEntryBytes().length;
+    while (retainedEntries.size() > MAX_RETAINED_COUNT || retainedBytes > MAX_RETAINED_BYTES) {
+      TransferReceipt oldest = retainedEntries.pollFirstEntry().getValue();
+      retainedBytes -= oldest.getEntryBytes().length;
+      firstPosition = oldest.getPosition() + 1;
     }
   }
 }

@@ -12,6 +12,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** A running {@code kestrel gateway}, and an HTTP client with its token. */
@@ -29,16 +31,14 @@ final class GatewayProcess implements AutoCloseable {
   private final String url;
   private final Path tokenFile;
 
-  GatewayProcess(Path profileFile) throws IOException {
+  GatewayProcess(Path profileFile, String... jvmOptions) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            KestrelProcess.createCommand(
+                "gateway", "--json", "--profile", profileFile, "--listen", ports.reserveAddress()));
+    command.addAll(1, List.of(jvmOptions));
     process =
-        new ProcessBuilder(
-                KestrelProcess.createCommand(
-                    "gateway",
-                    "--json",
-                    "--profile",
-                    profileFile,
-                    "--listen",
-                    ports.reserveAddress()))
+        new ProcessBuilder(command)
             .redirectError(profileFile.resolveSibling(profileFile.getFileName() + ".log").toFile())
             .start();
     JsonNode announcement = Json.parseLeniently(process.inputReader().readLine());

@@ -21,8 +21,11 @@ import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.monitoring.Json;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -257,6 +260,32 @@ class GatewayTest {
           unknown.sendPost("/v1/transfers", formatTransfer(UUID.randomUUID(), 200, "1")),
           403,
           "\"status\":\"refused\"");
+    }
+  }
+
+  @Test
+  void idleConnectionsRetainNoResponse() throws IOException, InterruptedException {
+    List<HttpClient> clients = Stream.generate(HttpClient::newHttpClient).limit(100).toList();
+    try (GatewayProcess small =
+        new GatewayProcess(network.getProfileFile(3), "-Xmx96m", "-XX:+ExitOnOutOfMemoryError")) {
+      String batch = formatBatch(Stream.generate(UUID::randomUUID).limit(4_096).toList());
+      assertReply(small.sendPost("/v1/batches", batch), 200, "saved");
+
+      for (HttpClient client : clients) {
+        HttpResponse<String> page =
+            client.send(
+                small.createRequest("/v1/feed?count=4096").build(), BodyHandlers.ofString());
+        assertThat(Json.parseLeniently(page.body()).path("entries").size()).isPositive();
+        // Once the gateway retains the whole feed, each page is full.
+        assertThat(
+                small
+                    .sendGet(
+                        "/v1/feed?from=" + Json.parseLeniently(page.body()).path("next_position"))
+                    .status())
+            .isEqualTo(200);
+      }
+    } finally {
+      clients.forEach(HttpClient::shutdownNow);
     }
   }
 
