@@ -8,6 +8,10 @@ public final class InvariantViolation extends RuntimeException {
     super(message);
   }
 
+  public InvariantViolation(String message, Throwable cause) {
+    super(message, cause);
+  }
+
   /**
    * Throws unless {@code condition} holds. Unlike {@code assert}, it is always on. The arguments
    * are boxed on every call, so per-transfer code uses an {@code if} and the constructor.

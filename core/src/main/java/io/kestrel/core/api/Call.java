@@ -1,6 +1,7 @@
 package io.kestrel.core.api;
 
 import com.google.protobuf.ByteString;
+import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
@@ -9,6 +10,8 @@ import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.runtime.Cancellable;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,6 +22,7 @@ final class Call {
   private final ClientFrame frame;
   private final Outbox outbox;
   private Runnable onFinished = () -> {};
+  private Cancellable currentWait = () -> {};
   private @Nullable ReadQuota quota;
   private boolean finished;
 
@@ -63,6 +67,11 @@ final class Call {
     getQuota().workerQueue.addTask(outbox, work);
   }
 
+  /** Sets the wait that the end of the call cancels, so that it retains no uncharged memory. */
+  void setCurrentWait(Cancellable wait) {
+    currentWait = wait;
+  }
+
   void setOnFinished(Runnable onFinished) {
     this.onFinished = onFinished;
   }
@@ -74,8 +83,44 @@ final class Call {
     }
     try {
       step.run();
-    } catch (CallException exception) {
-      fail(exception.getFailure());
+    } catch (RuntimeException exception) {
+      failWithException(exception);
+    }
+  }
+
+  /**
+   * Answers with the failure of a step. A step only reads the replica's state, except in {@link
+   * #changeReplicaState}, so a defect in it ends this call alone. A violated invariant or a storage
+   * error is thrown again, and stops the replica.
+   */
+  void failWithException(RuntimeException exception) {
+    if (exception instanceof CallException expected) {
+      fail(expected.getFailure());
+      return;
+    }
+    for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+      if (cause instanceof InvariantViolation || cause instanceof IOException) {
+        throw exception;
+      }
+    }
+    outbox.recordDefect(frame.getCallCase(), exception);
+    fail(
+        Failures.create(
+            ErrorCode.OVERLOADED,
+            "the call failed with an internal error, which this replica has logged; use another"
+                + " replica"));
+  }
+
+  /**
+   * Runs a part of a step that writes to the pools or to agreement. Its exception stops the
+   * replica.
+   */
+  static void changeReplicaState(Runnable change) {
+    try {
+      change.run();
+    } catch (RuntimeException exception) {
+      throw new InvariantViolation(
+          "a call left the replica's state incomplete: " + exception, exception);
     }
   }
 
@@ -94,6 +139,7 @@ final class Call {
   private void finish(Runnable sendAnswer) {
     if (!finished) {
       finished = true;
+      currentWait.cancel();
       sendAnswer.run();
       onFinished.run();
     }

@@ -1,6 +1,7 @@
 package io.kestrel.core.api;
 
 import com.google.protobuf.ByteString;
+import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.ledger.CommandError;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.OperatorState;
@@ -11,6 +12,8 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Hash;
@@ -64,7 +67,7 @@ final class OperatorCommands {
       if (refusal != null) {
         throw new CallException(refusal);
       }
-      pool.submitCommand(signed.toEncodedCommand());
+      Call.changeReplicaState(() -> pool.submitCommand(signed.toEncodedCommand()));
     }
     steps.awaitCondition(
         call,
@@ -90,6 +93,15 @@ final class OperatorCommands {
       throw new CallException(
           ErrorCode.PERMISSION_DENIED,
           "command has a replica's scope, expected an operators' scope");
+    }
+    for (Operation operation : signed.command().operations()) {
+      if (operation instanceof RegionOperation.AddRegion add
+          && !AgreementEngines.NAMES.contains(add.engineName())) {
+        throw new CallException(
+            ErrorCode.MALFORMED,
+            "engineName=%s, expected one of %s"
+                .formatted(add.engineName(), AgreementEngines.NAMES));
+      }
     }
     return signed;
   }

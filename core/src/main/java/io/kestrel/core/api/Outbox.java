@@ -1,11 +1,13 @@
 package io.kestrel.core.api;
 
+import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -69,6 +71,15 @@ final class Outbox {
     failureCount++;
     diagnostics.countEvent("call_failed");
     send(ServerFrame.newBuilder().setCallId(callId).setFailure(failure));
+  }
+
+  void recordDefect(ClientFrame.CallCase callCase, RuntimeException exception) {
+    diagnostics.recordRejection(
+        "call_defect",
+        "call=%s: %s at %s",
+        callCase,
+        exception,
+        Arrays.asList(exception.getStackTrace()));
   }
 
   /** Returns how many calls have failed since the last call of this method. */

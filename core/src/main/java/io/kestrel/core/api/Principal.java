@@ -44,7 +44,7 @@ final class Principal {
   private int sessionCount;
   private int waitingTransferCount;
 
-  Principal(Credential credential, Environment environment) {
+  Principal(Credential credential, CallMemory memory, Environment environment) {
     Scheduler scheduler = environment.scheduler();
     Supplier<WorkerQueue> createQueue =
         () ->
@@ -58,6 +58,7 @@ final class Principal {
             MAX_READS_PER_SECOND,
             MAX_READS_PER_SECOND,
             createQueue.get(),
+            memory,
             scheduler);
     this.sharedReads =
         new ReadQuota(
@@ -65,6 +66,7 @@ final class Principal {
             MAX_SHARED_READS_PER_SECOND,
             MAX_READS_PER_SECOND,
             createQueue.get(),
+            memory,
             scheduler);
     this.pushes = new WorkerQueue(1, OTHER_ANSWER_BYTES_PER_SECOND, environment);
     this.uselessCallBudget = SessionTable.createUselessCallBudget(scheduler);

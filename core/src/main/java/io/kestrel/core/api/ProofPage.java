@@ -13,6 +13,7 @@ import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.FeedScan;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProvenRange;
 import java.util.List;
@@ -74,7 +75,7 @@ final class ProofPage {
   }
 
   void addRange(long callId, long start, List<byte[]> entries) {
-    requireCovered(start);
+    requireCovered(start + entries.size() - 1);
     MerkleProof proof;
     try {
       proof = MerkleProof.createRangeProof(nodes, start, entries.size(), ledgerSize, parents);
@@ -109,13 +110,13 @@ final class ProofPage {
 
   /**
    * Proves the entries that match {@code filter} among {@code count} from {@code start}, with one
-   * range per run. It ignores the size limit, so the caller bounds {@code count}.
+   * range per run. Its size limit is {@link FeedScan#MAX_ANSWER_BYTES}.
    */
   void addMatchingEntries(long callId, long start, long count, Predicate<byte[]> filter) {
     long end = Math.min(start + count, ledgerSize);
 
     long position = start;
-    while (position < end) {
+    while (position < end && sizeBytes < FeedScan.MAX_ANSWER_BYTES) {
       List<byte[]> entries = readEntries(store, position, end - position, MAX_PAGE_BYTES);
       int runStart = 0;
       for (int index = 0; index <= entries.size(); index++) {

@@ -43,7 +43,7 @@ final class ReadQueue {
       if (condition.test(queue.quota)) {
         List<Call> calls = new ArrayList<>(queue.activeCalls);
         // A command can revoke the key that submits it, and its entry is still the answer.
-        calls.removeIf(call -> call.getFrame().hasSubmitCommand());
+        calls.removeIf(call -> call.getFrame().hasSubmitCommand() && !outbox.isClosed());
         queue.waitingReads.forEach(read -> calls.add(read.call()));
         queue.waitingReads.clear();
         calls.forEach(call -> call.fail(failure));

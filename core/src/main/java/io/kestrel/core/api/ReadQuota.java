@@ -19,7 +19,6 @@ final class ReadQuota {
   private static final int GUARANTEED_READS_PER_SECOND = 20;
 
   private static final int MAX_HELD_BYTES = 4 << 20;
-  private static final int CALL_OVERHEAD_BYTES = 512;
 
   /** Ordering gets a turn of the replica thread after this many reads, even in a burst. */
   private static final int MAX_STARTS_PER_TURN = 16;
@@ -27,6 +26,7 @@ final class ReadQuota {
   final WorkerQueue workerQueue;
 
   private final String description;
+  private final CallMemory memory;
   private final Scheduler scheduler;
   private final TokenBucket tokens;
   private final TokenBucket guaranteedReads;
@@ -41,10 +41,12 @@ final class ReadQuota {
       int readsPerSecond,
       int burstCount,
       WorkerQueue workerQueue,
+      CallMemory memory,
       Scheduler scheduler) {
     this.description = description;
     this.readsPerSecond = readsPerSecond;
     this.workerQueue = workerQueue;
+    this.memory = memory;
     this.scheduler = scheduler;
     this.tokens =
         new TokenBucket(
@@ -70,14 +72,18 @@ final class ReadQuota {
 
   /** Charges the memory of {@code call} until {@link #releaseCall}. */
   void holdCall(Call call) {
-    if (heldBytes + getSizeBytes(call) > MAX_HELD_BYTES) {
+    int sizeBytes = CallMemory.estimateBytes(call.getFrame());
+    if (heldBytes + sizeBytes > MAX_HELD_BYTES) {
       throw createException(MAX_HELD_BYTES + " waiting bytes");
     }
-    heldBytes += getSizeBytes(call);
+    memory.reserveBytes(sizeBytes, heldBytes);
+    heldBytes += sizeBytes;
   }
 
   void releaseCall(Call call) {
-    heldBytes -= getSizeBytes(call);
+    int sizeBytes = CallMemory.estimateBytes(call.getFrame());
+    memory.releaseBytes(sizeBytes);
+    heldBytes -= sizeBytes;
   }
 
   /** Returns whether a read may start now. If not, {@code onNextTurn} runs when one may. */
@@ -100,10 +106,6 @@ final class ReadQuota {
     Collections.rotate(listeners, -1);
     turnListeners.clear();
     listeners.forEach(Runnable::run);
-  }
-
-  private static int getSizeBytes(Call call) {
-    return call.getFrame().getSerializedSize() + CALL_OVERHEAD_BYTES;
   }
 
   private CallException createException(String limit) {

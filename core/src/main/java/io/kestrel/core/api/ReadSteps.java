@@ -131,8 +131,8 @@ final class ReadSteps {
             return new WorkerQueue.Result(
                 result instanceof Message answer ? answer.getSerializedSize() : 0,
                 () -> call.runStep(() -> onResult.accept(result)));
-          } catch (CallException exception) {
-            return new WorkerQueue.Result(0, () -> call.fail(exception.getFailure()));
+          } catch (RuntimeException exception) {
+            return new WorkerQueue.Result(0, () -> call.failWithException(exception));
           }
         });
   }
@@ -153,13 +153,12 @@ final class ReadSteps {
       Supplier<Failure> timeoutFailure,
       Consumer<T> step) {
     List<Cancellable> wait = new ArrayList<>(1);
-    Cancellable timer =
-        scheduler.schedule(
-            timeoutNanos,
-            () -> {
-              wait.forEach(Cancellable::cancel);
-              call.fail(timeoutFailure.get());
-            });
+    Cancellable timer = scheduler.schedule(timeoutNanos, () -> call.fail(timeoutFailure.get()));
+    call.setCurrentWait(
+        () -> {
+          timer.cancel();
+          wait.forEach(Cancellable::cancel);
+        });
     wait.add(
         startWait.apply(
             value -> {

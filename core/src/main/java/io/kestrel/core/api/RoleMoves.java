@@ -57,7 +57,7 @@ final class RoleMoves {
       }
       nextHandoverNanos = nowNanos + MIN_INTERVAL_NANOS;
       environment.diagnostics().recordEvent("leader_move_requested", "%s", operator.getName());
-      agreement.handOverLeadership();
+      Call.changeReplicaState(agreement::handOverLeadership);
     }
     call.acknowledge();
   }
@@ -85,7 +85,10 @@ final class RoleMoves {
             move.getClusterId(),
             seconds,
             operator.getName());
-    coordinatorMonitor.preferCluster(move.getClusterId(), TimeUnit.SECONDS.toNanos(seconds));
+    Call.changeReplicaState(
+        () ->
+            coordinatorMonitor.preferCluster(
+                move.getClusterId(), TimeUnit.SECONDS.toNanos(seconds)));
     call.acknowledge();
   }
 

@@ -44,6 +44,7 @@ final class SessionTable {
   private final HolderTable<ClientSession> holders = new HolderTable<>();
   private final TokenBucket anonymousUselessCallBudget;
   private final StatePusher statePusher;
+  private final CallMemory callMemory = new CallMemory();
   private @Nullable String closeReason;
 
   /** Only a key that the ledger lists adds one, so the ledger's registry bounds their number. */
@@ -143,7 +144,7 @@ final class SessionTable {
 
   private Principal getOrAddPrincipal(Credential credential) {
     return principals.computeIfAbsent(
-        credential.getPrincipalName(), _ -> new Principal(credential, environment));
+        credential.getPrincipalName(), _ -> new Principal(credential, callMemory, environment));
   }
 
   private void updateHolder(ClientSession session) {

@@ -7,7 +7,8 @@ import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ScanStatement;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -47,24 +48,30 @@ record StatementScans(Ledger ledger, EntryStore store, BalanceIndex index, ReadS
   }
 
   /**
-   * Returns at least one entry, given that {@code start} is at most the account's last position.
+   * Returns at most a page of the oldest entries, and at least one, given that {@code start} is at
+   * most the account's last position.
    */
   private List<PositionedEntry> readUpToNextSample(Account account, long start) {
     BalanceIndex.Sample sample = index.findSample(account.number(), start);
     UndoBudget budget = new UndoBudget(store.getSize(), /* readsDisk= */ true);
-    List<PositionedEntry> entries = new ArrayList<>();
+    Deque<PositionedEntry> entries = new ArrayDeque<>();
+    int sizeBytes = 0;
     long position = sample == null ? account.lastPosition() : sample.position();
     while (position >= start) {
       if (!budget.tryCountEntry(position)) {
         throw new CallException(Failures.createUnindexed(index.getIndexedSize(), start));
       }
       byte[] bytes = ProofPage.readEntry(store, position);
-      entries.add(new PositionedEntry(position, bytes));
+      entries.addFirst(new PositionedEntry(position, bytes));
+      sizeBytes += bytes.length;
+      while (sizeBytes - entries.getLast().bytes().length >= ProofPage.MAX_PAGE_BYTES) {
+        sizeBytes -= entries.removeLast().bytes().length;
+      }
       position =
           ((TransferEntry) Entry.fromBytes(bytes))
               .getPreviousInStatement(position, account.number());
     }
-    return entries.reversed();
+    return List.copyOf(entries);
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

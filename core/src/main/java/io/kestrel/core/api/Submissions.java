@@ -29,6 +29,11 @@ import java.util.function.Predicate;
 final class Submissions {
   static final int MAX_WAITING_TRANSFER_COUNT = 524_288;
 
+  /** A request that repeats an ID has one wait for it, but stays in memory whole. */
+  private static final int MAX_WAITING_BYTES = 64 << 20;
+
+  private static final int SUBMISSION_OVERHEAD_BYTES = 256;
+
   /** Bounds the length of one ID's run of waits, which a look-up traverses. */
   static final int MAX_WAITS_PER_ID = 64;
 
@@ -86,6 +91,7 @@ final class Submissions {
   private final LatencyHistogram commitLatency = new LatencyHistogram();
   private final TransferKeyTable<Submission> waits;
   private final Set<Submission> openSubmissions = new LinkedHashSet<>();
+  private int waitingBytes;
 
   Submissions(
       ExecutedState state,
@@ -117,18 +123,28 @@ final class Submissions {
     if (refusal != null) {
       throw new CallException(refusal);
     }
-    if (waits.getRowCount() + request.getTransferCount() > MAX_WAITING_TRANSFER_COUNT) {
+    if (waits.getRowCount() + request.getTransferCount() > MAX_WAITING_TRANSFER_COUNT
+        || waitingBytes + estimateBytes(request) > MAX_WAITING_BYTES) {
       throw new CallException(
           ErrorCode.OVERLOADED,
-          "this replica has waitingTransferCount=%d, and admits at most %d; retry later"
-              .formatted(waits.getRowCount(), MAX_WAITING_TRANSFER_COUNT));
+          "this replica has waitingTransferCount=%d waitingBytes=%d, and admits at most %d and %d; retry later"
+              .formatted(
+                  waits.getRowCount(),
+                  waitingBytes,
+                  MAX_WAITING_TRANSFER_COUNT,
+                  MAX_WAITING_BYTES));
     }
     bank.addWaitingTransfers(request.getTransferCount());
     Submission submission = new Submission(session, frame.getCallId(), bank, request);
+    Call.changeReplicaState(() -> openSubmission(submission));
+  }
+
+  private void openSubmission(Submission submission) {
+    waitingBytes += estimateBytes(submission.request);
     // The waits come first: an ID that the pool's look-up misses executes after this point.
     if (addWaits(submission)) {
       certifier.expectDemand();
-      pool.submit(request, submission);
+      pool.submit(submission.request, submission);
     } else {
       fail(
           submission,
@@ -243,8 +259,13 @@ final class Submissions {
     if (submission.getRowCount() == 0) {
       // The whole request stays in memory until its last transfer is answered.
       submission.bank.removeWaitingTransfers(submission.request.getTransferCount());
+      waitingBytes -= estimateBytes(submission.request);
       openSubmissions.remove(submission);
     }
+  }
+
+  private static int estimateBytes(Request request) {
+    return request.getSizeBytes() + SUBMISSION_OVERHEAD_BYTES;
   }
 
   private void failIf(Predicate<Submission> condition, Failure failure) {

@@ -1,9 +1,14 @@
 package io.kestrel.protocol.receipt;
 
-/** The limit of the {@code ScanFeed} call, which replicas and clients share. */
+/** The limits of the {@code ScanFeed} call, which replicas and clients share. */
 public final class FeedScan {
-  /** Keeps an answer below 1 MiB even if every second entry needs a proof of its own. */
+  /** Ordinary entries fit one answer even if every second one needs a proof of its own. */
   public static final int MAX_POSITION_COUNT = 1024;
+
+  /**
+   * An answer ends early once it has this size. The hashes of duplicates make an entry up to 35 KB.
+   */
+  public static final int MAX_ANSWER_BYTES = 1 << 20;
 
   private FeedScan() {}
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   final class Connection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final AtomicLong bufferBytes = new AtomicLong();
+    private final InputMeter inputMeter = new InputMeter(this::addBufferBytes);
 
     /** One name per authenticated stream; the first holds the connection. Guarded by holders. */
     private final List<String> holderNames = new ArrayList<>(1);
@@ -145,7 +147,33 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
               });
     }
 
-    private void addBufferBytes(long addedBytes) {
+    /** Runs {@code task} on the connection's thread: at once, if that is the caller's. */
+    void runTask(Runnable task) {
+      if (!channel.eventLoop().inEventLoop()) {
+        queueTask(task);
+        return;
+      }
+      try {
+        task.run();
+      } catch (RuntimeException exception) {
+        evictConnection("a stream failed with " + exception);
+      }
+    }
+
+    void queueTask(Runnable task) {
+      try {
+        channel.eventLoop().execute(() -> runTask(task));
+      } catch (RejectedExecutionException _) {
+        // The endpoint has shut down, and closed the connection.
+      }
+    }
+
+    /** Runs on the connection's thread, after gRPC may have consumed input. */
+    void measureInput() {
+      inputMeter.measureStreams();
+    }
+
+    void addBufferBytes(long addedBytes) {
       bufferBytes.addAndGet(addedBytes);
       totalBufferBytes.addAndGet(addedBytes);
     }
@@ -182,7 +210,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       }
       isEvicted = true;
       // Not through the pipeline, where TLS and gRPC would wait for the unsent data.
-      channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
+      queueTask(() -> channel.unsafe().close(channel.voidPromise()));
     }
 
     @Override
@@ -191,6 +219,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       if (isEvicted) {
         ReferenceCountUtil.release(buffer);
       } else {
+        inputMeter.addToPipeline(context.pipeline());
         context.fireChannelRead(buffer);
       }
     }

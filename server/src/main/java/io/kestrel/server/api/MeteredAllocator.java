@@ -9,8 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 
 /**
- * Takes one connection's buffers from a shared pool, and reports their size. That covers all that
- * TLS, HTTP/2 and gRPC hold for the connection, in both directions; none of them reports its own.
+ * Takes one connection's buffers from a shared pool, and reports their size. With {@link
+ * InputMeter}, that covers what TLS, HTTP/2 and gRPC hold for the connection, in both directions;
+ * none of them reports its own.
  */
 final class MeteredAllocator extends AbstractByteBufAllocator {
   /** Stands for the heap objects that accompany a queued buffer. */

@@ -3,6 +3,7 @@ package io.kestrel.server.api;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.kestrel.core.api.CallMemory;
 import io.kestrel.core.api.FrameSink;
 import io.kestrel.core.api.HolderTable;
 import io.kestrel.core.api.Session;
@@ -19,16 +20,16 @@ import org.jspecify.annotations.Nullable;
  * wastes few calls; otherwise the HTTP/2 window fills and stops the client.
  */
 final class SessionStream extends ServerCall.Listener<ClientFrame> implements FrameSink {
-  private static final int MAX_UNSENT_BYTES = 256 << 10;
+
   private static final int FRAMES_PER_REQUEST = 16;
 
   /** The end of a stream queues behind its unread frames. After this time they are dropped. */
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final ServerCall<ClientFrame, ServerFrame> call;
+  private final CallWriter writer;
   private final SessionEventQueue events;
   private final ConnectionLimiter limiter;
-  private final ConnectionLimiter.@Nullable Connection connection;
+  private final ConnectionLimiter.Connection connection;
   private @Nullable Session session;
   private String holderName = HolderTable.ANONYMOUS;
   private boolean isPaused;
@@ -39,21 +40,25 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
   private SessionStream(
       ServerCall<ClientFrame, ServerFrame> call,
       SessionEventQueue events,
-      ConnectionLimiter limiter) {
+      ConnectionLimiter limiter,
+      ConnectionLimiter.Connection connection) {
     this.limiter = limiter;
-    this.connection = limiter.findConnection(call.getAttributes());
-    this.call = call;
+    this.connection = connection;
     this.events = events;
+    this.writer = new CallWriter(call, connection, this::onWritable);
   }
 
-  static SessionStream open(
+  static ServerCall.Listener<ClientFrame> open(
       ServerCall<ClientFrame, ServerFrame> call,
       SessionAcceptor acceptor,
       SessionEventQueue events,
       ConnectionLimiter limiter) {
-    SessionStream stream = new SessionStream(call, events, limiter);
-    call.setOnReadyThreshold(MAX_UNSENT_BYTES);
-    call.sendHeaders(new Metadata());
+    ConnectionLimiter.Connection connection = limiter.findConnection(call.getAttributes());
+    if (connection == null) {
+      call.close(Status.UNAVAILABLE, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    SessionStream stream = new SessionStream(call, events, limiter, connection);
     events.submitEvent(
         0,
         () -> {
@@ -67,7 +72,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
   @Override
   public void onMessage(ClientFrame frame) {
     events.submitEvent(
-        frame.getSerializedSize(),
+        CallMemory.estimateBytes(frame),
         () -> {
           requestedFrameCount--;
           if (!ended) {
@@ -80,6 +85,10 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
 
   @Override
   public void onReady() {
+    writer.onCallReady();
+  }
+
+  private void onWritable() {
     events.submitEvent(
         0,
         () -> {
@@ -115,7 +124,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
   @Override
   public void send(ServerFrame frame) {
     if (!ended) {
-      call.sendMessage(frame);
+      writer.sendFrame(frame);
       // A revocation changes the holder without a call of the client.
       updateHolder();
       limiter.enforceBufferLimit();
@@ -124,18 +133,18 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
 
   @Override
   public boolean isWritable() {
-    return !ended && call.isReady();
+    return !ended && writer.isWritable();
   }
 
   @Override
   public void close() {
     if (!ended) {
       ended = true;
-      call.close(Status.OK, new Metadata());
+      writer.closeCall();
       events.scheduleEvent(
           CLOSE_TIMEOUT_NANOS,
           () -> {
-            if (!isComplete && connection != null) {
+            if (!isComplete) {
               connection.evictConnection("the client does not read the end of a closed session");
             }
           });
@@ -149,7 +158,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
   }
 
   private void setHolder(String name) {
-    if (!name.equals(holderName) && connection != null) {
+    if (!name.equals(holderName)) {
       connection.replaceHolder(holderName, name);
       holderName = name;
     }
@@ -171,7 +180,7 @@ final class SessionStream extends ServerCall.Listener<ClientFrame> implements Fr
   private void requestFrames() {
     isPaused = false;
     requestedFrameCount = FRAMES_PER_REQUEST;
-    call.request(FRAMES_PER_REQUEST);
+    writer.requestFrames(FRAMES_PER_REQUEST);
   }
 
   private void notifySession(Consumer<Session> event) {

@@ -35,6 +35,7 @@ import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.transport.TlsContexts;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,7 +45,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -269,6 +273,8 @@ class ApiEndpointTest {
     for (int callId = 1; callId <= 100; callId++) {
       stream.send(callId, 10);
     }
+    // The client may write a later stream ahead of calls that it queued while it connected.
+    waitUntil(() -> session.frameCount.get() >= 16);
     Stream laterStream = new Stream();
     laterStream.call.request(1);
     laterStream.send(1, 10);
@@ -299,6 +305,32 @@ class ApiEndpointTest {
     channel.shutdownNow();
 
     waitUntil(() -> session.closed && endpoint.getConnectionCount() == 0);
+  }
+
+  /** gRPC copies 1,000 consecutive small frames to the heap, and releases their buffers. */
+  @Test
+  void countsAnIncompleteCallThatArrivesInSmallFrames() throws Exception {
+    SSLContext tls = SSLContext.getInstance("TLSv1.3");
+    tls.init(
+        null,
+        new TrustManager[] {
+          new IdentityTrustManager(SIGNING, Ed25519.INSTANCE.derivePublicKey(key))
+        },
+        null);
+    try (SSLSocket socket =
+        (SSLSocket)
+            tls.getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), endpoint.getPort())) {
+      RawStream stream = new RawStream(socket);
+      stream.writeData(ByteBuffer.allocate(1_000).putInt(1, 4 << 20).array());
+      for (int count = 1; count < 1_000; count++) {
+        stream.writeData(new byte[1_000]);
+      }
+      stream.awaitPingAnswer();
+
+      assertThat(endpoint.getBufferBytes()).isBetween(1_000_000L, 1_500_000L);
+    }
+    waitUntil(() -> endpoint.getBufferBytes() == 0);
   }
 
   @Test

@@ -70,6 +70,10 @@ public final class SimulationLog {
       @Override
       public void recordRejection(String name, String detailFormat, Object... arguments) {
         recordEvent(name, detailFormat, arguments);
+        // A replica survives an unexpected exception in a call, but no test may overlook one.
+        if (name.equals("call_defect")) {
+          throw new AssertionError(source + ": " + detailFormat.formatted(arguments));
+        }
       }
     };
   }

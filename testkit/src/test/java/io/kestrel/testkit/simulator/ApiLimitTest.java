@@ -10,10 +10,12 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Transfer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -127,6 +129,32 @@ final class ApiLimitTest extends ApiScenario {
     for (long call : calls) {
       assertThat(bank.awaitReceipts(call, 1)).hasSize(1);
     }
+  }
+
+  @Test
+  void refusesARegionWithAnUnknownEngine() {
+    List<Member> members =
+        simulation.createRegion("lagos", 4).stream().map(SimulatedReplica::getMember).toList();
+    Operation addition =
+        new RegionOperation.AddRegion(
+            "lagos",
+            "PBFT",
+            simulation.getKeys().createOperators(new Scope.RegionScope(3)),
+            members);
+    Command command =
+        new Command(
+            Scope.NETWORK,
+            simulation.getNewestLedger().findOperatorState(Scope.NETWORK).nextSequence(),
+            List.of(addition));
+    SignedCommand signed =
+        simulation.getKeys().createCommandSigner(simulation.getGenesis()).signCommand(command);
+
+    assertThat(
+            bank.authenticateOperator()
+                .makeCall(Calls.submitCommand(signed, false))
+                .getFailure()
+                .getMessage())
+        .isEqualTo("engineName=PBFT, expected one of [linear, pbft]");
   }
 
   @Test

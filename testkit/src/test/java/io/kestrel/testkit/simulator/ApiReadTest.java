@@ -195,6 +195,18 @@ final class ApiReadTest extends ApiScenario {
   }
 
   @Test
+  void linkedRangeThatCrossesTheNamedCheckpointFailsTheCall() {
+    long checkpointSize = settleTransfer(createTransfer(1, 1)) + 1;
+    settleTransfer(createTransfer(1, 1));
+
+    assertThat(
+            bank.getErrorCode(
+                Calls.getLinkedEntries(read -> read.setAccountId(0).setMergeRanges(true))
+                    .setCheckpointSize(checkpointSize)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
   void refusesRemovalsThatLeaveNoLiveQuorumOrMajority() {
     simulation.getReplicas(HOME).get(3).kill();
     simulation.getReplicas(HOME).get(4).kill();

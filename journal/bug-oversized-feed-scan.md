@@ -1,0 +1,13 @@
+# One bank's large entries blocked another bank's feed
+
+**Found by** an independent, model-run test of the replica's input checks.
+
+**How it showed.** After 1,100 payments whose entries had 35 KB each, the payee's feed failed for good: every voter answered a scan with 35 MB, and the SDK accepts 16 MiB.
+
+**Cause.** `ScanFeed` was bounded by positions alone. So were the SDK's `FeedBuffer`, the gateway's `SharedFeed`, and the entries that `ScanStatement` collects before it builds a page.
+
+**Fix.** A scan's answer ends after 1 MiB. Released SDKs already read omitted entries backward. The three buffers have limits in bytes. `FeedBuffer` counts the whole range that an entry retains, and gives an entry its own proof if the rest of its range is not delivered.
+
+**Cost.** A feed of such entries is read mostly in backward pages of 8 entries.
+
+**Test.** `ApiMemoryTest.feedScanOfLargeEntriesEndsAtItsByteLimit`, `FeedTest.boundsTheBytesThatBufferedAndDeliveredEntriesRetain`.
