@@ -127,7 +127,7 @@ public abstract sealed class AccountReader extends PrincipalClient
             core.getScheduler(),
             core.getRouter(),
             core.getReads(),
-            () -> core.saveStateBefore(true),
+            callContext -> core.saveStateBefore(callContext, true),
             this::getPrincipal,
             bankId,
             firstPosition);

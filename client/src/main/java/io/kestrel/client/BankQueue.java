@@ -16,6 +16,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +43,9 @@ final class BankQueue {
   private volatile Principal principal;
 
   private long minTimeoutNanos = Long.MAX_VALUE;
+
+  /** How many of the newest submissions {@link #listAddedSubmissions} has not returned, at most. */
+  private int addedCount;
 
   /** Whether a transfer has waited too long since the queue was last empty. */
   private boolean isOverloaded;
@@ -78,12 +82,24 @@ final class BankQueue {
   void addSubmission(Submission submission) {
     isOverloaded &= !submissions.isEmpty();
     submissions.add(submission);
+    addedCount = Math.min(addedCount + 1, submissions.size());
     minTimeoutNanos = Math.min(minTimeoutNanos, submission.getTimeoutNanos());
   }
 
   /** Returns a submission to the queue, ahead of the newer ones. */
   void requeueSubmission(Submission submission) {
     submissions.addFirst(submission);
+  }
+
+  /** Returns the queued submissions without a wait counter that were added since the last call. */
+  List<Submission> listAddedSubmissions() {
+    List<Submission> added = new ArrayList<>();
+    Iterator<Submission> newestFirst = submissions.descendingIterator();
+    for (; addedCount > 0 && newestFirst.hasNext(); addedCount--) {
+      added.add(newestFirst.next());
+    }
+    added.removeIf(submission -> submission.getWaitCounter() > 0);
+    return added;
   }
 
   int getSize() {

@@ -10,6 +10,7 @@ import io.kestrel.client.session.Router;
 import io.kestrel.client.session.SessionEnvironment;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
+import io.kestrel.client.state.LockTimeoutException;
 import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Authenticate;
@@ -51,6 +52,7 @@ final class ConnectionCore {
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
   private final Router router;
+  private final SentIdRecorder sentIdRecorder;
   private final Submitter submitter;
   private final LedgerReads reads;
   private final TransferReads transferReads;
@@ -93,14 +95,33 @@ final class ConnectionCore {
             runtime.workerExecutor(),
             this::execute);
     SentIds sentIds = stateStore == null ? SentIds.createInMemory() : stateStore.getSentIds();
-    OutcomeReporter reporter = new OutcomeReporter(trustedState, sentIds, runtime.diagnostics());
-    RefusalCheck refusals = new RefusalCheck(scheduler, router, trustedState, reporter);
-    RequestResolver resolver = new RequestResolver(scheduler, trustedState, reporter, refusals);
+    sentIdRecorder =
+        new SentIdRecorder(sentIds, trustedState, runtime.workerExecutor(), this::execute);
+    OutcomeReporter reporter =
+        new OutcomeReporter(trustedState, sentIdRecorder, runtime.diagnostics());
+    RefusalCheck refusals =
+        new RefusalCheck(scheduler, router, trustedState, reporter, sentIdRecorder);
+    RequestResolver resolver =
+        new RequestResolver(scheduler, trustedState, sentIdRecorder, refusals);
     RequestTracker tracker =
         new RequestTracker(
-            scheduler, signing, router, reporter, resolver, statistics, settings.requestLifetime());
+            scheduler,
+            signing,
+            router,
+            sentIdRecorder,
+            resolver,
+            statistics,
+            settings.requestLifetime());
     submitter =
-        new Submitter(scheduler, this::execute, router, tracker, reporter, refusals, settings);
+        new Submitter(
+            scheduler,
+            this::execute,
+            router,
+            tracker,
+            reporter,
+            sentIdRecorder,
+            refusals,
+            settings);
     reads =
         new LedgerReads(
             new FreshnessCheck(environment, router, trustedState, sentIds),
@@ -262,17 +283,24 @@ final class ConnectionCore {
   /**
    * Completes with {@code value} once all that is verified is durable. For the connection's thread.
    */
-  <T> CompletableFuture<T> saveStateBefore(T value) {
-    return trustedState
-        .save()
-        .handle(
-            (ignored, failure) -> {
-              if (failure != null) {
-                throw new CallFailedException(
-                    ErrorCode.STATE_NOT_SAVED, "the client state could not be saved: " + failure);
-              }
-              return value;
-            });
+  <T> CompletableFuture<T> saveStateBefore(CallContext callContext, T value) {
+    return callContext.repeatUntilPresent(
+        scheduler,
+        0,
+        () ->
+            trustedState
+                .save()
+                .handle(
+                    (ignored, failure) -> {
+                      if (failure instanceof LockTimeoutException) {
+                        callContext.recordFailure(Failures.createStateNotSaved(failure));
+                        return Optional.empty();
+                      }
+                      if (failure != null) {
+                        throw new CallFailedException(Failures.createStateNotSaved(failure));
+                      }
+                      return Optional.of(value);
+                    }));
   }
 
   /** Ends every open call, closes the streams, and then runs {@code onClosed}. */
@@ -293,6 +321,7 @@ final class ConnectionCore {
           calls.forEach(call -> call.completeExceptionally(new KestrelException(Failures.CLOSED)));
           router.close();
           trustedState.close();
+          sentIdRecorder.close();
           onClosed.run();
         });
   }

@@ -23,6 +23,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class FeedReader {
   private final Scheduler scheduler;
   private final Router router;
   private final LedgerReads reads;
-  private final Supplier<CompletableFuture<?>> saveState;
+  private final Function<CallContext, CompletableFuture<?>> saveState;
   private final Supplier<Principal> principal;
   private final int bankId;
   private final EntryList.Bank list;
@@ -72,7 +73,7 @@ final class FeedReader {
       Scheduler scheduler,
       Router router,
       LedgerReads reads,
-      Supplier<CompletableFuture<?>> saveState,
+      Function<CallContext, CompletableFuture<?>> saveState,
       Supplier<Principal> principal,
       int bankId,
       long firstPosition) {
@@ -133,6 +134,7 @@ final class FeedReader {
     readContext = callContext;
     readResult = new CompletableFuture<>();
     waitsForEntries = waits;
+    isSaving = false;
     end = null;
     endTimer.cancel();
     return readResult;
@@ -188,11 +190,14 @@ final class FeedReader {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void deliverPage() {
     isSaving = true;
+    CallContext callContext = requireNonNull(readContext);
     saveState
-        .get()
+        .apply(callContext)
         .whenComplete(
             (ignored, failure) -> {
-              isSaving = false;
+              if (callContext.isFinished()) {
+                return;
+              }
               if (failure != null) {
                 readResult.completeExceptionally(failure);
               } else if (isReadReady()) {

@@ -1,29 +1,40 @@
 package io.kestrel.client;
 
-import io.kestrel.client.session.CallFailedException;
-import io.kestrel.client.state.SentIds;
+import io.kestrel.client.session.Failures;
 import io.kestrel.client.state.TrustedState;
-import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.runtime.Diagnostics;
-import java.io.IOException;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
-import java.util.UUID;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
- * The one path by which an outcome reaches the application. It refuses no ID that an earlier
+ * The one path by which an outcome reaches the application. It refuses no ID that another
  * submission may record, and returns no receipt that a restart of the client would forget. Refusals
  * may be reported on any thread, and all else on the connection's.
  */
 final class OutcomeReporter {
+  private static final String STORE_TIMEOUT = "the store did not answer before the deadline";
+
+  /** An outcome that waits for the store. */
+  private record PendingOutcome(
+      Submission submission, Outcome outcome, CompletableFuture<Outcome> result) {}
+
   private final TrustedState trustedState;
-  private final SentIds sentIds;
+  private final SentIdRecorder sentIds;
   private final Diagnostics diagnostics;
   private final AtomicInteger outstandingCount = new AtomicInteger();
+  private final Map<TransferKey, Integer> openCountsById = new ConcurrentHashMap<>();
+  private final Queue<PendingOutcome> pendingOutcomes = new ConcurrentLinkedQueue<>();
   private final AtomicReference<String> lastLoggedFailure = new AtomicReference<>("");
 
-  OutcomeReporter(TrustedState trustedState, SentIds sentIds, Diagnostics diagnostics) {
+  OutcomeReporter(TrustedState trustedState, SentIdRecorder sentIds, Diagnostics diagnostics) {
     this.trustedState = trustedState;
     this.sentIds = sentIds;
     this.diagnostics = diagnostics;
@@ -34,126 +45,117 @@ final class OutcomeReporter {
   }
 
   /** Counts a new submission, and returns how many await an outcome. */
-  int addOutstanding() {
+  int addOutstanding(Submission submission) {
+    openCountsById.merge(submission.getKey(), 1, Integer::sum);
     return outstandingCount.incrementAndGet();
   }
 
-  /**
-   * Notes that submissions of one bank are about to be sent.
-   *
-   * @throws CallFailedException if that cannot be stored, in which case they must not be sent
-   */
-  void recordSending(List<Submission> submissions, long expiryMillis) {
-    List<UUID> ids = submissions.stream().map(Submission::getId).toList();
-    try {
-      sentIds.recordSent(submissions.get(0).getBankId(), ids, expiryMillis);
-    } catch (IOException exception) {
-      throw new CallFailedException(
-          ErrorCode.STATE_NOT_SAVED, "the client state could not be saved: " + exception);
-    }
-    submissions.forEach(submission -> submission.extendExpiry(expiryMillis));
-  }
-
-  /**
-   * Returns the latest expiry of a request that may have recorded the ID, or 0 if there is none.
-   */
-  long findOpenExpiryMillis(Submission submission) {
-    try {
-      return sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
-    } catch (IOException unreadable) {
-      return SentIds.UNKNOWN_EXPIRY_MILLIS;
-    }
-  }
-
-  /** Returns whether any submission of the ID that this client knows of may be recorded. */
+  /** Returns whether the ID may be recorded although {@code submission} is never sent again. */
   boolean mayBeRecorded(Submission submission) {
-    return submission.isResubmission() || findOpenExpiryMillis(submission) > 0;
-  }
-
-  /** Notes a proof that no request that expires before {@code beforeMillis} records the ID. */
-  void recordAbsence(Submission submission, long beforeMillis) {
-    try {
-      sentIds.recordAbsent(submission.getBankId(), List.of(submission.getId()), beforeMillis);
-    } catch (IOException exception) {
-      logSaveFailure(exception);
-    }
+    // In this order no submission is missed that is sent and ends meanwhile.
+    return submission.isResubmission()
+        || openCountsById.getOrDefault(submission.getKey(), 0) > 1
+        || sentIds.findOpenExpiryMillis(submission) > 0;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   void reportOutcome(Submission submission, Outcome outcome) {
-    if (outcome instanceof Outcome.Refused refused) {
-      if (submission.isResubmission()) {
-        recordUnknown(submission);
+    CompletableFuture<Outcome> result = storeOutcome(submission, outcome);
+    if (!result.isDone()) {
+      pendingOutcomes.add(new PendingOutcome(submission, outcome, result));
+    }
+    result.thenAccept(stored -> completeFuture(submission, stored));
+  }
+
+  /** Ends the submissions whose outcome still waits for the store at their deadline. */
+  void expireDeadlines(long nowNanos) {
+    pendingOutcomes.removeIf(pending -> pending.result().isDone());
+    for (PendingOutcome pending : pendingOutcomes) {
+      if (pending.submission().isStoreOverdue(nowNanos)) {
+        pending.result().complete(createUnstoredOutcome(pending.outcome(), STORE_TIMEOUT));
       }
-      completeFuture(submission, checkRefusal(submission, refused));
-      return;
     }
-    // An ID that this client has not sent, and yet cannot refuse, is another client's.
-    if (outcome instanceof Outcome.Unknown || submission.getExpiryMillis() == 0) {
-      recordUnknown(submission);
-      trustedState.markUnsaved();
-    }
-    trustedState
-        .save()
-        .whenComplete(
-            (ignored, failure) -> {
-              completeFuture(
-                  submission, failure == null ? outcome : handleSaveFailure(outcome, failure));
-            });
   }
 
-  /** A receipt is released only if the log of sent IDs keeps its size instead. */
-  private Outcome handleSaveFailure(Outcome outcome, Throwable failure) {
-    logSaveFailure(failure);
-    try {
-      if (outcome instanceof Outcome.Unknown
-          || sentIds.recordUnsavedSize(trustedState.getVerifiedSize())) {
-        return outcome;
-      }
-    } catch (IOException exception) {
-      return createWithheldOutcome(exception);
+  /** Completes with the outcome for the application, once the store has what that relies on. */
+  private CompletableFuture<Outcome> storeOutcome(Submission submission, Outcome outcome) {
+    if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Conflict) {
+      return awaitWrite(saveReceipt(submission), outcome, () -> outcome);
     }
-    return createWithheldOutcome(failure);
+    if (submission.isResubmission()) {
+      return sentIds
+          .recordForeignIds(List.of(submission))
+          .handle((ignored, failure) -> checkRefusal(submission, outcome));
+    }
+    Outcome checked = checkRefusal(submission, outcome);
+    if (!(checked instanceof Outcome.Refused)) {
+      return CompletableFuture.completedFuture(checked);
+    }
+    return awaitWrite(
+        sentIds.cancelWaiting(submission), outcome, () -> checkRefusal(submission, outcome));
   }
 
-  private static Outcome createWithheldOutcome(Throwable failure) {
+  private CompletableFuture<Void> saveReceipt(Submission submission) {
+    CompletableFuture<Void> save =
+        trustedState
+            .save()
+            .exceptionallyCompose(
+                failure -> {
+                  logSaveFailure(failure);
+                  return sentIds.recordUnsavedSize(failure);
+                });
+    // A recorded ID that this submission has not sent may be another client's.
+    return submission.isSent()
+        ? save
+        : CompletableFuture.allOf(save, sentIds.recordForeignIds(List.of(submission)));
+  }
+
+  private CompletableFuture<Outcome> awaitWrite(
+      CompletableFuture<Void> write, Outcome outcome, Supplier<Outcome> storedOutcome) {
+    return write.handle(
+        (ignored, failure) -> {
+          if (failure == null) {
+            return storedOutcome.get();
+          }
+          logSaveFailure(failure);
+          return createUnstoredOutcome(outcome, Failures.describeCause(failure));
+        });
+  }
+
+  private static Outcome createUnstoredOutcome(Outcome outcome, String cause) {
+    if (outcome instanceof Outcome.Unknown) {
+      return outcome;
+    }
     return createUnknown(
-        "the ID is recorded, but its receipt is withheld until the client state can be saved: "
-            + failure);
+        outcome instanceof Outcome.Refused refused
+            ? "%s; the client state could not be saved: %s".formatted(describeRetry(refused), cause)
+            : "the ID is recorded, but its receipt is withheld until the client state can be saved:"
+                + " "
+                + cause);
   }
 
-  private Outcome checkRefusal(Submission submission, Outcome.Refused refused) {
-    if (!mayBeRecorded(submission)) {
-      return refused;
-    }
-    return createUnknown(
-        "another submission of this ID may be recorded, and this one failed with %s: %s"
-            .formatted(refused.code(), refused.detail()));
+  private Outcome checkRefusal(Submission submission, Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused && mayBeRecorded(submission)
+        ? createUnknown(describeRetry(refused))
+        : outcome;
   }
 
-  private void recordUnknown(Submission submission) {
-    long expiryMillis =
-        submission.getExpiryMillis() > 0
-            ? submission.getExpiryMillis()
-            : findOpenExpiryMillis(submission);
-    if (expiryMillis == 0 || submission.isResubmission()) {
-      expiryMillis = SentIds.UNKNOWN_EXPIRY_MILLIS;
-    }
-    try {
-      sentIds.recordSent(submission.getBankId(), List.of(submission.getId()), expiryMillis);
-    } catch (IOException exception) {
-      logSaveFailure(exception);
-    }
+  private static String describeRetry(Outcome.Refused refused) {
+    return "another submission of this ID may be recorded, and this one failed with %s: %s"
+        .formatted(refused.code(), refused.detail());
   }
 
   private void completeFuture(Submission submission, Outcome outcome) {
+    openCountsById.computeIfPresent(
+        submission.getKey(), (key, count) -> count == 1 ? null : count - 1);
     outstandingCount.decrementAndGet();
     submission.getFuture().complete(outcome);
   }
 
   private void logSaveFailure(Throwable failure) {
-    if (!failure.toString().equals(lastLoggedFailure.getAndSet(failure.toString()))) {
-      diagnostics.recordRejection("state_not_saved", "%s", failure);
+    String cause = Failures.describeCause(failure);
+    if (!cause.equals(lastLoggedFailure.getAndSet(cause))) {
+      diagnostics.recordRejection("state_not_saved", "%s", cause);
     }
   }
 }

@@ -47,7 +47,9 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
   public final CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead() {
     return runCall(
         callContext ->
-            core.getReads().readDrainedHead(callContext).thenCompose(core::saveStateBefore));
+            core.getReads()
+                .readDrainedHead(callContext)
+                .thenCompose(answer -> core.saveStateBefore(callContext, answer)));
   }
 
   /** Returns the value of {@link #getLedgerHead}, for a caller that needs any certified prefix. */
@@ -103,6 +105,6 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
         callContext ->
             core.getReads()
                 .readWithinLimits(callContext, head -> body.apply(callContext, head))
-                .thenCompose(core::saveStateBefore));
+                .thenCompose(answer -> core.saveStateBefore(callContext, answer)));
   }
 }

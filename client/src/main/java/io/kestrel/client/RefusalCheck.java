@@ -52,6 +52,7 @@ final class RefusalCheck {
   private final Router router;
   private final TrustedState trustedState;
   private final OutcomeReporter reporter;
+  private final SentIdRecorder sentIds;
 
   /**
    * Oldest first. A bank is present while its one look-up runs, and for the interval after that.
@@ -64,11 +65,16 @@ final class RefusalCheck {
   private int tickCount;
 
   RefusalCheck(
-      Scheduler scheduler, Router router, TrustedState trustedState, OutcomeReporter reporter) {
+      Scheduler scheduler,
+      Router router,
+      TrustedState trustedState,
+      OutcomeReporter reporter,
+      SentIdRecorder sentIds) {
     this.scheduler = scheduler;
     this.router = router;
     this.trustedState = trustedState;
     this.reporter = reporter;
+    this.sentIds = sentIds;
   }
 
   /** Takes a submission that is in no queue, and in no request that can still be recorded. */
@@ -76,6 +82,9 @@ final class RefusalCheck {
     if (!LOOKUP_CODES.contains(cause.getCode()) && !reporter.mayBeRecorded(submission)) {
       submission.refuse(cause);
       return;
+    }
+    if (submission.isResubmission()) {
+      recordWaiting(submission);
     }
     BankQueue bank = submission.getBank();
     if (lookupsByBank.putIfAbsent(bank, new LinkedHashSet<>()) == null) {
@@ -116,6 +125,12 @@ final class RefusalCheck {
     return requireNonNull(lookupsByBank.get(bank));
   }
 
+  private void recordWaiting(Submission submission) {
+    if (submission.getWaitCounter() == 0) {
+      sentIds.recordWaiting(List.of(submission));
+    }
+  }
+
   private void refuseOrDefer(Refusal refusal) {
     Submission submission = refusal.submission();
     if (!getLookups(submission.getBank()).remove(refusal) || submission.isFinished()) {
@@ -127,6 +142,7 @@ final class RefusalCheck {
         && remainingNanos > REQUEUE_TICK_COUNT * Router.TICK_NANOS
         && reporter.mayBeRecorded(submission)) {
       deferredRefusals.add(refusal);
+      recordWaiting(submission);
     } else {
       submission.refuse(refusal.cause());
     }
@@ -146,10 +162,11 @@ final class RefusalCheck {
     long beforeMillis =
         1
             + submissions.stream()
-                .mapToLong(reporter::findOpenExpiryMillis)
+                .mapToLong(sentIds::findOpenExpiryMillis)
                 .filter(expiryMillis -> expiryMillis < session.getChainTimeMillis())
                 .max()
                 .orElse(0);
+    int networkEpoch = trustedState.getState().networkEpoch();
     SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions);
     TransferLookup lookup =
         new TransferLookup(
@@ -164,10 +181,11 @@ final class RefusalCheck {
         .whenComplete(
             (isDecided, failure) -> {
               for (Submission submission : submissions) {
-                if (lookup.isPending(submission.getId()) && !reporter.mayBeRecorded(submission)) {
+                if (lookup.isPending(submission.getId())
+                    && sentIds.findOpenExpiryMillis(submission) == 0) {
                   submission.markResubmission();
                 } else if (beforeMillis > 1 && index.isAbsent(submission.getId())) {
-                  reporter.recordAbsence(submission, beforeMillis);
+                  sentIds.recordAbsence(submission, beforeMillis, networkEpoch);
                 }
               }
               batch.forEach(this::refuseOrDefer);

@@ -34,18 +34,18 @@ final class RequestResolver {
 
   private final Scheduler scheduler;
   private final TrustedState trustedState;
-  private final OutcomeReporter reporter;
+  private final SentIdRecorder sentIds;
   private final RefusalCheck refusals;
   private final Set<BankQueue> busyBanks = new HashSet<>();
 
   RequestResolver(
       Scheduler scheduler,
       TrustedState trustedState,
-      OutcomeReporter reporter,
+      SentIdRecorder sentIds,
       RefusalCheck refusals) {
     this.scheduler = scheduler;
     this.trustedState = trustedState;
-    this.reporter = reporter;
+    this.sentIds = sentIds;
     this.refusals = refusals;
   }
 
@@ -77,6 +77,7 @@ final class RequestResolver {
     long beforeMillis =
         requests.stream().mapToLong(SentRequest::getExpiryMillis).max().orElse(0) + 1;
     SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions);
+    int networkEpoch = trustedState.getState().networkEpoch();
     busyBanks.add(bank);
     new TransferLookup(
             requests.get(0).getSession(),
@@ -88,14 +89,19 @@ final class RequestResolver {
         .start(scheduler, new CallContext(bank::getPrincipal))
         .whenComplete(
             (isDecided, failure) -> {
-              requests.forEach(request -> finishRequest(request, index, beforeMillis, failure));
+              requests.forEach(
+                  request -> finishRequest(request, index, beforeMillis, networkEpoch, failure));
               long delayNanos = Boolean.TRUE.equals(isDecided) ? 0 : RETRY_DELAY_NANOS;
               scheduler.schedule(delayNanos, () -> busyBanks.remove(bank));
             });
   }
 
   private void finishRequest(
-      SentRequest request, SubmissionIndex index, long beforeMillis, @Nullable Throwable failure) {
+      SentRequest request,
+      SubmissionIndex index,
+      long beforeMillis,
+      int networkEpoch,
+      @Nullable Throwable failure) {
     // After a replacement, its submissions belong to a request that this look-up does not cover.
     if (request.isFinished()) {
       return;
@@ -106,7 +112,7 @@ final class RequestResolver {
             .toList();
     request.removeSubmissions(Set.copyOf(absent));
     for (Submission submission : absent) {
-      reporter.recordAbsence(submission, beforeMillis);
+      sentIds.recordAbsence(submission, beforeMillis, networkEpoch);
       refusals.refuseSubmission(submission, request.explainAbsence());
     }
     request.finishIfComplete();

@@ -6,6 +6,7 @@ import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Principal;
 import io.kestrel.client.session.ReplicaLink;
 import io.kestrel.client.session.Router;
+import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -42,7 +43,7 @@ final class RequestTracker {
   private final SigningContext signing;
   private final Router router;
   private final StatisticsCollector statistics;
-  private final OutcomeReporter reporter;
+  private final SentIdRecorder sentIds;
   private final RequestResolver resolver;
   private final long lifetimeMillis;
 
@@ -65,7 +66,7 @@ final class RequestTracker {
       Scheduler scheduler,
       SigningContext signing,
       Router router,
-      OutcomeReporter reporter,
+      SentIdRecorder sentIds,
       RequestResolver resolver,
       StatisticsCollector statistics,
       Duration requestLifetime) {
@@ -73,7 +74,7 @@ final class RequestTracker {
     this.signing = signing;
     this.router = router;
     this.statistics = statistics;
-    this.reporter = reporter;
+    this.sentIds = sentIds;
     this.resolver = resolver;
     this.lifetimeMillis = requestLifetime.toMillis();
     this.window = new RequestWindow(scheduler.getMonotonicNanos());
@@ -108,13 +109,22 @@ final class RequestTracker {
         : null;
   }
 
+  /** Sends submissions of one bank as one request, or refuses them if the signer fails. */
+  void sendOrRefuse(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
+    try {
+      sendRequest(session, link, submissions);
+    } catch (CallFailedException exception) {
+      submissions.forEach(submission -> submission.refuse(exception.getFailure()));
+    }
+  }
+
   /**
-   * Sends submissions of one bank as one request.
+   * Signs a request, which leaves once its IDs are durable.
    *
-   * @throws CallFailedException if the signer or the state file fails, in which case nothing is
-   *     sent
+   * @throws CallFailedException if the signer fails, in which case nothing is sent
    */
-  void sendRequest(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendRequest(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
     List<Transfer> transfers = new ArrayList<>(submissions.size());
     for (Submission submission : submissions) {
       transfers.add(submission.getTransfer());
@@ -129,12 +139,47 @@ final class RequestTracker {
             session.estimateChainTimeMillis() + lifetimeMillis,
             transfers,
             message -> principal.sign(signing, Domain.REQUEST, message));
-    reporter.recordSending(submissions, request.getHeader().expiryMillis());
     statistics.countRequest(transfers.size());
     SentRequest pending =
         new SentRequest(scheduler, statistics, finishListener, session, request, submissions);
     requests.add(pending);
-    pending.sendTo(link);
+    sentIds
+        .recordSending(submissions, pending.getExpiryMillis())
+        .whenComplete(
+            (ignored, failure) -> {
+              if (failure == null) {
+                releaseRequest(pending, link, submissions.size());
+              } else if (!pending.isFinished()) {
+                Failure cause = Failures.createStateNotSaved(failure);
+                pending.listOpenSubmissions().forEach(submission -> submission.refuse(cause));
+                pending.finish();
+              }
+            });
+  }
+
+  /**
+   * Sends a request whose IDs are durable, or a new one without the submissions that have ended.
+   */
+  private void releaseRequest(SentRequest request, ReplicaLink link, int transferCount) {
+    if (request.isFinished()) {
+      return;
+    }
+    for (Submission cancelled : sentIds.listCancelled(request.listOpenSubmissions())) {
+      cancelled.finish(
+          OutcomeReporter.createUnknown(
+              "not sent, because another process of the state file refused this ID while it"
+                  + " waited"));
+    }
+    List<Submission> open = request.listOpenSubmissions();
+    if (open.size() == transferCount) {
+      open.forEach(Submission::markSent);
+      request.sendTo(link);
+      return;
+    }
+    request.finish();
+    if (!open.isEmpty()) {
+      sendOrRefuse(request.getSession(), link, open);
+    }
   }
 
   /** One scan per tick replaces two timers per request. */

@@ -25,10 +25,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A signed request that has been sent. Any replica that saw it can have it recorded until chain
- * time passes its expiry, so no replica's refusal ends it. It ends by receipts, by a proof of
- * absence ({@link RequestResolver}), or as unknown at its deadline. Every retry sends the same
- * bytes.
+ * A signed request that has been sent, or waits for the sync of its IDs. Any replica that saw it
+ * can have it recorded until chain time passes its expiry, so no replica's refusal ends it. It ends
+ * by receipts, by a proof of absence ({@link RequestResolver}), or as unknown at its deadline.
+ * Every retry sends the same bytes.
  */
 final class SentRequest {
   private static final int MAX_ATTEMPT_COUNT = 4;
@@ -142,6 +142,9 @@ final class SentRequest {
    * @return whether the request was sent for that reason alone
    */
   boolean resendIfDue(long nowNanos, boolean mayProbe) {
+    if (sendCount == 0) {
+      return false;
+    }
     SubmitAttempt lastAttempt = attempts.get(attempts.size() - 1);
     ReplicaLink lastLink = lastAttempt.getLink();
     if (sendCount == 1 && lastAttempt.isOpen()) {

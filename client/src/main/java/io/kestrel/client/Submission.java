@@ -2,18 +2,24 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** One call of {@link BankClient#submit}. After the inbox, only the connection's thread uses it. */
 final class Submission {
+  /** An outcome that is decided at the deadline gets this many ticks for its write. */
+  private static final int STORE_GRACE_TICK_COUNT = 3;
+
   private final BankQueue bank;
   private final Transfer transfer;
   private final long timeoutNanos;
   private final OutcomeReporter reporter;
   private final CompletableFuture<Outcome> future = new CompletableFuture<>();
   private long startNanos;
-  private long expiryMillis;
+  private long waitCounter;
+  private int storeTickCount;
+  private boolean isSent;
   private boolean isResubmission;
   private boolean isFinished;
 
@@ -46,6 +52,10 @@ final class Submission {
     return transfer.id();
   }
 
+  TransferKey getKey() {
+    return TransferKey.create(getBankId(), getId());
+  }
+
   /** Returns whether another client may have submitted the ID. */
   boolean isResubmission() {
     return isResubmission;
@@ -55,13 +65,21 @@ final class Submission {
     isResubmission = true;
   }
 
-  /** Returns the latest expiry of all requests that have carried this submission, or 0. */
-  long getExpiryMillis() {
-    return expiryMillis;
+  boolean isSent() {
+    return isSent;
   }
 
-  void extendExpiry(long requestExpiryMillis) {
-    expiryMillis = Math.max(expiryMillis, requestExpiryMillis);
+  void markSent() {
+    isSent = true;
+  }
+
+  /** Returns the value that {@link SentIdRecorder#recordWaiting} has set, or 0. */
+  long getWaitCounter() {
+    return waitCounter;
+  }
+
+  void setWaitCounter(long counter) {
+    waitCounter = counter;
   }
 
   CompletableFuture<Outcome> getFuture() {
@@ -82,6 +100,11 @@ final class Submission {
 
   long getRemainingNanos(long nowNanos) {
     return timeoutNanos - getAgeNanos(nowNanos);
+  }
+
+  /** Called once per tick while the outcome waits for the store. */
+  boolean isStoreOverdue(long nowNanos) {
+    return ++storeTickCount > STORE_GRACE_TICK_COUNT && getRemainingNanos(nowNanos) <= 0;
   }
 
   boolean isFinished() {

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.ReplicaLink;
@@ -52,6 +51,7 @@ final class Submitter {
   private final Router router;
   private final RequestTracker tracker;
   private final OutcomeReporter reporter;
+  private final SentIdRecorder sentIds;
   private final RefusalCheck refusals;
   private final ClientSettings settings;
 
@@ -80,6 +80,7 @@ final class Submitter {
       Router router,
       RequestTracker tracker,
       OutcomeReporter reporter,
+      SentIdRecorder sentIds,
       RefusalCheck refusals,
       ClientSettings settings) {
     this.scheduler = scheduler;
@@ -87,6 +88,7 @@ final class Submitter {
     this.router = router;
     this.tracker = tracker;
     this.reporter = reporter;
+    this.sentIds = sentIds;
     this.refusals = refusals;
     this.settings = settings;
     tracker.setCapacityListener(this::scheduleSend);
@@ -96,7 +98,7 @@ final class Submitter {
   CompletableFuture<Outcome> submit(
       BankQueue bank, Transfer transfer, long timeoutNanos, boolean isResubmission) {
     Submission submission = new Submission(bank, transfer, timeoutNanos, isResubmission, reporter);
-    if (reporter.addOutstanding() > settings.maxOutstandingTransfers()) {
+    if (reporter.addOutstanding(submission) > settings.maxOutstandingTransfers()) {
       submission.finish(
           new Outcome.Refused(
               ErrorCode.OVERLOADED,
@@ -179,6 +181,9 @@ final class Submitter {
   private void flushBank(BankQueue bank) {
     readyBanks.add(bank);
     sendReadyBanks();
+    if (bank.getSize() > 0) {
+      sentIds.recordWaiting(bank.listAddedSubmissions());
+    }
   }
 
   private void requeueLimitedBanks() {
@@ -240,13 +245,10 @@ final class Submitter {
       limitedBanks.add(bank);
       return;
     }
-    List<Submission> submissions =
-        bank.takeSubmissions(Math.min(allowedCount, settings.maxTransfersPerRequest()));
-    try {
-      tracker.sendRequest(session, link, submissions);
-    } catch (CallFailedException exception) {
-      submissions.forEach(submission -> submission.refuse(exception.getFailure()));
-    }
+    tracker.sendOrRefuse(
+        session,
+        link,
+        bank.takeSubmissions(Math.min(allowedCount, settings.maxTransfersPerRequest())));
     if (bank.getSize() > 0) {
       readyBanks.add(bank);
     }
@@ -279,6 +281,7 @@ final class Submitter {
       readyBanks.add(bank);
     }
     tracker.onTick();
+    reporter.expireDeadlines(nowNanos);
     sendReadyBanks();
   }
 

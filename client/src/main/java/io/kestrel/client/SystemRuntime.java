@@ -20,13 +20,16 @@ public final class SystemRuntime implements Diagnostics, AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger("io.kestrel.client");
   private static final long WORKER_IDLE_SECONDS = 5;
 
+  /** A save, a load and a sync of the sent IDs may all block. */
+  private static final int STORE_THREAD_COUNT = 3;
+
   private final GrpcTransport transport;
   private final ThreadPoolExecutor workers;
 
   public SystemRuntime(Hash networkId) {
     transport = new GrpcTransport(new SigningContext(Ed25519.INSTANCE, networkId));
-    int threadCount = Runtime.getRuntime().availableProcessors();
-    // The queue holds at most one page of proofs per cluster and one save.
+    int threadCount = Runtime.getRuntime().availableProcessors() + STORE_THREAD_COUNT;
+    // The queue holds at most one page of proofs per cluster and the tasks of the store.
     workers =
         new ThreadPoolExecutor(
             threadCount,

@@ -227,9 +227,11 @@ class FreshnessTest extends ScriptedTestBase {
           }
         };
     BankClient bank = openBank(createBuilder().stateStore(storeWithoutLog));
+    CompletableFuture<Outcome> outcome = bank.submit(transfer);
+    scheduler.waitUntil(() -> countReceivedRequests() > 0, Duration.ofSeconds(1));
     Path conflictingDirectory = Files.createDirectory(directory.resolve("client.state.tmp"));
 
-    assertThat(await(bank.submit(transfer)))
+    assertThat(await(outcome))
         .isInstanceOfSatisfying(
             Outcome.Unknown.class, unknown -> assertThat(unknown.detail()).contains("is recorded"));
 

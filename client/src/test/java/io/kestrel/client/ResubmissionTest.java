@@ -132,8 +132,4 @@ class ResubmissionTest extends ScriptedTestBase {
       voter.overrideCalls(call -> call.hasSubmit() ? ServerFrame.getDefaultInstance() : null);
     }
   }
-
-  private void assertUnknown(CompletableFuture<Outcome> outcome) {
-    assertThat(await(outcome)).isInstanceOf(Outcome.Unknown.class);
-  }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Runs the SDK against scripted replicas on virtual time. Bank 1's home is region-0. */
 abstract class ScriptedTestBase implements Diagnostics {
@@ -32,6 +33,7 @@ abstract class ScriptedTestBase implements Diagnostics {
   private final SplittableRandom random = new SplittableRandom(7);
 
   ScriptedNetwork network = createNetwork(4, 4);
+  Executor workerExecutor = scheduler;
 
   final ScriptedNetwork createNetwork(int... voterCounts) {
     return new ScriptedNetwork(scheduler, index -> "replica-" + index + ":7000", voterCounts);
@@ -48,7 +50,13 @@ abstract class ScriptedTestBase implements Diagnostics {
   final RegionConnection openConnection(RegionConnection.Builder builder) {
     return builder.open(
         new ClientRuntime(
-            scheduler, scheduler, scheduler, Ed25519.INSTANCE, random.split(), network, this));
+            scheduler,
+            scheduler,
+            task -> workerExecutor.execute(task),
+            Ed25519.INSTANCE,
+            random.split(),
+            network,
+            this));
   }
 
   final BankClient openBank(RegionConnection connection, int bankId) {
@@ -113,6 +121,10 @@ abstract class ScriptedTestBase implements Diagnostics {
     assertThat(await(future, timeout))
         .isInstanceOfSatisfying(
             Outcome.Refused.class, refused -> assertThat(refused.code()).isEqualTo(expectedCode));
+  }
+
+  final void assertUnknown(CompletableFuture<Outcome> outcome) {
+    assertThat(await(outcome)).isInstanceOf(Outcome.Unknown.class);
   }
 
   final void assertFails(CompletableFuture<?> future, ErrorCode expectedCode) {

@@ -4,6 +4,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 
 /** Creates and classifies the failures of calls. */
@@ -45,6 +46,18 @@ public final class Failures {
                 : failure.getCode())
         .setMessage(CONTROL_CHARACTER.matcher(prefix).replaceAll("?"))
         .build();
+  }
+
+  /** Returns the failure of a call whose state the store did not accept. */
+  public static Failure createStateNotSaved(Throwable failure) {
+    return create(
+        ErrorCode.STATE_NOT_SAVED,
+        "the client state could not be saved: " + describeCause(failure));
+  }
+
+  /** Describes the failure of a future, without the wrapper that a dependent stage adds. */
+  public static String describeCause(Throwable failure) {
+    return String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure);
   }
 
   public static String describe(Failure failure) {

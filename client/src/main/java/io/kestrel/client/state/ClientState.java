@@ -2,6 +2,7 @@ package io.kestrel.client.state;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
@@ -19,14 +20,27 @@ import org.jspecify.annotations.Nullable;
  * @param networkEpoch the number of verified changes to the set of clusters
  * @param clusters in ascending order of cluster ID
  * @param readHead the largest ledger of any read, receipt or feed entry; later reads must extend it
+ * @param sentIdFilter empty if the store keeps its {@link SentIds} itself
  */
 public record ClientState(
-    Hash networkId, int networkEpoch, List<ClusterRecord> clusters, TreeHead readHead)
+    Hash networkId,
+    int networkEpoch,
+    List<ClusterRecord> clusters,
+    TreeHead readHead,
+    SentIdFilter sentIdFilter)
     implements Encodable {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
+
+  /** The version of a state without a {@link SentIdFilter}, which every release reads. */
+  private static final int BASE_VERSION = 2;
 
   public ClientState {
     clusters = List.copyOf(clusters);
+  }
+
+  public ClientState(
+      Hash networkId, int networkEpoch, List<ClusterRecord> clusters, TreeHead readHead) {
+    this(networkId, networkEpoch, clusters, readHead, SentIdFilter.EMPTY);
   }
 
   /** Returns the state of a client that knows only the genesis. */
@@ -41,12 +55,17 @@ public record ClientState(
   }
 
   public static ClientState decode(ByteReader reader) {
-    reader.expectVersion("client state", VERSION);
+    int version = reader.readVersion("client state", VERSION);
+    if (version < BASE_VERSION) {
+      throw new DecodeException(
+          "client state version=%d, expected %d to %d".formatted(version, BASE_VERSION, VERSION));
+    }
     return new ClientState(
         Hash.decode(reader),
         reader.readNonNegativeInt("networkEpoch"),
         reader.readList(0xffff, ClusterRecord::decode),
-        new TreeHead(reader.readNonNegativeLong("ledgerSize"), Hash.decode(reader)));
+        new TreeHead(reader.readNonNegativeLong("ledgerSize"), Hash.decode(reader)),
+        version == BASE_VERSION ? SentIdFilter.EMPTY : SentIdFilter.decode(reader));
   }
 
   public @Nullable ClusterRecord findCluster(int clusterId) {
@@ -63,17 +82,24 @@ public record ClientState(
     TreeMap<Integer, ClusterRecord> merged = new TreeMap<>();
     clusters.forEach(cluster -> merged.put(cluster.getClusterId(), cluster));
     records.forEach(record -> merged.merge(record.getClusterId(), record, ClusterRecord::merge));
-    return new ClientState(networkId, networkEpoch, List.copyOf(merged.values()), readHead);
+    return new ClientState(
+        networkId, networkEpoch, List.copyOf(merged.values()), readHead, sentIdFilter);
   }
 
   public ClientState withNetworkEpoch(int epoch) {
-    return epoch > networkEpoch ? new ClientState(networkId, epoch, clusters, readHead) : this;
+    return epoch > networkEpoch
+        ? new ClientState(networkId, epoch, clusters, readHead, sentIdFilter)
+        : this;
   }
 
   public ClientState withReadHead(TreeHead head) {
     return head.size() > readHead.size()
-        ? new ClientState(networkId, networkEpoch, clusters, head)
+        ? new ClientState(networkId, networkEpoch, clusters, head, sentIdFilter)
         : this;
+  }
+
+  ClientState withSentIds(SentIdFilter filter) {
+    return new ClientState(networkId, networkEpoch, clusters, readHead, sentIdFilter.merge(filter));
   }
 
   /**
@@ -89,12 +115,18 @@ public record ClientState(
     }
     return withClusters(stored.clusters)
         .withNetworkEpoch(stored.networkEpoch)
-        .withReadHead(stored.readHead);
+        .withReadHead(stored.readHead)
+        .withSentIds(stored.sentIdFilter);
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).write(networkId).writeInt(networkEpoch).writeList(clusters);
+    boolean hasFilter = !sentIdFilter.equals(SentIdFilter.EMPTY);
+    writer.writeByte(hasFilter ? VERSION : BASE_VERSION);
+    writer.write(networkId).writeInt(networkEpoch).writeList(clusters);
     writer.writeLong(readHead.size()).write(readHead.root());
+    if (hasFilter) {
+      writer.write(sentIdFilter);
+    }
   }
 }

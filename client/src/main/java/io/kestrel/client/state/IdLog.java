@@ -1,23 +1,19 @@
 package io.kestrel.client.state;
 
 import static io.kestrel.client.state.IdRun.RECORD_BYTES;
-import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.file.DurableDirectories;
-import io.kestrel.protocol.file.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +27,24 @@ final class IdLog implements IdMap {
   private final LogReader currentReader;
   private final LogReader oldReader;
   private final IdArchive archive;
-  private final AtomicBoolean hasUnsyncedRecords = new AtomicBoolean();
+  private final StateLock lock;
+
+  /** Its monitor serializes the syncs. That of this object is never held during a write. */
+  private final IdLogWriter writer;
+
+  // The entries that await the next sync, their future, and those of the running sync.
+  private IdTable unsyncedEntries = new IdTable();
+  private CompletableFuture<Void> nextSync = new CompletableFuture<>();
+  private IdTable syncingEntries = new IdTable();
 
   // The archive's runs, mapped after oldReader had opened the file that archivedBefore holds.
   private Collection<IdRun> archivedRuns = List.of();
   private @Nullable IdTable archivedBefore;
 
-  IdLog(Path path, Executor mergeExecutor) {
+  IdLog(Path path, StateLock lock, Executor mergeExecutor) {
     this.path = path;
+    this.lock = lock;
+    this.writer = new IdLogWriter(path);
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
     this.currentReader = new LogReader(path);
     this.oldReader = new LogReader(oldPath);
@@ -47,21 +53,15 @@ final class IdLog implements IdMap {
   }
 
   @Override
-  public void putAll(long[] keys, long value) throws IOException {
-    ByteBuffer records = ByteBuffer.allocate(keys.length * RECORD_BYTES);
+  public synchronized CompletableFuture<Void> putAll(long[] keys, long value) {
     for (long key : keys) {
-      records.putLong(key).putLong(value);
+      unsyncedEntries.putValue(key, value);
     }
-    DurableDirectories.createDirectories(requireNonNull(path.getParent()));
-    try (OutputStream output =
-        PrivateFiles.openOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      output.write(records.array());
-    }
-    hasUnsyncedRecords.set(true);
+    return nextSync;
   }
 
   @Override
-  public synchronized long getValue(long key) throws IOException {
+  public synchronized long[] getValues(long[] keys) throws IOException {
     // In this order a concurrent rotation hides no record.
     currentReader.readNewRecords();
     oldReader.readNewRecords();
@@ -69,24 +69,68 @@ final class IdLog implements IdMap {
       archivedRuns = archive.mapRuns().keySet();
       archivedBefore = oldReader.table;
     }
-    return Math.max(
-        Math.max(currentReader.table.getValue(key), oldReader.table.getValue(key)),
-        IdRun.findMaxValue(archivedRuns, key));
+    long[] values = new long[keys.length];
+    List<IdTable> tables =
+        List.of(unsyncedEntries, syncingEntries, currentReader.table, oldReader.table);
+    for (int index = 0; index < keys.length; index++) {
+      values[index] = IdRun.findMaxValue(archivedRuns, keys[index]);
+      for (IdTable table : tables) {
+        values[index] = Math.max(values[index], table.getValue(keys[index]));
+      }
+    }
+    return values;
   }
 
   @Override
-  public void sync() throws IOException {
-    // If the file is absent, another process has synced and renamed it.
-    if (!hasUnsyncedRecords.getAndSet(false) || !Files.exists(path)) {
-      return;
-    }
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      if (channel.size() >= (long) GENERATION_ENTRY_COUNT * RECORD_BYTES) {
-        archiveOldFile();
-        Files.move(path, oldPath, StandardCopyOption.ATOMIC_MOVE);
+  public void sync() {
+    synchronized (writer) {
+      IdTable entries;
+      CompletableFuture<Void> result;
+      synchronized (this) {
+        if (unsyncedEntries.getEntryCount() == 0) {
+          return;
+        }
+        entries = unsyncedEntries;
+        result = nextSync;
+        syncingEntries = entries;
+        unsyncedEntries = new IdTable();
+        nextSync = new CompletableFuture<>();
       }
-      channel.force(false);
+      try {
+        appendEntries(entries);
+        result.complete(null);
+        rotateIfFull();
+      } catch (IOException | RuntimeException exception) {
+        // A failed rotation leaves the result as it is, and the next sync repeats it.
+        result.completeExceptionally(exception);
+      }
     }
+  }
+
+  private void appendEntries(IdTable entries) throws IOException {
+    try {
+      writer.appendRecords(entries.encodeRecords());
+    } finally {
+      synchronized (this) {
+        syncingEntries = new IdTable();
+      }
+    }
+  }
+
+  private void rotateIfFull() throws IOException {
+    if (isFull()) {
+      lock.tryRunTask(
+          () -> {
+            if (isFull()) {
+              archiveOldFile();
+              Files.move(path, oldPath, StandardCopyOption.ATOMIC_MOVE);
+            }
+          });
+    }
+  }
+
+  private boolean isFull() {
+    return path.toFile().length() >= (long) GENERATION_ENTRY_COUNT * RECORD_BYTES;
   }
 
   private void archiveOldFile() throws IOException {
@@ -113,6 +157,9 @@ final class IdLog implements IdMap {
       // During an outage every transfer causes a look-up, which should not open a file.
       File named = file.toFile();
       long modifiedMillis = named.lastModified();
+      if (modifiedMillis == 0) {
+        requireSearchableDirectory();
+      }
       if ((modifiedMillis == readMillis && named.length() == offset) || !named.isFile()) {
         return;
       }
@@ -130,6 +177,13 @@ final class IdLog implements IdMap {
             table.putValue(records.getLong(), records.getLong());
           }
         }
+      }
+    }
+
+    /** {@link File} reports a file in an inaccessible directory as absent. */
+    private void requireSearchableDirectory() throws IOException {
+      if (!file.resolveSibling(".").toFile().exists() && !Files.notExists(file)) {
+        throw new FileSystemException(file.toString(), null, "its directory is inaccessible");
       }
     }
 

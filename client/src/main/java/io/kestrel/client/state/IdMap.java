@@ -1,6 +1,7 @@
 package io.kestrel.client.state;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -28,12 +29,15 @@ interface IdMap {
             return thread;
           });
 
-  /** Puts {@code value}, which is positive, for each of {@code keys}. */
-  void putAll(long[] keys, long value) throws IOException;
+  /**
+   * Puts {@code value}, which is positive, for each of {@code keys}, without blocking. The future
+   * completes once the entries are as durable as the map. If it fails, they may be dropped.
+   */
+  CompletableFuture<Void> putAll(long[] keys, long value);
 
   /** Returns 0 for an absent key. */
-  long getValue(long key) throws IOException;
+  long[] getValues(long[] keys) throws IOException;
 
-  /** Makes the entries survive a power loss. One process at a time may call it. */
-  default void sync() throws IOException {}
+  /** Blocks until the futures of all earlier entries have completed or failed. */
+  default void sync() {}
 }

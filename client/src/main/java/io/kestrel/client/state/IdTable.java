@@ -1,5 +1,6 @@
 package io.kestrel.client.state;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** One generation of an {@link IdMap}: a hash table with linear probing. Not thread-safe. */
@@ -19,7 +20,11 @@ final class IdTable {
     slots = new long[4 * initialCapacity];
   }
 
+  /** Ignores the value 0, which a padded record of a log may have. */
   void putValue(long key, long value) {
+    if (value <= 0) {
+      return;
+    }
     if (entryCount == slots.length / 4) {
       long[] full = slots;
       slots = new long[2 * full.length];
@@ -44,6 +49,18 @@ final class IdTable {
   }
 
   IdRun toRun() {
+    return IdRun.createOnHeap(listSortedKeys(), this::getValue);
+  }
+
+  byte[] encodeRecords() {
+    ByteBuffer records = ByteBuffer.allocate(entryCount * IdRun.RECORD_BYTES);
+    for (long key : listSortedKeys()) {
+      records.putLong(key).putLong(getValue(key));
+    }
+    return records.array();
+  }
+
+  private long[] listSortedKeys() {
     long[] keys = new long[entryCount];
     int keyCount = 0;
     for (int index = 0; index < slots.length; index += 2) {
@@ -52,7 +69,7 @@ final class IdTable {
       }
     }
     Arrays.sort(keys);
-    return IdRun.createOnHeap(keys, this::getValue);
+    return keys;
   }
 
   /** Returns the index of {@code key}, or that of the free slot where it belongs. */

@@ -6,27 +6,51 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The transfer IDs that a client has sent, so that it refuses none that may be recorded.
- * Thread-safe.
+ * Thread-safe. A record is visible to this object at once. Its future completes, during a {@link
+ * #sync}, once it is durable and visible to other processes.
  *
- * <p>An ID's value is twice the latest expiry of its requests, plus 1 once it is proved absent
- * after that time. So the larger of two values is the later knowledge, whichever process wrote it.
+ * <p>Each kind of record has its own keys, and its largest value counts, whichever process wrote
+ * it:
+ *
+ * <ul>
+ *   <li>Sent: twice the latest expiry of an ID's requests. Release 0.2.0 also wrote odd values,
+ *       which count as the even one below.
+ *   <li>Absent: the chain time before which no request records an ID. Chain time is per cluster,
+ *       and a bank's home is fixed only within a network epoch. So the key includes that epoch, and
+ *       only the latest epoch in which the client has sent or proved anything counts.
+ *   <li>Waiting: a counter, which is odd while a submission of an ID waits unsent, and even once a
+ *       refusal has cancelled those submissions.
+ * </ul>
  */
 public final class SentIds {
   /** Stands for the expiry of another client's request. No proof of absence is later. */
   public static final long UNKNOWN_EXPIRY_MILLIS = Long.MAX_VALUE / 2;
 
   private static final long HASH_SEED = 0x4b65737472656cL;
+  private static final int WAITING_TAG = -1;
 
-  /** The key of a bank ID that cannot exist. Its value is a ledger size. */
+  // The keys of bank IDs that cannot exist.
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
+  private static final long NETWORK_EPOCH_KEY = computeKey(-2, new UUID(0, 0));
 
   private final IdMap sentIds;
+  private final SentIdFilter earlierIds;
+
+  // The latest network epoch that this object has put, and that record's future.
+  private int recordedEpoch;
+  private CompletableFuture<Void> epochWrite = CompletableFuture.completedFuture(null);
 
   SentIds(IdMap sentIds) {
+    this(sentIds, SentIdFilter.EMPTY);
+  }
+
+  private SentIds(IdMap sentIds, SentIdFilter earlierIds) {
     this.sentIds = sentIds;
+    this.earlierIds = earlierIds;
   }
 
   public static SentIds createInMemory() {
@@ -34,53 +58,120 @@ public final class SentIds {
         new TemporaryIdMap(Path.of(System.getProperty("java.io.tmpdir")), IdMap.MERGE_EXECUTOR));
   }
 
-  /** Must return before the request leaves the process. */
-  public void recordSent(int bankId, List<UUID> ids, long expiryMillis) throws IOException {
-    sentIds.putAll(computeKeys(bankId, ids), 2 * expiryMillis);
+  /** Returns a view in which the IDs of {@code filter} also count as sent. */
+  public SentIds withEarlierIds(SentIdFilter filter) {
+    return new SentIds(sentIds, filter);
   }
 
-  /** Records that no request with an expiry before {@code beforeMillis} can record the IDs. */
-  public void recordAbsent(int bankId, List<UUID> ids, long beforeMillis) throws IOException {
-    sentIds.putAll(computeKeys(bankId, ids), 2 * beforeMillis - 1);
+  /** Returns whether the records survive a restart. */
+  public boolean isDurable() {
+    return sentIds instanceof IdLog;
+  }
+
+  /** Must complete, like {@link #recordNetworkEpoch}, before the request leaves the process. */
+  public CompletableFuture<Void> recordSent(int bankId, List<UUID> ids, long expiryMillis) {
+    return sentIds.putAll(computeKeys(bankId, ids), 2 * expiryMillis);
+  }
+
+  /** Voids the absences that were proved in earlier network epochs. */
+  public synchronized CompletableFuture<Void> recordNetworkEpoch(int networkEpoch) {
+    if (networkEpoch > recordedEpoch || epochWrite.isCompletedExceptionally()) {
+      recordedEpoch = Math.max(recordedEpoch, networkEpoch);
+      epochWrite = putValue(NETWORK_EPOCH_KEY, recordedEpoch);
+    }
+    return epochWrite;
+  }
+
+  /**
+   * Records a proof by the home of {@code networkEpoch} that no request with an expiry before
+   * {@code beforeMillis} can record the ID.
+   */
+  public CompletableFuture<Void> recordAbsent(
+      int bankId, UUID id, long beforeMillis, int networkEpoch) {
+    return CompletableFuture.allOf(
+        recordNetworkEpoch(networkEpoch),
+        putValue(deriveKey(computeKey(bankId, id), networkEpoch), beforeMillis));
   }
 
   /** Returns the ID's latest expiry, or 0 if it was not sent or has been proved absent since. */
   public long findOpenExpiryMillis(int bankId, UUID id) throws IOException {
     long key = computeKey(bankId, id);
-    long value = sentIds.getValue(key);
-    return value % 2 == 0 ? value / 2 : 0;
+    long expiryMillis = Math.max(getValue(key) / 2, earlierIds.findExpiryMillis(key));
+    return expiryMillis > 0 && expiryMillis >= getValue(deriveKey(key, getValue(NETWORK_EPOCH_KEY)))
+        ? expiryMillis
+        : 0;
   }
 
-  /**
-   * Keeps a verified size that the state's own store did not accept. Blocks.
-   *
-   * @return false if these IDs do not survive a restart
-   */
-  public boolean recordUnsavedSize(long ledgerSize) throws IOException {
-    if (ledgerSize > findUnsavedSize()) {
-      sentIds.putAll(new long[] {UNSAVED_SIZE_KEY}, ledgerSize);
+  /** Makes the wait counter of each ID odd, and returns the counters. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public long[] recordWaiting(int bankId, List<UUID> ids) throws IOException {
+    long[] keys = computeWaitKeys(bankId, ids);
+    long[] counters = sentIds.getValues(keys);
+    for (int index = 0; index < keys.length; index++) {
+      if (counters[index] % 2 == 0) {
+        putValue(keys[index], ++counters[index]);
+      }
     }
-    sentIds.sync();
-    return sentIds instanceof IdLog;
+    return counters;
+  }
+
+  /** A counter above that of {@link #recordWaiting} shows that the ID has been refused since. */
+  public long[] findWaitCounters(int bankId, List<UUID> ids) throws IOException {
+    return sentIds.getValues(computeWaitKeys(bankId, ids));
+  }
+
+  /** Cancels the waiting submissions of the ID in all processes. */
+  public CompletableFuture<Void> cancelWaiting(int bankId, UUID id) throws IOException {
+    long key = deriveKey(computeKey(bankId, id), WAITING_TAG);
+    long counter = getValue(key);
+    // An even counter may be of a cancellation that is not durable yet.
+    return counter == 0
+        ? CompletableFuture.completedFuture(null)
+        : putValue(key, counter + counter % 2);
+  }
+
+  /** Keeps a verified size that the state's own store did not accept. */
+  public CompletableFuture<Void> recordUnsavedSize(long ledgerSize) {
+    return putValue(UNSAVED_SIZE_KEY, ledgerSize);
   }
 
   /** Returns the largest size that {@link #recordUnsavedSize} has kept, or 0. */
   public long findUnsavedSize() throws IOException {
-    return sentIds.getValue(UNSAVED_SIZE_KEY);
+    return getValue(UNSAVED_SIZE_KEY);
   }
 
-  void sync() throws IOException {
+  /** Blocks until the futures of all earlier records have completed or failed. */
+  public void sync() {
     sentIds.sync();
   }
 
-  private static long[] computeKeys(int bankId, List<UUID> ids) {
+  private CompletableFuture<Void> putValue(long key, long value) {
+    return sentIds.putAll(new long[] {key}, value);
+  }
+
+  private long getValue(long key) throws IOException {
+    return sentIds.getValues(new long[] {key})[0];
+  }
+
+  static long[] computeKeys(int bankId, List<UUID> ids) {
     long[] keys = new long[ids.size()];
     Arrays.setAll(keys, index -> computeKey(bankId, ids.get(index)));
     return keys;
   }
 
+  private static long[] computeWaitKeys(int bankId, List<UUID> ids) {
+    return Arrays.stream(computeKeys(bankId, ids))
+        .map(key -> deriveKey(key, WAITING_TAG))
+        .toArray();
+  }
+
   private static long computeKey(int bankId, UUID id) {
     return TransferKey.computeHash(
         HASH_SEED, bankId, id.getMostSignificantBits(), id.getLeastSignificantBits());
+  }
+
+  /** {@code tag} is a network epoch, or {@link #WAITING_TAG}. */
+  private static long deriveKey(long key, long tag) {
+    return TransferKey.computeHash(HASH_SEED, Long.MIN_VALUE, key, tag);
   }
 }

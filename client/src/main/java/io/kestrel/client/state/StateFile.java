@@ -26,15 +26,14 @@ import org.jspecify.annotations.Nullable;
  * SentIds} are in files beside it.
  */
 public final class StateFile implements ClientStateStore {
-  /** A JVM may hold only one lock on a file, so its threads take this monitor first. */
-  private static final Object PROCESS_LOCK = new Object();
-
   private final Path path;
+  private final StateLock lock;
   private final SentIds sentIds;
 
   public StateFile(Path path) {
     this.path = path.toAbsolutePath();
-    this.sentIds = new SentIds(new IdLog(getSibling(".sent"), IdMap.MERGE_EXECUTOR));
+    this.lock = new StateLock(getSibling(".lock"));
+    this.sentIds = new SentIds(new IdLog(getSibling(".sent"), lock, IdMap.MERGE_EXECUTOR));
   }
 
   @Override
@@ -65,14 +64,11 @@ public final class StateFile implements ClientStateStore {
   public void save(ClientState state) throws IOException {
     Path directory = requireNonNull(path.getParent());
     DurableDirectories.createDirectories(directory);
-    synchronized (PROCESS_LOCK) {
-      try (FileChannel lockFile = openSibling(".lock")) {
-        lockFile.lock();
-        ClientState stored = load();
-        replaceContent(stored == null ? state : state.merge(stored));
-        sentIds.sync();
-      }
-    }
+    lock.runTask(
+        () -> {
+          ClientState stored = load();
+          replaceContent(stored == null ? state : state.merge(stored));
+        });
     DurableDirectories.syncDirectory(directory);
   }
 

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -27,7 +29,7 @@ final class TemporaryIdMap implements IdMap {
   }
 
   @Override
-  public synchronized void putAll(long[] keys, long value) {
+  public synchronized CompletableFuture<Void> putAll(long[] keys, long value) {
     for (long key : keys) {
       IdTable table = tables.get(tables.size() - 1);
       table.putValue(key, value);
@@ -36,10 +38,15 @@ final class TemporaryIdMap implements IdMap {
         mergeExecutor.execute(() -> archiveTable(table));
       }
     }
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override
-  public synchronized long getValue(long key) {
+  public synchronized long[] getValues(long[] keys) {
+    return Arrays.stream(keys).map(this::getValue).toArray();
+  }
+
+  private long getValue(long key) {
     long value = IdRun.findMaxValue(runs, key);
     for (IdTable table : tables) {
       value = Math.max(value, table.getValue(key));

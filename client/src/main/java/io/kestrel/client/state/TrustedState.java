@@ -9,6 +9,7 @@ import io.kestrel.protocol.receipt.Receipt;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -28,7 +29,7 @@ public final class TrustedState {
   /** The ledger that the next read must provably extend. Receipts carry no such proof. */
   private TreeHead lastReadHead;
 
-  /** Null if the store has changes beside the state that are not durable. */
+  /** Null after a failed save. */
   private @Nullable ClientState savedState;
 
   // The running save, and the state that it covers.
@@ -127,10 +128,14 @@ public final class TrustedState {
     return result;
   }
 
-  /** Makes the next {@link #save} reach the store, which then also syncs its sent IDs. */
-  public void markUnsaved() {
-    savedState = null;
-    savingState = null;
+  public boolean hasStore() {
+    return store != null;
+  }
+
+  /** Adds {@code ids} to the state's {@link SentIdFilter}, and completes like {@link #save}. */
+  public CompletableFuture<Void> saveSentIds(int bankId, List<UUID> ids, long expiryMillis) {
+    state = state.withSentIds(SentIdFilter.create(SentIds.computeKeys(bankId, ids), expiryMillis));
+    return save();
   }
 
   /** Completes the open saves on this thread, since a closed connection runs no further task. */

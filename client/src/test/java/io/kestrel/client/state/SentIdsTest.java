@@ -1,19 +1,25 @@
 package io.kestrel.client.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.merkle.TreeHead;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SuppressWarnings("FutureReturnValueIgnored")
 class SentIdsTest {
   private static final int BANK_ID = 1;
   private static final UUID ID = new UUID(1, 1);
@@ -26,20 +32,21 @@ class SentIdsTest {
     ids.recordSent(BANK_ID, List.of(ID), 2_000);
     ids.recordSent(BANK_ID, List.of(ID), 1_000);
 
-    ids.recordAbsent(BANK_ID, List.of(ID), 2_000);
+    ids.recordAbsent(BANK_ID, ID, 2_000, 0);
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(2_000);
     assertThat(ids.findOpenExpiryMillis(BANK_ID + 1, ID)).isZero();
 
-    ids.recordAbsent(BANK_ID, List.of(ID), 2_001);
+    ids.recordAbsent(BANK_ID, ID, 2_001, 0);
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
   }
 
   @Test
   void sharedFilesKeepEveryGenerationInFewRuns() throws IOException {
     Path file = directory.resolve("state.sent");
-    SentIds reader = new SentIds(new IdLog(file, Runnable::run));
+    StateLock lock = new StateLock(directory.resolve("state.lock"));
+    SentIds reader = new SentIds(new IdLog(file, lock, Runnable::run));
 
-    assertKeepsEveryGeneration(new SentIds(new IdLog(file, Runnable::run)), reader);
+    assertKeepsEveryGeneration(new SentIds(new IdLog(file, lock, Runnable::run)), reader);
 
     SentIds restarted = new StateFile(directory.resolve("state")).getSentIds();
     assertThat(restarted.findOpenExpiryMillis(BANK_ID, new UUID(1, 0))).isEqualTo(1);
@@ -68,7 +75,7 @@ class SentIdsTest {
           LongStream.range(0, idCount).mapToObj(low -> new UUID(high, low)).toList(),
           generation);
       if (generation == 2) {
-        writer.recordAbsent(BANK_ID, List.of(ID), 2);
+        writer.recordAbsent(BANK_ID, ID, 2, 0);
       }
       writer.sync();
       for (long earlier = 1; earlier <= generation; earlier++) {
@@ -80,6 +87,63 @@ class SentIdsTest {
       }
     }
     assertThat(reader.findOpenExpiryMillis(BANK_ID, ID)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 15})
+  void keepsTheIdsAfterAnIncompleteRecord(int byteCount) throws IOException {
+    SentIds writer = new StateFile(directory.resolve("state")).getSentIds();
+    writer.recordSent(BANK_ID, List.of(ID), 7);
+    writer.sync();
+    Files.write(directory.resolve("state.sent"), new byte[byteCount], StandardOpenOption.APPEND);
+
+    writer.recordSent(BANK_ID + 1, List.of(ID), 8);
+    writer.sync();
+
+    SentIds reader = new StateFile(directory.resolve("state")).getSentIds();
+    assertThat(reader.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
+    assertThat(reader.findOpenExpiryMillis(BANK_ID + 1, ID)).isEqualTo(8);
+  }
+
+  @Test
+  void doesNotTakeAnInaccessibleLogForAnEmptyOne() throws IOException {
+    SentIds ids = new StateFile(directory.resolve("volume/state")).getSentIds();
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
+
+    Files.createSymbolicLink(directory.resolve("volume"), directory.resolve("volume"));
+
+    assertThatThrownBy(() -> ids.findOpenExpiryMillis(BANK_ID, ID)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  @Timeout(120)
+  void neitherRotatesNorBlocksWhileAnotherProcessHoldsTheLock() throws Exception {
+    StateFile file = new StateFile(directory.resolve("state"));
+    SentIds ids = file.getSentIds();
+    ids.recordSent(
+        BANK_ID,
+        LongStream.range(0, IdMap.GENERATION_ENTRY_COUNT)
+            .mapToObj(low -> new UUID(1, low))
+            .toList(),
+        7);
+
+    Process holder = LockHolder.startProcess(directory.resolve("state.lock"));
+    try {
+      ids.recordUnsavedSize(1);
+      ids.sync();
+
+      assertThat(directory.resolve("state.sent.old")).doesNotExist();
+      assertThatThrownBy(
+              () -> file.save(new ClientState(Hash.ZERO, 0, List.of(), new TreeHead(1, Hash.ZERO))))
+          .hasMessageContaining("state.lock: locked by another process");
+    } finally {
+      holder.destroyForcibly().waitFor();
+    }
+
+    ids.recordUnsavedSize(2);
+    ids.sync();
+    assertThat(directory.resolve("state.sent.old")).exists();
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
   }
 
   @Test

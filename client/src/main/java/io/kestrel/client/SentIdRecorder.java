@@ -1,0 +1,212 @@
+package io.kestrel.client;
+
+import io.kestrel.client.state.SentIds;
+import io.kestrel.client.state.TrustedState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a connection's submissions in its {@link SentIds}. One sync runs at a time, on a worker,
+ * and covers all earlier records. The futures complete on the connection's thread. A list of
+ * submissions is of one bank.
+ */
+final class SentIdRecorder {
+  /** Bounds the memory while the store hangs, since each submission ends at its deadline. */
+  private static final int MAX_UNSYNCED_COUNT = 1 << 18;
+
+  private final SentIds sentIds;
+  private final TrustedState trustedState;
+  private final boolean areIdsInState;
+  private final Executor workerExecutor;
+  private final Executor connectionExecutor;
+  private final AtomicInteger syncRequestCount = new AtomicInteger();
+
+  /** A closed connection runs no task, so {@link #close} runs the remaining ones of these. */
+  private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
+
+  private volatile boolean isClosed;
+  private int unsyncedCount;
+
+  SentIdRecorder(
+      SentIds sentIds,
+      TrustedState trustedState,
+      Executor workerExecutor,
+      Executor connectionExecutor) {
+    this.sentIds = sentIds.withEarlierIds(trustedState.getState().sentIdFilter());
+    this.trustedState = trustedState;
+    this.areIdsInState = trustedState.hasStore() && !sentIds.isDurable();
+    this.workerExecutor = workerExecutor;
+    this.connectionExecutor = connectionExecutor;
+  }
+
+  /**
+   * Returns the latest expiry of a request that may have recorded the ID, or 0 if there is none.
+   * Runs on any thread.
+   */
+  long findOpenExpiryMillis(Submission submission) {
+    try {
+      return sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
+    } catch (IOException unreadable) {
+      return SentIds.UNKNOWN_EXPIRY_MILLIS;
+    }
+  }
+
+  /** Completes once a request with {@code submissions} and {@code expiryMillis} may be sent. */
+  CompletableFuture<Void> recordSending(List<Submission> submissions, long expiryMillis) {
+    if (unsyncedCount >= MAX_UNSYNCED_COUNT) {
+      return CompletableFuture.failedFuture(
+          new IOException(unsyncedCount + " earlier transfers await a sync of the store"));
+    }
+    unsyncedCount += submissions.size();
+    return writeSending(submissions.get(0).getBankId(), listIds(submissions), expiryMillis)
+        .whenComplete((ignored, failure) -> unsyncedCount -= submissions.size());
+  }
+
+  private CompletableFuture<Void> writeSending(int bankId, List<UUID> ids, long expiryMillis) {
+    CompletableFuture<Void> epochWrite =
+        sentIds.recordNetworkEpoch(trustedState.getState().networkEpoch());
+    return areIdsInState
+        ? trustedState
+            .saveSentIds(bankId, ids, expiryMillis)
+            .thenCompose(ignored -> sentIds.recordSent(bankId, ids, expiryMillis))
+        : awaitSync(
+            CompletableFuture.allOf(epochWrite, sentIds.recordSent(bankId, ids, expiryMillis)));
+  }
+
+  /** Notes that another client may have sent the IDs. Runs on any thread. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  CompletableFuture<Void> recordForeignIds(List<Submission> submissions) {
+    int bankId = submissions.get(0).getBankId();
+    List<UUID> ids = listIds(submissions);
+    if (areIdsInState) {
+      // All IDs of a filter share one expiry, which must stay within reach of a proof of absence.
+      connectionExecutor.execute(
+          () -> trustedState.saveSentIds(bankId, ids, /* expiryMillis= */ 1));
+    }
+    return awaitSync(sentIds.recordSent(bankId, ids, SentIds.UNKNOWN_EXPIRY_MILLIS));
+  }
+
+  /** Notes a proof that no request that expires before {@code beforeMillis} records the ID. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void recordAbsence(Submission submission, long beforeMillis, int networkEpoch) {
+    awaitSync(
+        sentIds.recordAbsent(
+            submission.getBankId(), submission.getId(), beforeMillis, networkEpoch));
+  }
+
+  /** Shows the other processes of the store that {@code submissions} wait unsent. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void recordWaiting(List<Submission> submissions) {
+    if (submissions.isEmpty() || !sentIds.isDurable()) {
+      return;
+    }
+    List<Submission> foreign = submissions.stream().filter(Submission::isResubmission).toList();
+    if (!foreign.isEmpty()) {
+      recordForeignIds(foreign);
+    }
+    long[] counters;
+    try {
+      counters = sentIds.recordWaiting(submissions.get(0).getBankId(), listIds(submissions));
+    } catch (IOException unreadable) {
+      // They can neither be refused nor, as a rule, be sent until the files are accessible again.
+      return;
+    }
+    for (int index = 0; index < counters.length; index++) {
+      submissions.get(index).setWaitCounter(counters[index]);
+    }
+    startSync();
+  }
+
+  /** Completes once no process can send a waiting submission of the ID. Runs on any thread. */
+  CompletableFuture<Void> cancelWaiting(Submission submission) {
+    try {
+      return awaitSync(sentIds.cancelWaiting(submission.getBankId(), submission.getId()));
+    } catch (IOException unreadable) {
+      return CompletableFuture.failedFuture(unreadable);
+    }
+  }
+
+  /**
+   * Returns the submissions whose ID another process may have refused while they waited. A sender
+   * calls this after {@link #recordSending}, and a refusal looks the ID up after {@link
+   * #cancelWaiting}, so at least one of them sees the other.
+   */
+  List<Submission> listCancelled(List<Submission> submissions) {
+    List<Submission> waiting =
+        submissions.stream().filter(submission -> submission.getWaitCounter() > 0).toList();
+    if (waiting.isEmpty()) {
+      return waiting;
+    }
+    try {
+      long[] counters = sentIds.findWaitCounters(waiting.get(0).getBankId(), listIds(waiting));
+      return IntStream.range(0, counters.length)
+          .filter(index -> counters[index] > waiting.get(index).getWaitCounter())
+          .mapToObj(waiting::get)
+          .toList();
+    } catch (IOException unreadable) {
+      return waiting;
+    }
+  }
+
+  /** Keeps the verified size after {@code saveFailure}, or fails with it if no log is durable. */
+  CompletableFuture<Void> recordUnsavedSize(Throwable saveFailure) {
+    return sentIds.isDurable()
+        ? awaitSync(sentIds.recordUnsavedSize(trustedState.getVerifiedSize()))
+        : CompletableFuture.failedFuture(saveFailure);
+  }
+
+  /** Completes the open futures on this thread, and later ones on their callers' threads. */
+  void close() {
+    isClosed = true;
+    sentIds.sync();
+    runCallbacks();
+  }
+
+  private CompletableFuture<Void> awaitSync(CompletableFuture<Void> write) {
+    if (write.isDone()) {
+      return write;
+    }
+    CompletableFuture<Void> result =
+        write.whenCompleteAsync((ignored, failure) -> {}, this::addCallback);
+    startSync();
+    return result;
+  }
+
+  private void startSync() {
+    if (isClosed) {
+      close();
+    } else if (syncRequestCount.getAndIncrement() == 0) {
+      workerExecutor.execute(this::syncWhileRequested);
+    }
+  }
+
+  private void syncWhileRequested() {
+    for (int count = syncRequestCount.get();
+        count > 0;
+        count = syncRequestCount.addAndGet(-count)) {
+      sentIds.sync();
+    }
+  }
+
+  private void addCallback(Runnable callback) {
+    callbacks.add(callback);
+    connectionExecutor.execute(this::runCallbacks);
+  }
+
+  private void runCallbacks() {
+    for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
+      callback.run();
+    }
+  }
+
+  private static List<UUID> listIds(List<Submission> submissions) {
+    return submissions.stream().map(Submission::getId).toList();
+  }
+}

@@ -1,0 +1,88 @@
+package io.kestrel.client.state;
+
+import static io.kestrel.client.state.IdRun.RECORD_BYTES;
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.file.PrivateFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends to the current file of an {@link IdLog}, which other processes extend and rotate at any
+ * time. Not thread-safe.
+ */
+final class IdLogWriter {
+  private static final int MAX_ATTEMPT_COUNT = 8;
+  private static final Set<StandardOpenOption> OPTIONS =
+      Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.APPEND);
+
+  /** Inodes are reused, so a file key alone does not identify a file. */
+  private record FileIdentity(@Nullable Object fileKey, ByteBuffer firstRecord) {}
+
+  private final Path path;
+  private final Path directory;
+
+  /** The file whose name is known to be durable. */
+  private @Nullable FileIdentity syncedFile;
+
+  IdLogWriter(Path path) {
+    this.path = path;
+    this.directory = requireNonNull(path.getParent());
+  }
+
+  /** Returns once {@code records} would survive a power loss. They may be written twice. */
+  void appendRecords(byte[] records) throws IOException {
+    DurableDirectories.createDirectories(directory);
+    for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+      FileIdentity previous = findIdentity();
+      FileIdentity file = tryAppend(records) ? findIdentity() : null;
+      // A file that was rotated meanwhile may have been archived without the records.
+      if (file != null
+          && (previous == null
+              ? file.firstRecord().equals(ByteBuffer.wrap(records, 0, RECORD_BYTES))
+              : file.equals(previous))) {
+        if (!file.equals(syncedFile)) {
+          DurableDirectories.syncDirectory(directory);
+          syncedFile = file;
+        }
+        return;
+      }
+    }
+    throw new FileSystemException(
+        path.toString(), null, "no complete append in attemptCount=" + MAX_ATTEMPT_COUNT);
+  }
+
+  /** Pads a record that a failed write left incomplete, and returns whether the file is aligned. */
+  private boolean tryAppend(byte[] records) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, OPTIONS, PrivateFiles.FILE_PERMISSIONS)) {
+      int paddingBytes = Math.floorMod(-channel.size(), RECORD_BYTES);
+      ByteBuffer bytes =
+          ByteBuffer.allocate(paddingBytes + records.length).put(paddingBytes, records);
+      channel.write(bytes);
+      channel.force(false);
+      // Two processes may pad the same record, so only an append without padding counts.
+      return paddingBytes == 0 && !bytes.hasRemaining() && channel.size() % RECORD_BYTES == 0;
+    }
+  }
+
+  private @Nullable FileIdentity findIdentity() throws IOException {
+    try (InputStream input = Files.newInputStream(path)) {
+      return new FileIdentity(
+          Files.readAttributes(path, BasicFileAttributes.class).fileKey(),
+          ByteBuffer.wrap(input.readNBytes(RECORD_BYTES)));
+    } catch (NoSuchFileException absent) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.transfer.Transfer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A submission that waits unsent never records an ID that has been refused meanwhile. */
+class OpenSubmissionTest extends ScriptedTestBase {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Transfer transfer = createTransfer(2);
+
+  @TempDir private Path directory;
+
+  @Test
+  void doesNotRefuseARetryWithAShorterTimeout() {
+    network = createNetwork(4);
+    delaySessions(TIMEOUT);
+    BankClient bank = openBank(createBuilder());
+
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+
+    assertUnknown(bank.withTimeout(Duration.ofSeconds(1)).submit(transfer));
+    assertSaved(first, TIMEOUT);
+  }
+
+  @Test
+  void doesNotRefuseARetryAtTheLimitOfOutstandingTransfers() {
+    BankClient bank =
+        openBank(createBuilder().settings(ClientSettings.DEFAULT.withMaxOutstandingTransfers(1)));
+
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+
+    assertUnknown(bank.submit(transfer));
+    assertRefused(bank.submit(createTransfer(3)), ErrorCode.OVERLOADED, Duration.ZERO);
+    assertSaved(first, TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotRefuseAnIdWhoseResubmissionWaits(boolean isOtherProcess) {
+    BankClient bank = openActiveBank(openSharingConnection());
+    BankClient other = isOtherProcess ? openActiveBank(openSharingConnection()) : bank;
+    getHome().loseQuorum();
+    scheduler.advance(TIMEOUT);
+    CompletableFuture<Outcome> first = bank.resubmit(transfer);
+    scheduler.advance(Duration.ofMillis(20));
+
+    assertUnknown(other.withTimeout(TIMEOUT).submit(transfer));
+
+    getHome().regainQuorum();
+    assertSaved(first, TIMEOUT);
+  }
+
+  @Test
+  void doesNotRefuseOnAProofOfAbsenceWhileAnEarlierRetryWaits() {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection);
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call ->
+              call.hasSubmit()
+                  ? ServerFrame.getDefaultInstance()
+                  : call.hasFindTransfers() ? createFailure(ErrorCode.BEHIND) : null);
+    }
+    assertUnknown(bank.withTimeout(TIMEOUT).submit(transfer));
+    scheduler.advance(ClientSettings.DEFAULT.requestLifetime());
+    getHome().loseQuorum();
+    scheduler.advance(TIMEOUT);
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    scheduler.advance(Duration.ofMillis(20));
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+
+    CompletableFuture<Outcome> second = bank.submit(transfer);
+    scheduler.advance(Duration.ofMillis(20));
+    getHome().regainQuorum();
+
+    assertSaved(second, TIMEOUT);
+    assertSaved(first, TIMEOUT);
+  }
+
+  @Test
+  void doesNotSendAnIdThatAnotherProcessRefusedWhileItWaited() {
+    network = createNetwork(4);
+    delaySessions(TIMEOUT);
+    BankClient bank = openBank(openSharingConnection(), BANK_ID);
+    BankClient other = openBank(openSharingConnection(), BANK_ID);
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    CompletableFuture<Outcome> unrelated = bank.submit(createTransfer(3));
+
+    assertRefused(
+        other.withTimeout(Duration.ofSeconds(1)).submit(transfer),
+        ErrorCode.DEADLINE_EXCEEDED,
+        TIMEOUT);
+
+    assertSaved(unrelated, TIMEOUT);
+    assertUnknown(first);
+    assertThat(isRecorded(transfer)).isFalse();
+    assertSaved(openBank(openSharingConnection(), BANK_ID).submit(transfer), TIMEOUT.plus(TIMEOUT));
+  }
+
+  private RegionConnection openSharingConnection() {
+    return openConnection(createBuilder().stateFile(directory.resolve("client.state")));
+  }
+
+  private void delaySessions(Duration delay) {
+    getHome().getVoters().forEach(voter -> voter.delaySessions(delay));
+  }
+}

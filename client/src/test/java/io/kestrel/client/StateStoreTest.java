@@ -1,0 +1,125 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.client.state.ClientState;
+import io.kestrel.client.state.ClientStateStore;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every store has an ID before its request leaves, and no store holds a call past its deadline. */
+class StateStoreTest extends ScriptedTestBase {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Transfer transfer = createTransfer(2);
+  private final CustomStore store = new CustomStore();
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNoRequestBeforeItsIdsAreDurable(boolean isCustomStore) {
+    BankClient bank = openActiveBank(openStoredConnection(isCustomStore));
+    List<Runnable> blockedTasks = new ArrayList<>();
+    workerExecutor = blockedTasks::add;
+
+    CompletableFuture<Outcome> outcome = bank.submit(transfer);
+    scheduler.advance(TIMEOUT);
+    assertThat(countReceivedRequests()).isEqualTo(1);
+
+    workerExecutor = scheduler;
+    blockedTasks.forEach(scheduler::execute);
+    assertSaved(outcome, TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverSendsASubmissionWhoseDeadlinePassedDuringTheSync(boolean isCustomStore) {
+    BankClient bank = openActiveBank(openStoredConnection(isCustomStore));
+    List<Runnable> blockedTasks = new ArrayList<>();
+    workerExecutor = blockedTasks::add;
+    CompletableFuture<Outcome> unrelated = bank.submit(createTransfer(3));
+
+    assertUnknown(bank.withTimeout(TIMEOUT).submit(transfer));
+
+    workerExecutor = scheduler;
+    blockedTasks.forEach(scheduler::execute);
+    assertSaved(unrelated, TIMEOUT);
+    assertThat(isRecorded(transfer)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsASubmissionAtItsDeadlineWhileTheSaveHangs(boolean isCustomStore) {
+    BankClient bank = openActiveBank(openStoredConnection(isCustomStore));
+    CompletableFuture<Outcome> outcome = bank.withTimeout(TIMEOUT).submit(transfer);
+    scheduler.advance(Duration.ofMillis(200));
+
+    workerExecutor = task -> {};
+
+    assertThat(await(outcome, TIMEOUT))
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class, unknown -> assertThat(unknown.detail()).contains("is recorded"));
+  }
+
+  @Test
+  void customStoreKeepsSentIdsAcrossRestarts() {
+    assertSaved(openBank(openStoredConnection(true), BANK_ID).submit(transfer), TIMEOUT);
+    openActiveBank(openStoredConnection(true));
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+
+    BankClient restarted = openBank(openStoredConnection(true), BANK_ID);
+
+    assertUnknown(restarted.submit(transfer));
+    assertRefused(restarted.submit(createTransfer(3)), ErrorCode.UNREACHABLE, Duration.ZERO);
+  }
+
+  @Test
+  void refusesWhatACustomStoreCannotRemember() {
+    BankClient bank = openActiveBank(openStoredConnection(true));
+    store.isFailing = true;
+
+    assertRefused(bank.submit(transfer), ErrorCode.STATE_NOT_SAVED, TIMEOUT);
+
+    assertThat(countReceivedRequests()).isEqualTo(1);
+  }
+
+  private RegionConnection openStoredConnection(boolean isCustomStore) {
+    return openConnection(
+        isCustomStore
+            ? createBuilder().stateStore(store)
+            : createBuilder().stateFile(directory.resolve("client.state")));
+  }
+
+  /** Implements only the abstract methods. */
+  private static final class CustomStore implements ClientStateStore {
+    private byte @Nullable [] bytes;
+    boolean isFailing;
+
+    @Override
+    public @Nullable ClientState load() {
+      return bytes == null ? null : ByteReader.decode(bytes, ClientState::decode);
+    }
+
+    @Override
+    public void save(ClientState state) throws IOException {
+      if (isFailing) {
+        throw new IOException("the database is down");
+      }
+      bytes = state.toBytes();
+    }
+  }
+}

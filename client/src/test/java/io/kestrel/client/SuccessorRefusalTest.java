@@ -1,0 +1,69 @@
+package io.kestrel.client;
+
+import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.transfer.Transfer;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A retired home's proof of absence says nothing about a request to its successor. */
+class SuccessorRefusalTest extends ScriptedTestBase {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final Transfer transfer = createTransfer(2);
+
+  @Test
+  void doesNotRefuseASavedIdThatARetiredHomeWithFastClocksProvedAbsent() {
+    getHome().advanceChainTime(Duration.ofMinutes(10));
+    BankClient bank = openActiveBank();
+    dropSubmits(0);
+    assertRefused(bank.submit(transfer), ErrorCode.EXPIRED, TIMEOUT);
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    network.retireCluster(0, 1);
+    scheduler.advance(TIMEOUT);
+    assertSaved(bank.submit(transfer), TIMEOUT);
+
+    network.getCluster(1).getVoters().forEach(ScriptedReplica::crash);
+    scheduler.advance(TIMEOUT);
+
+    assertUnknown(bank.submit(transfer));
+    assertRefused(bank.submit(createTransfer(3)), ErrorCode.UNREACHABLE, Duration.ZERO);
+  }
+
+  @Test
+  void doesNotRefuseAtTheRetiredHomeWhatAnotherProcessSavedAtTheSuccessor(@TempDir Path directory) {
+    Path path = directory.resolve("client.state");
+    BankClient unaware = openActiveBank(openConnection(createBuilder().stateFile(path)));
+    var retiredHome = getHome();
+    // The same network on the other side of a partition.
+    network = createNetwork(4, 4);
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    network.retireCluster(0, 1);
+    assertSaved(openBank(createBuilder().stateFile(path)).submit(transfer), TIMEOUT);
+    scheduler.advance(TIMEOUT);
+    retiredHome.loseQuorum();
+    scheduler.advance(TIMEOUT);
+
+    assertUnknown(unaware.submit(transfer));
+  }
+
+  @Test
+  void refusesAnIdThatTheSuccessorProvesAbsent() {
+    BankClient bank = openActiveBank();
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    network.retireCluster(0, 1);
+    scheduler.advance(TIMEOUT);
+    dropSubmits(1);
+
+    assertRefused(bank.submit(transfer), ErrorCode.EXPIRED, TIMEOUT);
+  }
+
+  private void dropSubmits(int clusterId) {
+    for (ScriptedReplica voter : network.getCluster(clusterId).getVoters()) {
+      voter.overrideCalls(call -> call.hasSubmit() ? ServerFrame.getDefaultInstance() : null);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.kestrel.client.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A process that holds a file's lock until its standard input ends. */
+final class LockHolder {
+  private static final String READY_LINE = "locked";
+
+  private LockHolder() {}
+
+  static Process startProcess(Path lockFile) throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                LockHolder.class.getName(),
+                lockFile.toString())
+            .start();
+    assertThat(process.inputReader().lines().anyMatch(READY_LINE::equals)).isTrue();
+    return process;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            Path.of(arguments[0]), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.lock();
+      System.out.println(READY_LINE);
+      System.in.readAllBytes();
+    }
+  }
+}
