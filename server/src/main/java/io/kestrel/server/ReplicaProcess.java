@@ -31,7 +31,13 @@ public final class ReplicaProcess {
     this.configuration = configuration;
     this.hooks = hooks;
     LibraryLogHandler.install(log);
-    server = ReplicaServer.start(configuration, hooks, log);
+    try {
+      server = ReplicaServer.start(configuration, hooks, log);
+    } catch (UncheckedIOException exception) {
+      recordStorageFailure(exception);
+      output.close();
+      throw exception;
+    }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown, "shutdown"));
     HeapLimiter.install();
@@ -83,11 +89,15 @@ public final class ReplicaProcess {
     Runtime.getRuntime().halt(0);
   }
 
+  private void recordStorageFailure(Throwable failure) {
+    log.recordFailure("storage_failed", failure.getMessage() + ", then restart the replica");
+  }
+
   /** Writes nothing more to the disk: recovery after a crash is safe, and this state may not be. */
   private void haltOnFailure(Throwable failure) {
     try {
       if (failure instanceof UncheckedIOException) {
-        log.recordFailure("storage_failed", failure.getMessage() + ", then restart the replica");
+        recordStorageFailure(failure);
       } else if (failure instanceof UnsupportedRulesException) {
         log.recordFailure("rules_unsupported", failure.getMessage() + ", then restart the replica");
       } else {

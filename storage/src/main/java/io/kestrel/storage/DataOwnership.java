@@ -9,8 +9,10 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.file.InvalidFileException;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.log.LogRecovery;
@@ -38,7 +40,7 @@ public final class DataOwnership {
   /** Reads the label of {@code directory}, which need not exist. */
   public DataOwnership(Path directory) {
     root = new FileSystemDirectory(directory);
-    label = DataLabel.read(root);
+    label = DataLabel.read(new BadSectorDirectory(root));
   }
 
   /** Labels the new directory of a first voter. */
@@ -162,7 +164,7 @@ public final class DataOwnership {
   }
 
   private FileSystemException createMismatch(String reason) {
-    return new FileSystemException(root.path().toString(), null, reason);
+    return new InvalidFileException(root.path(), reason);
   }
 
   /** Visits the header of each logged batch, and whether the replica stored it to vote for it. */
@@ -185,6 +187,6 @@ public final class DataOwnership {
 
   private @Nullable Directory findSubdirectory(String name) {
     Path path = root.path().resolve(name);
-    return Files.isDirectory(path) ? new FileSystemDirectory(path) : null;
+    return Files.isDirectory(path) ? new BadSectorDirectory(new FileSystemDirectory(path)) : null;
   }
 }

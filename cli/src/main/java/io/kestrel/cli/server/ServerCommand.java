@@ -1,9 +1,12 @@
 package io.kestrel.cli.server;
 
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ReplicaOption;
 import io.kestrel.server.ReplicaProcess;
 import io.kestrel.server.ServerHooks;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -22,7 +25,18 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    new ReplicaProcess(replica.readConfiguration(), ServerHooks.NONE).awaitTermination();
+    try {
+      new ReplicaProcess(replica.readConfiguration(), ServerHooks.NONE).awaitTermination();
+    } catch (IOException | UncheckedIOException exception) {
+      // A supervisor never restarts after a usage error. Each of those has a subclass, and the base
+      // class stands for the kernel's other errors, such as EIO, ENOSPC and EROFS.
+      Throwable cause =
+          exception instanceof UncheckedIOException ? exception.getCause() : exception;
+      if (cause != null && cause.getClass() == FileSystemException.class) {
+        throw new CommandFailure(String.valueOf(exception.getMessage()), exception);
+      }
+      throw exception;
+    }
     return ExitCode.OK;
   }
 }

@@ -68,6 +68,20 @@ class DataOwnershipTest {
   }
 
   @Test
+  void diskErrorAtTheStartIsNoUsageError() throws IOException {
+    // A loop of links fails like a read-only volume: with an error number that Java has no type
+    // for.
+    Path lock = ledger.getDataDirectory().resolve("lock");
+    Files.deleteIfExists(lock);
+    Files.createSymbolicLink(lock, lock);
+
+    CommandResult result = runServer(ledger.getGenesisFile(), ledger.getIdentityKeyFile(), 0);
+
+    assertThat(result.errorOutput()).contains(lock.toString());
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
   void backupNamesItsNetworkAndSeedsAnyReplica() throws IOException {
     Path backup = directory.resolve("new-backup");
     Path configuration =

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.file.InvalidFileException;
 import io.kestrel.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -92,9 +93,8 @@ public final class KeyFiles {
   }
 
   private static FileSystemException createFormatException(Path file) {
-    return new FileSystemException(
-        file.toString(),
-        null,
+    return new InvalidFileException(
+        file,
         "not an unencrypted Ed25519 private key in PKCS#8 PEM; create one with kestrel keygen");
   }
 }

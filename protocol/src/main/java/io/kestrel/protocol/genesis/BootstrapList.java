@@ -1,9 +1,9 @@
 package io.kestrel.protocol.genesis;
 
+import io.kestrel.protocol.file.InvalidFileException;
 import io.kestrel.protocol.membership.HostPort;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,8 +49,8 @@ public record BootstrapList(List<Region> regions) {
               "expected at most " + MAX_LINE_COUNT + " lines with addresses");
         }
       } catch (IllegalArgumentException exception) {
-        throw new FileSystemException(
-            file.toString(), null, "line %d: %s".formatted(index + 1, exception.getMessage()));
+        throw new InvalidFileException(
+            file, "line %d: %s".formatted(index + 1, exception.getMessage()));
       }
     }
     return new BootstrapList(regions);

@@ -21,6 +21,11 @@ public interface DiskFile extends AutoCloseable {
     return bytes.length;
   }
 
+  /** Returns whether a read has returned zeros for a bad sector; see {@link BadSectorDirectory}. */
+  default boolean hasReadFailed() {
+    return false;
+  }
+
   /** Writes the first {@code length} bytes of {@code buffer}. */
   void write(long fileOffset, byte[] buffer, int length);
 
