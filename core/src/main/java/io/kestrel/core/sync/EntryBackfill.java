@@ -42,10 +42,11 @@ final class EntryBackfill {
   private final EntryStore entries;
   private final HistoryIndexer indexer;
   private final BackfillSources sources;
-  private final PeerSelector peers;
+  private final Supplier<PeerSelector> selectorFactory;
+  private PeerSelector peers;
 
   /** Rates the assignees anew, since they failed {@link #peers} while they lacked the gap too. */
-  private final PeerSelector assignees;
+  private PeerSelector assignees;
 
   private final Diagnostics diagnostics;
 
@@ -65,7 +66,12 @@ final class EntryBackfill {
   /** The store's missing ranges changed. They are read again once no request is in flight. */
   private boolean reloadPending;
 
-  /** Changes only when a range lies beyond it, so that peers that lag slightly can prove to it. */
+  /** A restore has happened since {@link #trustedTree} was chosen, and may have refuted it. */
+  private boolean isTreeOutdated;
+
+  private boolean hasRejectedResponse;
+
+  /** Stays while it covers the missing ranges, so that peers that lag slightly can prove to it. */
   private TreeHead trustedTree = new MerkleFrontier().getTreeHead();
 
   EntryBackfill(
@@ -77,10 +83,16 @@ final class EntryBackfill {
     this.entries = entries;
     this.indexer = indexer;
     this.sources = sources;
-    this.peers = selectorFactory.get();
-    this.assignees = selectorFactory.get();
-    assignees.limitBackoff();
+    this.selectorFactory = selectorFactory;
     this.diagnostics = diagnostics;
+    resetSelectors();
+  }
+
+  private void resetSelectors() {
+    peers = selectorFactory.get();
+    assignees = selectorFactory.get();
+    assignees.limitBackoff();
+    hasRejectedResponse = false;
   }
 
   static void recordConflict(Diagnostics diagnostics, long ledgerSize) {
@@ -117,6 +129,7 @@ final class EntryBackfill {
 
   /** {@code isRegionWide} tells that the local peers probably have the same gap. */
   void onRestored(boolean isRegionWide) {
+    isTreeOutdated = true;
     assignment = isRegionWide ? sources.assignSegments(entries.getSegmentEntryCount()) : null;
     reloadMissingRanges();
   }
@@ -137,8 +150,13 @@ final class EntryBackfill {
       unrequestedRanges.addAll(ranges);
       ownSegmentCount =
           assignment == null ? 0 : ranges.stream().filter(assignment::isAssignedHere).count();
-      if (!ranges.isEmpty() && ranges.getLast().end() > trustedTree.size()) {
+      if (isTreeOutdated && hasRejectedResponse) {
+        // Against the root of a diverged execution, every correct response is invalid.
+        resetSelectors();
+      }
+      if (!ranges.isEmpty() && (isTreeOutdated || ranges.getLast().end() > trustedTree.size())) {
         trustedTree = entries.copyFrontier().getTreeHead();
+        isTreeOutdated = false;
       }
     }
   }
@@ -233,6 +251,9 @@ final class EntryBackfill {
 
   private void onOutcome(PositionRange range, RequestOutcome<StoredRange> outcome) {
     inFlightCount--;
+    hasRejectedResponse |=
+        outcome instanceof RequestOutcome.Failed<StoredRange> failed
+            && failed.cause() == RequestOutcome.Cause.INVALID;
     if (!(outcome instanceof RequestOutcome.Verified<StoredRange> verified)) {
       // To the back, so that a range that no peer can serve does not block the others.
       unrequestedRanges.addLast(range);

@@ -28,6 +28,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.server.ServerHooks;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.testkit.fixture.StateCorruption;
 import java.lang.reflect.Field;
 import java.time.Duration;
@@ -208,6 +209,32 @@ class DivergenceTest {
         assertThat(replica.getStorage().idIndex().findPositions(keys)).containsExactly(position);
       }
     }
+    checkRecovery(simulation, replica);
+  }
+
+  @Test
+  void replicaThatBackfilledAgainstAWrongRootTrustsItsPeersAfterAJump() {
+    Simulation simulation = new Simulation(SimulationSettings.create(1, 4));
+    for (SimulatedReplica voter : simulation.getReplicas(0)) {
+      voter.setHooks(createSendFilter(topic -> topic != Topic.STATE_REPORTS));
+    }
+    SimulatedReplica replica = startTraffic(simulation).getReplicas(0).getLast();
+    replica.corruptState(StateCorruption.MERKLE_FRONTIER);
+    simulation.runFor(Duration.ofSeconds(15));
+    replica.kill();
+    Directory entries = replica.getDisk().getRoot().openSubdirectory("entries");
+    entries.listFiles(".segment").forEach(entries::delete);
+    simulation.runFor(MembershipScenario.LONG_OUTAGE);
+
+    replica.start();
+    simulation.runUntil(
+        "the jump", () -> simulation.getLog().getCount("snapshot_installed") > 0, TIMEOUT);
+    simulation.runUntil(
+        "a complete history",
+        () -> replica.getReplica().getStatus().sync().historyComplete(),
+        TIMEOUT);
+
+    assertThat(simulation.getLog().getCount("sync_response_invalid")).isPositive();
     checkRecovery(simulation, replica);
   }
 
