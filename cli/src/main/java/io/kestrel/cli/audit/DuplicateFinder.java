@@ -1,5 +1,6 @@
 package io.kestrel.cli.audit;
 
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.entry.EntryKind;
@@ -13,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,7 +35,7 @@ final class DuplicateFinder implements AutoCloseable {
   private static final int CONCURRENT_PARTITION_COUNT = 4;
 
   private final ByteWriter[] buffers = new ByteWriter[1 << PARTITION_BITS];
-  private final BitSet storedPartitions = new BitSet();
+  private final long[] storedBytesByPartition = new long[buffers.length];
   private final byte[] record = new byte[RECORD_BYTES];
   private final Path directory;
   private final int maxBufferBytes;
@@ -77,17 +77,17 @@ final class DuplicateFinder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (int partition : storedPartitions.stream().toArray()) {
+    for (int partition = 0; partition < buffers.length; partition++) {
       Files.deleteIfExists(getFile(partition));
     }
-    Files.delete(directory);
+    Files.deleteIfExists(directory);
   }
 
   private void addRecord() throws IOException {
     int partition = (int) (hashKey(record, 0) >>> (Long.SIZE - PARTITION_BITS));
     ByteWriter buffer = buffers[partition].writeRaw(record);
     if (buffer.getSize() >= maxBufferBytes) {
-      storedPartitions.set(partition);
+      storedBytesByPartition[partition] += buffer.getSize();
       Files.write(
           getFile(partition),
           buffer.toByteArray(),
@@ -112,8 +112,13 @@ final class DuplicateFinder implements AutoCloseable {
 
   private byte[] readPartition(int partition) {
     try {
-      byte[] stored =
-          storedPartitions.get(partition) ? Files.readAllBytes(getFile(partition)) : new byte[0];
+      long expectedBytes = storedBytesByPartition[partition];
+      byte[] stored = expectedBytes > 0 ? Files.readAllBytes(getFile(partition)) : new byte[0];
+      if (stored.length != expectedBytes) {
+        throw new CommandFailure(
+            "%s has %d bytes, expected %d; choose a --temporary-directory that no other program cleans"
+                .formatted(getFile(partition), stored.length, expectedBytes));
+      }
       ByteWriter buffer = buffers[partition];
       byte[] records = Arrays.copyOf(stored, stored.length + buffer.getSize());
       System.arraycopy(buffer.getBuffer(), 0, records, stored.length, buffer.getSize());

@@ -2,6 +2,7 @@ package io.kestrel.cli.audit;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -9,6 +10,7 @@ import io.kestrel.protocol.transfer.TransferLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +71,18 @@ class LedgerAuditorTest {
       assertThat(requireNonNull(finder.findFirstDuplicate()).position()).isEqualTo(1001);
     }
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void failsIfItsTemporaryFilesWereDeleted() throws IOException {
+    sample.addTransfers(10);
+    try (DuplicateFinder finder = new DuplicateFinder(directory, 1)) {
+      finder.addEntries(0, sample.entries);
+      PathUtils.cleanDirectory(directory.toFile().listFiles()[0].toPath());
+      finder.addEntries(sample.entries.size(), sample.entries);
+
+      assertThatThrownBy(finder::findFirstDuplicate).hasMessageContaining("--temporary-directory");
+    }
   }
 
   @Test
