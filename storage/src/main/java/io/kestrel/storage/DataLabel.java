@@ -6,7 +6,7 @@ import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.storage.disk.Directory;
-import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileReplacement;
 import io.kestrel.storage.disk.Frames;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +37,8 @@ record DataLabel(
 
   /** Replaces the label atomically and durably. */
   void writeTo(Directory root) {
-    root.delete(TEMPORARY_NAME);
-    try (DiskFile file = root.openForWriting(TEMPORARY_NAME)) {
-      file.write(0, Frames.encode(0, this));
-      file.sync();
-    }
-    root.rename(TEMPORARY_NAME, FILE_NAME);
-    root.sync();
+    FileReplacement.replaceFile(
+        root, FILE_NAME, TEMPORARY_NAME, file -> file.write(0, Frames.encode(0, this)));
   }
 
   @Override

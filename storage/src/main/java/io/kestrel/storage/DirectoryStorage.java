@@ -3,6 +3,7 @@ package io.kestrel.storage;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.storage.balances.FileBalanceIndex;
+import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentStore;
@@ -27,14 +28,18 @@ public final class DirectoryStorage implements AutoCloseable {
   private final FileProofStore proofs;
   private final ReplicaStorage storage;
 
-  /** Opens the stores in {@code root}, and takes ownership of {@code idDatabase}. */
+  /** Opens the stores in {@code directory}, and takes ownership of {@code idDatabase}. */
   public DirectoryStorage(
-      Directory root,
+      Directory directory,
       IdDatabase idDatabase,
       StorageSettings settings,
       StorageThreads threads,
       SignatureScheme scheme,
       RandomGenerator random) {
+    Directory root = new BadSectorDirectory(directory);
+    Directory snapshots = root.openSubdirectory(SNAPSHOTS_DIRECTORY);
+    // A killed process may have left a rename that is visible and not durable.
+    snapshots.sync();
     log =
         new FileLog(root.openSubdirectory(LOG_DIRECTORY), settings.logFileBytes(), threads, random);
     entries =
@@ -52,7 +57,7 @@ public final class DirectoryStorage implements AutoCloseable {
             entries,
             idIndex,
             balanceIndex,
-            new FileSnapshotStore(root.openSubdirectory(SNAPSHOTS_DIRECTORY)),
+            new FileSnapshotStore(snapshots),
             proofs,
             new FileEpochKeyStore(root.openSubdirectory(EPOCH_KEYS_DIRECTORY), scheme),
             new FileEvidenceStore(root.openSubdirectory("evidence")));

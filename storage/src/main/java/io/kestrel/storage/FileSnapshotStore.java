@@ -5,6 +5,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
+import io.kestrel.storage.disk.FileReplacement;
 import io.kestrel.storage.disk.Frames;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One file per snapshot: a frame with its length and checksum, then its bytes. */
 final class FileSnapshotStore implements SnapshotStore {
-  private static final String SUFFIX = ".snapshot";
+  static final String SUFFIX = ".snapshot";
   private static final String DIVERGED_SUFFIX = ".diverged";
   private static final String TEMPORARY_NAME = "incomplete";
   private static final int VERSION = 1;
@@ -23,30 +24,29 @@ final class FileSnapshotStore implements SnapshotStore {
 
   FileSnapshotStore(Directory directory) {
     this.directory = directory;
-    // A killed process may have left a rename that is visible and not durable.
-    directory.sync();
   }
 
   @Override
   public synchronized void write(long sequence, byte[] buffer, int length) {
     int checksum = computeChecksum(buffer, length);
-    directory.delete(TEMPORARY_NAME);
-    try (DiskFile file = directory.openForWriting(TEMPORARY_NAME)) {
-      file.write(
-          0,
-          Frames.encode(
-              sequence, writer -> writer.writeByte(VERSION).writeInt(length).writeInt(checksum)));
-      byte[] step = new byte[Math.min(length, DiskFile.WRITEBACK_BYTES)];
-      for (int offset = 0; offset < length; offset += step.length) {
-        int stepLength = Math.min(step.length, length - offset);
-        System.arraycopy(buffer, offset, step, 0, stepLength);
-        file.write(HEADER_BYTES + offset, step, stepLength);
-        file.startWriteback();
-      }
-      file.sync();
-    }
-    directory.rename(TEMPORARY_NAME, getFileName(sequence));
-    directory.sync();
+    FileReplacement.replaceFile(
+        directory,
+        getFileName(sequence),
+        TEMPORARY_NAME,
+        file -> {
+          file.write(
+              0,
+              Frames.encode(
+                  sequence,
+                  writer -> writer.writeByte(VERSION).writeInt(length).writeInt(checksum)));
+          byte[] step = new byte[Math.min(length, DiskFile.WRITEBACK_BYTES)];
+          for (int offset = 0; offset < length; offset += step.length) {
+            int stepLength = Math.min(step.length, length - offset);
+            System.arraycopy(buffer, offset, step, 0, stepLength);
+            file.write(HEADER_BYTES + offset, step, stepLength);
+            file.startWriteback();
+          }
+        });
   }
 
   @Override

@@ -269,8 +269,21 @@ public final class ChainStore {
         address = Math.min(address, chain.findLowestAddress());
       }
     }
-    coveredBatches.clear();
+    address = Math.min(address, pruneCoveredBatches(baseHeights, isRetired));
     log.prune(address, getHeight(ownClusterId));
+  }
+
+  /** Returns the lowest log address of the covered batches that remain. */
+  private long pruneCoveredBatches(ChainHeights baseHeights, IntPredicate isRetired) {
+    coveredBatches.keySet().removeIf(isRetired::test);
+    coveredBatches.forEach(
+        (clusterId, batches) -> batches.headMap(baseHeights.getHeight(clusterId), true).clear());
+    coveredBatches.values().removeIf(Map::isEmpty);
+    return coveredBatches.values().stream()
+        .flatMap(batches -> batches.values().stream())
+        .mapToLong(batch -> batch.location().address())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private void appendLink(

@@ -81,6 +81,7 @@ public final class ReplicaLog {
     if (!intact) {
       diagnostics.recordEvent("log_damaged", "votes wait until a restart nonce is certified");
       writeVoteState(new byte[0], () -> {});
+      log.acknowledgeDamage();
     }
   }
 

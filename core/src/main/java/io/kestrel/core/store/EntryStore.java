@@ -55,6 +55,20 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
     return PackedEntries.copyOf(readEntries(range, maxBytes));
   }
 
+  /**
+   * Returns a number that changes whenever entries that were readable may have been replaced. What
+   * was derived from them under another revision is obsolete. Thread-safe.
+   */
+  int getRevision();
+
+  /**
+   * Reads about {@code maxBytes} from {@code start}, and returns the position at which to continue.
+   * Entries that lack their stored Merkle node become a missing range, like other damage. Blocks.
+   */
+  default long scrubEntries(long start, int maxBytes) {
+    return start + readEntries(new PositionRange(start, getSize()), maxBytes).size();
+  }
+
   /** Returns the missing ranges in ascending order, split at segment boundaries. Thread-safe. */
   List<PositionRange> getMissingRanges();
 

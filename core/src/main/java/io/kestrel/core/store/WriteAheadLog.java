@@ -17,9 +17,16 @@ public interface WriteAheadLog {
    * Reads the intact records, oldest first. Called once, before any append. A tail that was never
    * synced is dropped.
    *
-   * @return false if a record that had been durable is damaged or missing
+   * @return false if a record that had been durable is damaged or missing, unless that damage is
+   *     acknowledged
    */
   boolean replay(RecordVisitor visitor);
+
+  /**
+   * Appends that the earlier records deal with the damage that {@link #replay} found. Later replays
+   * then report only further damage.
+   */
+  void acknowledgeDamage();
 
   /** Appends a record and returns its address. Addresses increase. */
   long append(Encodable record);

@@ -3,7 +3,6 @@ package io.kestrel.core.sync;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.core.store.PositionRange;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -43,12 +42,12 @@ final class EntryScrubber {
       scheduleStep(position);
       return;
     }
-    PositionRange range = new PositionRange(position < size ? position : 0, size);
+
     environment
         .workers()
         .submit(
             Workers.Pool.MAINTENANCE,
-            () -> range.start() + entries.readEntries(range, STEP_BYTES).size(),
+            () -> entries.scrubEntries(position < size ? position : 0, STEP_BYTES),
             // At the end it wraps at once: a growing ledger would otherwise keep it there.
             end -> scheduleStep(end < size ? end : 0));
   }

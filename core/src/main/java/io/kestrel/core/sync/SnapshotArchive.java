@@ -47,6 +47,7 @@ final class SnapshotArchive {
   private final Workers workers;
   private BiConsumer<SnapshotManifest, CutId> listener = (_, _) -> {};
   private CutId prunedCut = CutId.GENESIS;
+  private boolean isPruneOverdue;
 
   SnapshotArchive(SnapshotStore store, CutExecutor executor, Scheduler scheduler, Workers workers) {
     this.store = store;
@@ -74,6 +75,26 @@ final class SnapshotArchive {
     listener.accept(manifest, point.cut());
   }
 
+  /**
+   * Adds the predecessor of the snapshot that a start has restored, if the earlier processes left
+   * too many. Each of them may have ended before it had a snapshot to prune. Blocks.
+   */
+  void addPredecessorIfOverdue(long restoredSequence) {
+    List<Long> older =
+        store.listSequences().stream().filter(stored -> stored < restoredSequence).toList();
+    byte[] bytes = older.size() < MAX_RETAINED_COUNT ? null : store.read(older.getLast());
+    if (bytes != null) {
+      Snapshot snapshot = Snapshot.fromBytes(bytes);
+      SnapshotManifest manifest =
+          SnapshotManifest.compute(
+              snapshot.sequence(), snapshot.frontier().getSize(), bytes, bytes.length);
+      snapshots.put(
+          snapshot.sequence(),
+          new StoredSnapshot(manifest, snapshot.point(), scheduler.getMonotonicNanos()));
+      isPruneOverdue = true;
+    }
+  }
+
   /** Returns the newest manifests above {@code afterSequence}, as many as an offer holds. */
   List<SnapshotManifest> listManifests(long afterSequence) {
     return snapshots.tailMap(afterSequence, false).descendingMap().values().stream()
@@ -94,9 +115,10 @@ final class SnapshotArchive {
 
   /** Deletes the snapshots that are no longer needed, and the log below the remaining ones. */
   void pruneExpired() {
-    if (!isOldestExpired()) {
+    if (!isPruneOverdue && !isOldestExpired()) {
       return;
     }
+    isPruneOverdue = false;
     while (isOldestExpired()) {
       snapshots.pollFirstEntry();
     }

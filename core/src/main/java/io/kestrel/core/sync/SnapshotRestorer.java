@@ -49,6 +49,7 @@ final class SnapshotRestorer {
             snapshot,
             SnapshotManifest.compute(sequence, snapshot.frontier().getSize(), bytes, bytes.length),
             indexedSize);
+        archive.addPredecessorIfOverdue(sequence);
         return;
       }
       environment.diagnostics().recordEvent("snapshot_damaged", "sequence=%d", sequence);

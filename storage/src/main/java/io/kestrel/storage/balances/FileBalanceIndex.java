@@ -49,6 +49,9 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   private volatile long indexedSize;
   private volatile boolean isDamaged;
 
+  /** The revision of {@link #entries} that the sums are of. */
+  private volatile int indexedRevision;
+
   public FileBalanceIndex(Directory directory, EntryStore entries) {
     this.directory = directory;
     this.entries = entries;
@@ -56,14 +59,18 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
 
   @Override
   public long getIndexedSize() {
-    return isDamaged ? 0 : indexedSize;
+    return isObsolete() ? 0 : indexedSize;
   }
 
   @Override
   public boolean indexEntries() {
     SampleFile file = samples;
-    if (file == null || isDamaged) {
-      file = restoreState(isDamaged ? null : IndexState.readFile(directory, entries, COLUMN_COUNT));
+    if (file == null || isObsolete()) {
+      int revision = entries.getRevision();
+      file =
+          restoreState(
+              isObsolete() ? null : IndexState.readFile(directory, entries, COLUMN_COUNT),
+              revision);
     }
     List<byte[]> page =
         entries.readEntries(new PositionRange(indexedSize, entries.getSize()), STEP_BYTES);
@@ -79,7 +86,7 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   @Override
   public synchronized @Nullable Sample findSample(long accountId, long minPosition) {
     int row = accounts.findRow(accountId);
-    if (samples == null || isDamaged || row == RowTable.NO_ROW) {
+    if (samples == null || isObsolete() || row == RowTable.NO_ROW) {
       return null;
     }
     try {
@@ -98,8 +105,12 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     }
   }
 
+  private boolean isObsolete() {
+    return isDamaged || indexedRevision != entries.getRevision();
+  }
+
   /** Continues from {@code state}, or from position 0 if it is null. */
-  private synchronized SampleFile restoreState(@Nullable IndexState state) {
+  private synchronized SampleFile restoreState(@Nullable IndexState state, int revision) {
     close();
     accounts = new RowTable(COLUMN_COUNT);
     if (state == null) {
@@ -113,6 +124,7 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     savedSize = state == null ? 0 : state.frontier().getSize();
     indexedSize = savedSize;
     isDamaged = false;
+    indexedRevision = revision;
     return samples;
   }
 
@@ -122,6 +134,10 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
       frontier = MerkleFrontier.load(entries, indexedSize);
     } catch (MissingNodeException _) {
       // A damaged segment is being fetched again; a later step saves the state.
+      return;
+    }
+    if (isObsolete()) {
+      // The frontier may be that of the repaired entries, and would make the sums look valid.
       return;
     }
     file.sync();

@@ -9,6 +9,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileReplacement;
 import io.kestrel.storage.disk.Frames;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 record IndexState(MerkleFrontier frontier, long sampleCount, TableImage accounts)
     implements Encodable {
-  private static final int VERSION = 1;
+  /** A state of version 1 is discarded, because it may hold the sums of refuted entries. */
+  private static final int VERSION = 2;
+
   private static final String FILE_NAME = "state";
   private static final String TEMPORARY_FILE_NAME = "state.tmp";
 
@@ -51,17 +54,17 @@ record IndexState(MerkleFrontier frontier, long sampleCount, TableImage accounts
 
   void writeFile(Directory directory) {
     ByteWriter frame = Frames.encode(0, this);
-    try (DiskFile file = directory.openForWriting(TEMPORARY_FILE_NAME)) {
-      file.truncate(0);
-      for (int offset = 0; offset < frame.getSize(); offset += DiskFile.WRITEBACK_BYTES) {
-        int end = Math.min(frame.getSize(), offset + DiskFile.WRITEBACK_BYTES);
-        file.write(offset, Arrays.copyOfRange(frame.getBuffer(), offset, end), end - offset);
-        file.startWriteback();
-      }
-      file.sync();
-    }
-    directory.rename(TEMPORARY_FILE_NAME, FILE_NAME);
-    directory.sync();
+    FileReplacement.replaceFile(
+        directory,
+        FILE_NAME,
+        TEMPORARY_FILE_NAME,
+        file -> {
+          for (int offset = 0; offset < frame.getSize(); offset += DiskFile.WRITEBACK_BYTES) {
+            int end = Math.min(frame.getSize(), offset + DiskFile.WRITEBACK_BYTES);
+            file.write(offset, Arrays.copyOfRange(frame.getBuffer(), offset, end), end - offset);
+            file.startWriteback();
+          }
+        });
   }
 
   @Override

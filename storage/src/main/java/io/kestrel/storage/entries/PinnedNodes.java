@@ -1,9 +1,14 @@
 package io.kestrel.storage.entries;
 
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileReplacement;
+import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PinnedNodes implements AutoCloseable {
   private static final String FILE_NAME = "nodes";
+  private static final String TEMPORARY_NAME = "nodes.incomplete";
   private static final int VERSION = 1;
 
   private record NodeId(int level, long index) {
@@ -26,9 +32,13 @@ final class PinnedNodes implements AutoCloseable {
   }
 
   private final Map<NodeId, Hash> nodes = new ConcurrentHashMap<>();
-  private final RecordFile file;
+  private final Directory directory;
+
+  /** Replaced only by a durable file, so a sync that still uses the old one loses nothing. */
+  private volatile RecordFile file;
 
   PinnedNodes(Directory directory) {
+    this.directory = directory;
     file = new RecordFile(directory, FILE_NAME, this::loadNode);
   }
 
@@ -39,7 +49,7 @@ final class PinnedNodes implements AutoCloseable {
   synchronized void addNode(int level, long index, Hash hash) {
     NodeId id = new NodeId(level, index);
     if (!hash.equals(nodes.put(id, hash))) {
-      appendNode(id, hash);
+      file.append(createRecord(id, hash));
     }
   }
 
@@ -79,15 +89,24 @@ final class PinnedNodes implements AutoCloseable {
 
   private synchronized void removeNodes(Predicate<NodeId> isRemoved) {
     if (nodes.keySet().removeIf(isRemoved)) {
-      file.truncate(0);
-      nodes.forEach(this::appendNode);
+      file.close();
+      FileReplacement.replaceFile(directory, FILE_NAME, TEMPORARY_NAME, this::writeNodes);
+      file = new RecordFile(directory, FILE_NAME, _ -> {});
     }
   }
 
-  private void appendNode(NodeId id, Hash hash) {
-    file.append(
-        writer ->
-            writer.writeByte(VERSION).writeByte(id.level()).writeLong(id.index()).write(hash));
+  private void writeNodes(DiskFile target) {
+    ByteWriter content = new ByteWriter();
+    nodes.forEach(
+        (id, hash) ->
+            content.writeRaw(
+                Frames.encode(content.getSize(), createRecord(id, hash)).toByteArray()));
+    target.write(0, content);
+  }
+
+  private static Encodable createRecord(NodeId id, Hash hash) {
+    return writer ->
+        writer.writeByte(VERSION).writeByte(id.level()).writeLong(id.index()).write(hash);
   }
 
   private void loadNode(ByteReader reader) {

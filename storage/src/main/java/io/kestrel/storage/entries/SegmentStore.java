@@ -23,7 +23,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   private final WriteQueue writeQueue;
   private final Executor replicaThread;
   private final AtomicBoolean isWriteQueued = new AtomicBoolean();
+
+  /** Counts the resets that may have dropped refuted entries from memory. */
+  private final AtomicInteger discardCount = new AtomicInteger();
+
+  private int quarantineCountAtReset;
 
   /** Blocks are written in runs of this volume, which is too small to delay the log's syncs. */
   private final int writeThresholdBytes;
@@ -76,7 +83,13 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     pinnedNodes.addAbsentNodes(copyFrontier(), layout.segmentLevel() + 1);
     pinnedNodes.removeAbove(frontier.getSize());
     frontier.forEachNode(pinnedNodes::addNode);
+    boolean mayDiscard =
+        frontier.getSize() < getSize() || files.getQuarantineCount() != quarantineCountAtReset;
+    quarantineCountAtReset = files.getQuarantineCount();
     recentEntries.reset(frontier);
+    if (mayDiscard) {
+      discardCount.incrementAndGet();
+    }
   }
 
   @Override
@@ -168,6 +181,30 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
+  public long scrubEntries(long start, int maxBytes) {
+    int level = layout.blockLevel();
+    long position = start >>> level << level;
+    for (long totalBytes = 0; totalBytes < maxBytes; position = layout.getBlockEnd(position)) {
+      int revision = getRevision();
+      long end = layout.getBlockEnd(position);
+      boolean isWritten = end <= recentEntries.getWrittenSize();
+      MerkleFrontier block = new MerkleFrontier();
+      for (byte[] entry : readEntries(new PositionRange(position, end), Integer.MAX_VALUE)) {
+        block.append(entry);
+        totalBytes += entry.length;
+      }
+      if (!isWritten || position + block.getSize() < end) {
+        return isWritten ? position : getSize();
+      }
+      Hash stored = files.findNode(level, position >>> level);
+      if (!block.getRoot().equals(stored) && revision == getRevision()) {
+        LongStream.range(position, end).forEach(files::quarantinePosition);
+      }
+    }
+    return position;
+  }
+
+  @Override
   public Hash getNode(int level, long index) {
     if (level < 0 || level >= Long.SIZE || index < 0 || index >= getSize() >>> level) {
       throw new MissingNodeException(level, index);
@@ -214,6 +251,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
+  public int getRevision() {
+    return files.getQuarantineCount() + discardCount.get();
+  }
+
+  @Override
   public int getSegmentEntryCount() {
     return 1 << layout.segmentLevel();
   }
@@ -232,8 +274,8 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   @Override
   public long quarantineUnverified(MerkleFrontier frontier, long trustedSize) {
-    // Only the files may prove a node here: a pinned one says nothing about the entries below it.
-    pinnedNodes.removeAbove(0);
+    // Beyond the trusted prefix, a pinned node says nothing about the entries below it.
+    pinnedNodes.removeAbove(trustedSize);
     long provedSize = 0;
     while (provedSize < frontier.getSize()) {
       long entryCount = Long.highestOneBit(frontier.getSize() - provedSize);

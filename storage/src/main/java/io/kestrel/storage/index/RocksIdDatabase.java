@@ -28,6 +28,10 @@ import org.rocksdb.Status;
 public final class RocksIdDatabase implements IdDatabase {
   private static final String DAMAGE_MARKER = "DAMAGED";
 
+  /** RocksDB tells a missing or unreadable file from a failed write only by its message. */
+  private static final List<String> DAMAGE_MESSAGES =
+      List.of("No such file or directory", "While pread", "While reading file");
+
   /** A look-up tests the filter of each file in level 0, and of one file in each other level. */
   private static final int MAX_UNMERGED_FILE_COUNT = 12;
 
@@ -233,6 +237,6 @@ public final class RocksIdDatabase implements IdDatabase {
     Status status = exception.getStatus();
     return status != null
         && (status.getCode() == Status.Code.Corruption
-            || String.valueOf(status.getState()).contains("No such file or directory"));
+            || DAMAGE_MESSAGES.stream().anyMatch(String.valueOf(status.getState())::contains));
   }
 }

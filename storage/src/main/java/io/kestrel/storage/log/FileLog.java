@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The write-ahead log, with group commit: records that arrive during one sync share the next. The
- * replica thread only encodes into memory; checksums and system calls run on the write queue. Each
- * start continues in a new file, so a torn tail is never overwritten.
+ * replica thread only encodes into memory; checksums and system calls run on the write queue. A
+ * start erases a torn tail before it appends there, so no stale frame can follow a new one.
  */
 public final class FileLog implements WriteAheadLog, AutoCloseable {
   static final int MAX_RECORD_BYTES = 256 << 20;
@@ -44,6 +44,9 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   /** A file takes no more records from this offset, so that most fit in its allocated size. */
   private final int rotationOffset;
 
+  /** What the replay found. Used on the replica thread. */
+  private List<DamagedRange> newDamage = List.of();
+
   // The remaining fields are guarded by this.
 
   /** The groups that are not durable yet, oldest first. Only {@link #openGroup} still grows. */
@@ -57,6 +60,9 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
 
   /** Where the next group starts; 0 before the replay. */
   private long nextGroupAddress;
+
+  /** Its group starts with a marker for the records that the replay has synced. */
+  private long firstGroupAddress;
 
   private long previousGroupEndAddress;
   private long pruneAddress;
@@ -81,23 +87,41 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     recovery.replayFiles(files);
     synchronized (this) {
       InvariantViolation.check(pendingGroups.isEmpty(), "the log was replayed after an append");
-      nextGroupAddress = LogAddress.create(recovery.getLastFileSequence() + 1, LogFileHeader.SIZE);
+      long tailAddress = recovery.getTailAddress();
+      if (recovery.isTailReusable() && LogAddress.getFileOffset(tailAddress) < rotationOffset) {
+        files.eraseTail(tailAddress);
+        nextGroupAddress = tailAddress;
+      } else {
+        nextGroupAddress =
+            LogAddress.create(recovery.getLastFileSequence() + 1, LogFileHeader.SIZE);
+      }
+      firstGroupAddress = nextGroupAddress;
       previousGroupEndAddress = recovery.getEndAddress();
       pruneAddress = recovery.getPruneAddress();
       requestedPruneAddress = pruneAddress;
+      newDamage = recovery.listNewDamage();
+      return newDamage.isEmpty();
     }
-    return recovery.isIntact();
+  }
+
+  @Override
+  public void acknowledgeDamage() {
+    newDamage.forEach(this::appendFrame);
   }
 
   @Override
   public long append(Encodable record) {
+    return appendFrame(body -> body.writeEnum(FrameType.RECORD).write(record));
+  }
+
+  private long appendFrame(Encodable body) {
     long address;
     long totalBytes;
     boolean isWriteDue;
     synchronized (this) {
       CommitGroup group = getOrCreateOpenGroup();
       address = group.getEndAddress();
-      Frames.append(group.frames(), body -> body.writeEnum(FrameType.RECORD).write(record));
+      Frames.append(group.frames(), body);
       long frameBytes = group.getEndAddress() - address;
       InvariantViolation.check(
           frameBytes <= MAX_RECORD_BYTES,
@@ -176,7 +200,8 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     InvariantViolation.check(nextGroupAddress > 0, "the log was changed before its replay");
     ByteWriter buffer = spareBuffer == null ? new ByteWriter() : spareBuffer.reset();
     spareBuffer = null;
-    if (LogAddress.getFileOffset(nextGroupAddress) == LogFileHeader.SIZE) {
+    if (nextGroupAddress == firstGroupAddress
+        || LogAddress.getFileOffset(nextGroupAddress) == LogFileHeader.SIZE) {
       Frames.append(buffer, new SyncMarker(previousGroupEndAddress, pruneAddress));
       pendingBytes += buffer.getSize();
     }

@@ -6,6 +6,7 @@ import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
@@ -51,6 +52,23 @@ final class LogFiles {
   void prepareFile(long sequence) {
     if (sequence > lastPreparedSequence) {
       createFile(sequence);
+    }
+  }
+
+  /** Durably zeroes the last file from {@code address} on, so that the log can continue there. */
+  synchronized void eraseTail(long address) {
+    lastPreparedSequence = LogAddress.getFileSequence(address);
+    try (DiskFile file = openForWriting(lastPreparedSequence)) {
+      long sizeBytes = file.getSize();
+      for (long offset = LogAddress.getFileOffset(address);
+          offset < sizeBytes;
+          offset += ZEROS.length) {
+        byte[] stored = file.read(offset, ZEROS.length);
+        if (!Arrays.equals(stored, 0, stored.length, ZEROS, 0, stored.length)) {
+          file.write(offset, ZEROS, stored.length);
+        }
+      }
+      file.sync();
     }
   }
 

@@ -6,6 +6,8 @@ import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One pass over the log at start. Unreadable bytes are damage if a later {@link SyncMarker} shows
@@ -18,8 +20,8 @@ public final class LogRecovery {
   private long endAddress;
   private long pruneAddress;
 
-  /** The end of the last range that was durable and is unreadable. */
-  private long damageEndAddress;
+  private final List<DamagedRange> damagedRanges = new ArrayList<>();
+  private final List<DamagedRange> acknowledgedRanges = new ArrayList<>();
 
   LogRecovery(RecordVisitor visitor) {
     this.visitor = visitor;
@@ -45,12 +47,34 @@ public final class LogRecovery {
         file.sync();
         lastFileSequence = sequence;
         replayFile(file.read(0, Math.toIntExact(file.getSize())), files.getFileBytes());
+        if (file.hasReadFailed()) {
+          // The bad sector may have held the last records together with their marker.
+          recordDamagedTail();
+        }
       }
     }
   }
 
-  boolean isIntact() {
-    return damageEndAddress <= pruneAddress;
+  /** Returns the damage that is neither pruned nor acknowledged. */
+  List<DamagedRange> listNewDamage() {
+    return damagedRanges.stream()
+        .filter(range -> range.endAddress() > pruneAddress)
+        .filter(
+            range ->
+                acknowledgedRanges.stream()
+                    .noneMatch(known -> known.coversRange(range, pruneAddress)))
+        .toList();
+  }
+
+  /** Returns the first address of the last file that follows all its intact frames. */
+  long getTailAddress() {
+    return Math.max(endAddress, LogAddress.create(lastFileSequence, LogFileHeader.SIZE));
+  }
+
+  /** Returns whether the last file exists, and nothing from its tail address on was durable. */
+  boolean isTailReusable() {
+    return lastFileSequence > 0
+        && damagedRanges.stream().allMatch(range -> range.endAddress() <= getTailAddress());
   }
 
   long getLastFileSequence() {
@@ -68,13 +92,21 @@ public final class LogRecovery {
 
   private void replayFile(byte[] content, int expectedBytes) {
     LogFileHeader header = LogFileHeader.decode(content, lastFileSequence);
+    if (header != null) {
+      replayFrames(content, header);
+    }
     if (header == null || content.length < expectedBytes) {
       // The header and the size were durable before the file received its name.
-      damageEndAddress = LogAddress.create(lastFileSequence + 1, 0);
+      recordDamagedTail();
     }
-    if (header == null) {
-      return;
-    }
+  }
+
+  private void recordDamagedTail() {
+    damagedRanges.add(
+        new DamagedRange(getTailAddress(), LogAddress.create(lastFileSequence + 1, 0)));
+  }
+
+  private void replayFrames(byte[] content, LogFileHeader header) {
     int offset = LogFileHeader.SIZE;
     while (offset < content.length) {
       ByteReader body = Frames.decode(content, offset, header.getChecksumSeed(offset));
@@ -93,10 +125,11 @@ public final class LogRecovery {
   private void replayFrame(long address, ByteReader body) {
     switch (FrameType.decode(body)) {
       case RECORD -> visitor.visitRecord(address, body.readRaw(body.getRemaining()));
+      case ACKNOWLEDGED_DAMAGE -> acknowledgedRanges.add(DamagedRange.decode(body));
       case SYNC_MARKER -> {
         SyncMarker marker = SyncMarker.decode(body);
         if (marker.durableAddress() > endAddress) {
-          damageEndAddress = Math.max(damageEndAddress, marker.durableAddress());
+          damagedRanges.add(new DamagedRange(endAddress, marker.durableAddress()));
         }
         pruneAddress = Math.max(pruneAddress, marker.pruneAddress());
       }

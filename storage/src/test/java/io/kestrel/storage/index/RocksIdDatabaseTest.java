@@ -82,6 +82,17 @@ class RocksIdDatabaseTest {
   }
 
   @Test
+  void unreadableFileEmptiesTheIndex() {
+    writeAllIds();
+    FileSystemDirectory directory = new FileSystemDirectory(path);
+    // A directory opens like a file, and then fails each read.
+    directory.delete("CURRENT");
+    directory.openSubdirectory("CURRENT");
+
+    assertIndexIsEmpty();
+  }
+
+  @Test
   void refusesCallsAfterClosing() {
     RocksIdDatabase database = openDatabase();
     database.close();

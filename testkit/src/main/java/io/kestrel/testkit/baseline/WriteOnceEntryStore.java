@@ -109,6 +109,12 @@ public final class WriteOnceEntryStore implements EntryStore {
     throw new UnsupportedOperationException("this baseline only appends and reads");
   }
 
+  /** This store never replaces an entry. */
+  @Override
+  public int getRevision() {
+    return 0;
+  }
+
   @Override
   public int getSegmentEntryCount() {
     return Integer.MAX_VALUE;

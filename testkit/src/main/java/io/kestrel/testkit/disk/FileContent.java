@@ -1,5 +1,7 @@
 package io.kestrel.testkit.disk;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,11 +41,17 @@ final class FileContent {
   private final Image durable = new Image();
   private final List<Change> unsyncedChanges = new ArrayList<>();
 
+  /** A read of this offset fails until it is overwritten or truncated; -1 for none. */
+  private int unreadableOffset = -1;
+
   int getSize() {
     return visible.size;
   }
 
   byte[] read(long offset, int length) {
+    if (offset <= unreadableOffset && unreadableOffset < offset + length) {
+      throw new UncheckedIOException(new IOException("Input/output error (simulated)"));
+    }
     return Arrays.copyOfRange(
         visible.bytes,
         (int) Math.min(offset, visible.size),
@@ -88,6 +96,10 @@ final class FileContent {
     visible.assignFrom(durable);
   }
 
+  void makeUnreadable(int offset) {
+    unreadableOffset = offset;
+  }
+
   void flipBit(int offset, int bitIndex) {
     for (Image image : List.of(visible, durable)) {
       if (offset < image.size) {
@@ -105,6 +117,11 @@ final class FileContent {
   }
 
   private void addChange(Change change) {
+    int length = change.bytes().length;
+    if (change.offset() <= unreadableOffset
+        && (length == 0 || unreadableOffset < change.offset() + length)) {
+      unreadableOffset = -1;
+    }
     visible.applyChange(change);
     unsyncedChanges.add(change);
   }

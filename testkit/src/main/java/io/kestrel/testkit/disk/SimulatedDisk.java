@@ -65,6 +65,12 @@ public final class SimulatedDisk {
     getContent(path).flipBit(offset, bitIndex);
   }
 
+  /** Fails every read that includes {@code offset}, as a bad sector does. */
+  public void makeUnreadable(String path, int offset) {
+    corruptedPaths.add(path);
+    getContent(path).makeUnreadable(offset);
+  }
+
   /** Returns whether a bit has ever been flipped on this disk. */
   public boolean isCorrupted() {
     return !corruptedPaths.isEmpty();

@@ -89,6 +89,16 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public int getRevision() {
+    return delegate.getRevision();
+  }
+
+  @Override
+  public long scrubEntries(long start, int maxBytes) {
+    return delegate.scrubEntries(start, maxBytes);
+  }
+
+  @Override
   public int getSegmentEntryCount() {
     return delegate.getSegmentEntryCount();
   }

@@ -216,6 +216,11 @@ final class DurableState {
     }
 
     @Override
+    public void acknowledgeDamage() {
+      delegate.acknowledgeDamage();
+    }
+
+    @Override
     public long append(Encodable record) {
       long address = delegate.append(record);
       indexRecord(addressByHeaderHash, address, record);

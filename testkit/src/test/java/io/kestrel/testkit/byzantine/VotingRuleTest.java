@@ -178,6 +178,11 @@ class VotingRuleTest {
     }
 
     @Override
+    public void acknowledgeDamage() {
+      delegate.acknowledgeDamage();
+    }
+
+    @Override
     public long append(Encodable record) {
       return delegate.append(record);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -60,6 +61,24 @@ class BalanceIndexTest {
     assertThat(index.findSample(PAYER, 0))
         .isEqualTo(path.equals("samples") ? null : new BalanceIndex.Sample(127, -3 * 64));
     assertSamples(completeIndex(index), SAVED_ENTRY_COUNT, 3);
+  }
+
+  @Test
+  void rebuildsOnceItsEntriesAreRefuted() {
+    EntryStore entries = createEntries(20_000, 3);
+    EntryStore correctEntries = createEntries(20_000, 5);
+    BalanceIndex index = buildIndex(entries);
+
+    entries.flush(() -> {});
+    entries.quarantineConflicts(correctEntries.copyFrontier(), () -> {});
+    assertThat(index.findSample(PAYER, 0)).isNull();
+    // The refuted entries stay in memory until the jump.
+    completeIndex(index);
+    entries.reset(correctEntries.copyFrontier());
+    entries.fillMissingRange(
+        0, correctEntries.readEntries(new PositionRange(0, 20_000), Integer.MAX_VALUE), _ -> {});
+
+    assertSamples(completeIndex(index), 20_000, 5);
   }
 
   private static void assertSamples(BalanceIndex index, int entryCount, long amount) {

@@ -3,6 +3,7 @@ package io.kestrel.testkit.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
@@ -12,6 +13,9 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.entries.SegmentScanner;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -116,6 +120,48 @@ class EntryStoreTest {
     checkCompleteStore(store);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashAtAnyStepOfAStartKeepsTheNodesOfAJump(boolean losesPower) {
+    StorageHarness original = writeEntriesAfterAJump(150, 1_100);
+
+    for (int changeCount = 0; changeCount < 20; changeCount++) {
+      StorageHarness harness = new StorageHarness(original.disk.copy(), changeCount);
+      EntryStore store = harness.openStorage().entries();
+      harness.disk.scheduleFailure(changeCount);
+      var _ = catchThrowable(() -> store.reset(FRONTIERS.get(600)));
+      harness.disk.cancelFailure();
+      if (losesPower) {
+        harness.disk.losePower(harness.random);
+      }
+
+      EntryStore reopened = harness.openStorage().entries();
+      reopened.reset(FRONTIERS.get(600));
+      checkProofs(reopened, 150);
+    }
+  }
+
+  @Test
+  void repairKeepsTheNodesOfAJumpInTheTrustedPrefix() {
+    EntryStore store = writeEntriesAfterAJump(150, 600).openStorage().entries();
+
+    assertThat(store.quarantineUnverified(FRONTIERS.get(600), 300)).isEqualTo(600);
+
+    store.reset(FRONTIERS.get(600));
+    checkProofs(store, 150);
+  }
+
+  private static StorageHarness writeEntriesAfterAJump(int jumpSize, int size) {
+    StorageHarness harness = new StorageHarness(1);
+    EntryStore store = harness.openStorage().entries();
+    store.reset(FRONTIERS.get(jumpSize));
+    appendEntries(harness, store, size);
+    checkProofs(store, jumpSize);
+    store.flush(() -> {});
+    harness.runAllTasks();
+    return harness;
+  }
+
   @Test
   void flippedBitAtAnyByteIsNeverReturnedAndIsRepaired() {
     StorageHarness original = new StorageHarness(1);
@@ -137,6 +183,29 @@ class EntryStoreTest {
         assertThat(readAllEntries(store)).containsExactlyElementsOf(ENTRIES.subList(0, 140));
       }
     }
+  }
+
+  @Test
+  void scrubFindsAnEntryThatChangedBetweenItsHashAndItsChecksum() {
+    StorageHarness harness = new StorageHarness(1);
+    writeEntries(harness, 140);
+    Directory directory = harness.disk.getRoot().openSubdirectory("entries");
+    try (DiskFile file = directory.openForWriting(directory.listFiles(".segment").getFirst())) {
+      byte[] content = file.read(0, (int) file.getSize());
+      content[Frames.HEADER_BYTES + Frames.getBodyLength(content, 0) - Hash.SIZE - 1] ^= 1;
+      Frames.writeChecksum(content, 0, 0);
+      file.write(0, content, content.length);
+    }
+    EntryStore store = harness.openStorage().entries();
+    store.reset(FRONTIERS.get(140));
+    assertThat(readAllEntries(store)).hasSize(140);
+
+    store.scrubEntries(1, Integer.MAX_VALUE);
+
+    assertThat(store.getMissingRanges()).containsExactly(new PositionRange(0, 64));
+    fillAllRanges(harness, store);
+    assertThat(store.scrubEntries(0, Integer.MAX_VALUE)).isEqualTo(140);
+    checkCompleteStore(store);
   }
 
   @Test

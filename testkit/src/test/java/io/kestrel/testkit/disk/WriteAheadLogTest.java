@@ -157,6 +157,31 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void shortLivedProcessesShareOneFile() {
+    StorageHarness harness = new StorageHarness(1);
+    for (int count = 0; count < 50; count++) {
+      lastDurableAddress = appendAndSync(harness, checkRecovery(harness.openStorage()), 10);
+    }
+
+    checkRecovery(harness.openStorage());
+    assertThat(harness.listPaths(".log")).hasSize(1);
+  }
+
+  @Test
+  void reportsAnUnreadableSectorThatMayHideTheLastRecords() {
+    StorageHarness harness = new StorageHarness(1);
+    WriteAheadLog log = replayLog(harness.openStorage()).log();
+    appendAndSync(harness, log, 3_000);
+    appendAndSync(harness, log, 3_000);
+    harness.disk.makeUnreadable(harness.listPaths(".log").getFirst(), 5_000);
+
+    Replay replay = replayLog(harness.openStorage());
+
+    assertThat(replay.isIntact()).isFalse();
+    assertThat(replay.records()).containsOnlyKeys(appended.firstKey());
+  }
+
+  @Test
   void recordsShareOneSync() {
     StorageHarness harness = new StorageHarness(1);
     WriteAheadLog log = replayLog(harness.openStorage()).log();

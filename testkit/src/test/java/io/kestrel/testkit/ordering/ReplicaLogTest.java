@@ -121,6 +121,25 @@ class ReplicaLogTest {
   }
 
   @Test
+  void onlyNewDamageClearsAVoteStateThatFollowsARecovery() {
+    appendBatches(1, BATCH_COUNT);
+    writeVoteState(VOTE_STATE);
+    String firstFile =
+        disk.listPaths().stream().filter(path -> path.endsWith(".log")).findFirst().orElseThrow();
+    disk.flipBit(firstFile, 3 * PAYLOAD_BYTES, 0);
+    restartAfterPowerLoss();
+    assertThat(harness.log.getVoteState()).isNull();
+    writeVoteState(VOTE_STATE);
+
+    restartAfterPowerLoss();
+    assertThat(harness.log.getVoteState()).isEqualTo(VOTE_STATE);
+
+    disk.flipBit(firstFile, PAYLOAD_BYTES, 0);
+    restartAfterPowerLoss();
+    assertThat(harness.log.getVoteState()).isNull();
+  }
+
+  @Test
   void refusesToFormatALogThatHasRecords() {
     writeVoteState(VOTE_STATE);
     WriteAheadLog log =

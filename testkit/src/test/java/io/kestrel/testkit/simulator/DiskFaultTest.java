@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Power loss, damaged logs and full disks under load. */
 class DiskFaultTest extends MembershipScenario {
@@ -86,6 +88,77 @@ class DiskFaultTest extends MembershipScenario {
     stopped.start();
     assertThat(waitUntilVoting(damaged)).isLessThan(TIME_TO_VOTE);
     simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void voterThatRecoveredFromLogDamageResumesFromItsLog() {
+    startNetwork(4);
+    simulation.runFor(Duration.ofSeconds(2));
+    SimulatedReplica damaged = listFollowers(FRANKFURT).getFirst();
+    SimulatedReplica stopped = listFollowers(FRANKFURT).getLast();
+    damaged.kill();
+    damaged.getDisk().flipBit(listPaths(damaged, ".log").getFirst(), 1_000, 0);
+    damaged.start();
+    waitUntilVoting(damaged);
+    saveTransfer(FRANKFURT);
+
+    stopped.kill();
+    restartReplica(damaged);
+
+    assertThat(waitUntilVoting(damaged)).isLessThan(TIME_TO_VOTE);
+    assertThat(getEventCount("log_damaged")).isOne();
+    simulation.finish(TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ".segment",
+        ".partial",
+        "nodes",
+        ".log",
+        ".snapshot",
+        "proofs",
+        "locations",
+        ".key"
+      })
+  void voterRecoversFromAnUnreadableSector(String suffix) {
+    startNetworkWithHistory(4);
+    SimulatedReplica voter = addMember(FRANKFURT);
+    waitUntilVoting(voter);
+    waitUntilComplete(voter);
+    simulation.runFor(Duration.ofSeconds(10));
+    runUntil("a file with suffix=" + suffix, () -> !listPaths(voter, suffix).isEmpty());
+    voter.kill();
+
+    voter.getDisk().makeUnreadable(listPaths(voter, suffix).getLast(), 20);
+    voter.start();
+
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(isVoting(voter)).isTrue();
+    simulation.finish(TIMEOUT);
+    DivergenceTest.checkStoredLedger(simulation, voter);
+    assertThat(voter.getStorage().proofs().read(FRANKFURT, 0, 1)).hasSize(1);
+  }
+
+  @Test
+  void restartLoopKeepsTheLogAndTheSnapshotsBounded() {
+    startNetwork(4);
+    SimulatedReplica voter = listFollowers(FRANKFURT).getFirst();
+    String firstLogPath = listPaths(voter, ".log").getFirst();
+
+    for (int count = 0; count < 40; count++) {
+      restartReplica(voter);
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(listPaths(voter, ".snapshot")).hasSizeLessThanOrEqualTo(10);
+    assertThat(listPaths(voter, ".log")).doesNotContain(firstLogPath);
+    simulation.finish(TIMEOUT);
+  }
+
+  private static List<String> listPaths(SimulatedReplica replica, String suffix) {
+    return replica.getDisk().listPaths().stream().filter(path -> path.endsWith(suffix)).toList();
   }
 
   @Test
