@@ -1,9 +1,15 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.StorageThreads;
@@ -12,7 +18,9 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +62,7 @@ public final class Backup {
     Path snapshotDirectory = directory.resolve(DirectoryStorage.SNAPSHOTS_DIRECTORY);
     for (int i = 0; i < MAX_SNAPSHOT_READ_COUNT && Files.isDirectory(snapshotDirectory); i++) {
       FileSnapshotStore snapshots =
-          new FileSnapshotStore(new FileSystemDirectory(snapshotDirectory));
+          new FileSnapshotStore(new BadSectorDirectory(new FileSystemDirectory(snapshotDirectory)));
       for (long sequence : snapshots.listSequences().reversed()) {
         byte[] bytes = snapshots.read(sequence);
         if (bytes != null) {
@@ -84,34 +92,66 @@ public final class Backup {
     return snapshot.point().chains().getFirst().header().networkId();
   }
 
-  /** Returns whether every byte of the configuration proofs has its checksum. */
-  public boolean areProofsIntact() {
-    return FileProofStore.scanProofs(getSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), _ -> {});
+  /**
+   * Verifies the configuration proofs against the snapshot, and describes the first missing one of
+   * each cluster.
+   *
+   * @throws VerificationException if a proof is damaged or invalid
+   */
+  public List<String> verifyProofs() {
+    try (ProofFileReader reader = openProofs()) {
+      if (reader.hasDamage()) {
+        throw new VerificationException(
+            "the configuration proofs in " + directory + " are damaged");
+      }
+      return visitProofs(reader, _ -> {});
+    }
   }
 
   /**
-   * Writes a durable copy, and checks its entries against the snapshot's Merkle root. The snapshot
+   * Writes a durable copy, and verifies its entries and proofs against the snapshot. The snapshot
    * is written last, so that an interrupted copy cannot be opened.
    *
    * @param target absent or empty
+   * @param requiresAllProofs false for a replica's directory, since a replica fetches the rest
    * @param onProgress receives the number of entries copied
    */
-  public void copyTo(Path target, LongConsumer onProgress) throws IOException {
+  public void copyTo(Path target, boolean requiresAllProofs, LongConsumer onProgress)
+      throws IOException {
     requireEmptyTarget(target);
     FileSystemDirectory root = FileSystemDirectory.create(target);
     try (var _ = FileStorage.lockDirectory(target)) {
       new DataLabel(getNetworkId(), null, null).writeTo(root);
       copyEntries(root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY), onProgress);
-      try (FileProofStore proofs =
-          new FileProofStore(root.openSubdirectory(DirectoryStorage.PROOFS_DIRECTORY))) {
-        // The last proof may be half written. A restored replica fetches those that it lacks.
-        var _ =
-            FileProofStore.scanProofs(
-                getSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), proofs::addOrReplace);
-      }
+      copyProofs(root.openSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), requiresAllProofs);
       new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
           .write(snapshot.sequence(), snapshotBytes);
     }
+  }
+
+  private void copyProofs(Directory target, boolean requiresAllProofs) throws IOException {
+    try (ProofFileReader reader = openProofs();
+        FileProofStore proofs = new FileProofStore(target)) {
+      List<String> gaps = visitProofs(reader, proofs::add);
+      if (requiresAllProofs && !gaps.isEmpty()) {
+        throw new IOException(
+            "%s lacks %s; let the replica finish its backfill, or use another replica"
+                .formatted(directory, gaps.getFirst()));
+      }
+    } catch (DecodeException | VerificationException exception) {
+      throw new IOException(exception.getMessage() + "; use another replica", exception);
+    }
+  }
+
+  private ProofFileReader openProofs() {
+    return new ProofFileReader(
+        new BadSectorDirectory(
+            new FileSystemDirectory(directory.resolve(DirectoryStorage.PROOFS_DIRECTORY))));
+  }
+
+  private List<String> visitProofs(ProofFileReader reader, Consumer<ConfigurationProof> visitor) {
+    return new BackupProofs(reader, new SigningContext(Ed25519.INSTANCE, getNetworkId()))
+        .visitProofs(snapshot.ledgerState().getClusters(), visitor);
   }
 
   private void copyEntries(Directory target, LongConsumer onProgress) throws IOException {
@@ -136,9 +176,5 @@ public final class Backup {
                 .formatted(directory, actual, expected));
       }
     }
-  }
-
-  private Directory getSubdirectory(String name) {
-    return new FileSystemDirectory(directory.resolve(name));
   }
 }

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * those that are durable, so that a start reads 16 bytes per proof and only the unlisted proofs.
  */
 final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
-  private static final String PROOF_FILE_NAME = "proofs";
+  static final String PROOF_FILE_NAME = "proofs";
   private static final int VERSION = 1;
-  private static final int MAX_PROOF_BYTES = 1 << 20;
+  static final int MAX_PROOF_BYTES = 1 << 20;
   private static final long ABSENT = -1;
 
   private record Location(int clusterId, int epoch, long fileOffset) implements Encodable {
@@ -59,17 +58,6 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
     }
     // Intact proofs may follow a damaged one, so nothing is overwritten.
     endOffset = Math.max(endOffset, proofFile.getSize());
-  }
-
-  /**
-   * Visits the proofs up to the first frame that is not intact, without changing any file. Returns
-   * whether that is the end of the file.
-   */
-  static boolean scanProofs(Directory directory, Consumer<ConfigurationProof> visitor) {
-    byte[] content = directory.readFile(PROOF_FILE_NAME);
-    return content != null
-        && RecordFile.visitRecords(content, frame -> visitor.accept(decodeProof(frame)))
-            == content.length;
   }
 
   @Override
@@ -203,7 +191,7 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
     return Frames.read(proofFile, offset, MAX_PROOF_BYTES, offset);
   }
 
-  private static ConfigurationProof decodeProof(ByteReader frame) {
+  static ConfigurationProof decodeProof(ByteReader frame) {
     frame.expectVersion("stored configuration proof", VERSION);
     return ConfigurationProof.decode(frame);
   }

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ import java.util.function.UnaryOperator;
 
 /** A data directory of the real file system, locked against other processes, with its writers. */
 public final class FileStorage implements AutoCloseable {
+  private static final String LOCK_FILE_NAME = "lock";
+
   private final List<ExecutorService> writers = new ArrayList<>();
   private final FileChannel lockFile;
   private final RocksIdDatabase idDatabase;
@@ -98,6 +101,33 @@ public final class FileStorage implements AutoCloseable {
     return Files.isDirectory(directory.resolve(DirectoryStorage.ENTRIES_DIRECTORY));
   }
 
+  /** Returns whether a replica runs on {@code dataDirectory}. */
+  public static boolean isInUse(Path dataDirectory) throws IOException {
+    try (FileChannel channel = FileChannel.open(dataDirectory.resolve(LOCK_FILE_NAME))) {
+      return !tryLock(channel, /* isShared= */ true);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether {@code directory} has a write-ahead log, which no backup has. */
+  public static boolean hasLog(Path directory) {
+    return hasFiles(directory.resolve(DirectoryStorage.LOG_DIRECTORY), "");
+  }
+
+  /** Returns whether a replica has opened {@code directory}, and has not written a snapshot yet. */
+  public static boolean awaitsFirstSnapshot(Path directory) {
+    Path snapshots = directory.resolve(DirectoryStorage.SNAPSHOTS_DIRECTORY);
+    return Files.isDirectory(directory.resolve(DirectoryStorage.LOG_DIRECTORY))
+        && Files.isDirectory(snapshots)
+        && !hasFiles(snapshots, FileSnapshotStore.SUFFIX);
+  }
+
+  private static boolean hasFiles(Path directory, String suffix) {
+    return Files.isDirectory(directory)
+        && !new FileSystemDirectory(directory).listFiles(suffix).isEmpty();
+  }
+
   /** Returns at most the count of {@link #scanEntries}, without reading any file. */
   public static long estimateEntryCount(Path dataDirectory) {
     Path entries = dataDirectory.resolve(DirectoryStorage.ENTRIES_DIRECTORY);
@@ -160,8 +190,9 @@ public final class FileStorage implements AutoCloseable {
         "lock",
         dataDirectory,
         () -> {
-          FileChannel channel = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE);
-          if (tryLock(channel)) {
+          FileChannel channel =
+              FileChannel.open(dataDirectory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+          if (tryLock(channel, /* isShared= */ false)) {
             return channel;
           }
           channel.close();
@@ -171,9 +202,9 @@ public final class FileStorage implements AutoCloseable {
         });
   }
 
-  private static boolean tryLock(FileChannel channel) throws IOException {
+  private static boolean tryLock(FileChannel channel, boolean isShared) throws IOException {
     try {
-      return channel.tryLock() != null;
+      return channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
     } catch (OverlappingFileLockException _) {
       return false;
     }

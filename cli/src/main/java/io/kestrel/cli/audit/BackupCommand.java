@@ -5,14 +5,13 @@ import io.kestrel.cli.common.GenesisOption;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.cli.common.ReplicaOption;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.sync.Snapshot;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.GenesisFile;
-import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.local.Polling;
+import io.kestrel.server.monitoring.Json;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
@@ -21,7 +20,9 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "backup", description = "Create, verify and restore backups of the ledger.")
 public final class BackupCommand {
   private static final Duration FIRST_SNAPSHOT_TIMEOUT = Duration.ofSeconds(15);
+  private static final long MIN_WRITE_ALLOWANCE_MILLIS = 10_000;
 
   /** The ledger that a backup holds. {@code time} is the chain time of its snapshot. */
   private record Result(Path directory, long ledgerSize, Hash ledgerRoot, String time) {
@@ -62,12 +64,34 @@ public final class BackupCommand {
       @Mixin OutputOptions output)
       throws IOException {
     ReplicaConfiguration configuration = replica.readConfiguration();
-    new DataOwnership(configuration.dataDirectory())
-        .requireNetwork(GenesisFile.read(configuration.genesisFile()).getNetworkId());
-    awaitFirstSnapshot(configuration.dataDirectory());
-    Backup backup = Backup.open(configuration.dataDirectory());
-    Result result = copyBackup(backup, directory, output);
-    output.print(result, result.formatText("Wrote the backup to " + directory + "."));
+    Genesis genesis = GenesisFile.read(configuration.genesisFile());
+    Path source = configuration.dataDirectory();
+    new DataOwnership(source).requireNetwork(genesis.getNetworkId());
+    boolean isRunning = FileStorage.isInUse(source);
+    awaitSnapshot(source, backup -> !isRunning || findStaleness(backup, genesis) == null);
+    Backup backup = Backup.open(source);
+    String staleness = findStaleness(backup, genesis);
+    Result result = copyBackup(backup, directory, /* requiresAllProofs= */ true, output);
+    String text = result.formatText("Wrote the backup to " + directory + ".");
+    if (staleness != null && isRunning) {
+      throw new CommandFailure(
+          "wrote %s, but %s; the replica has left or does not execute, so back up a current one"
+              .formatted(directory, staleness));
+    }
+    output.print(
+        Json.createTree(result).put("stale", staleness != null),
+        staleness == null ? text : text + "\nWarning: " + staleness + "; the replica is stopped");
+  }
+
+  /** A replica delays the write of a snapshot by up to a third of the interval. */
+  private static @Nullable String findStaleness(Backup backup, Genesis genesis) {
+    long intervalMillis = genesis.getSnapshotInterval().durationMillis();
+    long maxAgeMillis = intervalMillis + Math.max(MIN_WRITE_ALLOWANCE_MILLIS, intervalMillis / 3);
+    long ageMillis = System.currentTimeMillis() - backup.getSnapshot().timestampMillis();
+    return ageMillis <= maxAgeMillis
+        ? null
+        : "the backup is stale: its snapshot has ageMillis=%d, expected at most %d"
+            .formatted(ageMillis, maxAgeMillis);
   }
 
   @Command(
@@ -83,7 +107,9 @@ public final class BackupCommand {
       @Mixin AuditOptions audit,
       @Mixin OutputOptions output)
       throws IOException {
-    Backup backup = openVerified(directory, genesisOption.readGenesis(), audit, output);
+    Backup backup =
+        BackupVerifier.openVerified(
+            directory, genesisOption.readGenesis(), /* requiresAllProofs= */ true, audit, output);
     Result result = Result.create(directory, backup.getSnapshot());
     output.print(result, result.formatText("The backup is valid."));
   }
@@ -108,69 +134,38 @@ public final class BackupCommand {
     Path target = configuration.dataDirectory();
     Backup.requireEmptyTarget(target);
     Backup backup =
-        openVerified(directory, GenesisFile.read(configuration.genesisFile()), audit, output);
-    Result result = copyBackup(backup, target, output);
+        BackupVerifier.openVerified(
+            directory,
+            GenesisFile.read(configuration.genesisFile()),
+            /* requiresAllProofs= */ false,
+            audit,
+            output);
+    Result result = copyBackup(backup, target, /* requiresAllProofs= */ false, output);
     output.print(result, result.formatText("Restored " + target + ". Now start the replica."));
   }
 
-  private static Result copyBackup(Backup backup, Path target, OutputOptions output)
+  private static Result copyBackup(
+      Backup backup, Path target, boolean requiresAllProofs, OutputOptions output)
       throws IOException {
     Result result = Result.create(target, backup.getSnapshot());
     try (ProgressBar progress = output.startProgressBar("copy")) {
-      backup.copyTo(target, count -> progress.update(count, result.ledgerSize()));
+      backup.copyTo(
+          target, requiresAllProofs, count -> progress.update(count, result.ledgerSize()));
     }
     return result;
   }
 
-  /** A new replica commits a few seconds before it writes its first snapshot. */
-  private static void awaitFirstSnapshot(Path dataDirectory) throws InterruptedIOException {
+  /** A new or restarted replica commits a few seconds before it writes its first snapshot. */
+  private static void awaitSnapshot(Path dataDirectory, Predicate<Backup> condition)
+      throws InterruptedIOException {
     try {
-      var _ = Polling.waitUntil(() -> Backup.find(dataDirectory) != null, FIRST_SNAPSHOT_TIMEOUT);
+      var _ =
+          Polling.waitUntil(
+              () -> Optional.ofNullable(Backup.find(dataDirectory)).filter(condition).isPresent(),
+              FIRST_SNAPSHOT_TIMEOUT);
     } catch (InterruptedException _) {
       throw new InterruptedIOException(
           "interrupted while waiting for a snapshot in " + dataDirectory);
-    }
-  }
-
-  private static Backup openVerified(
-      Path directory, Genesis genesis, AuditOptions audit, OutputOptions output)
-      throws IOException {
-    if (!FileStorage.isDataDirectory(directory)) {
-      throw new InputException(
-          directory + " holds no ledger, expected a directory from 'kestrel backup create'");
-    }
-    new DataOwnership(directory).requireNetwork(genesis.getNetworkId());
-    Backup backup = Backup.open(directory);
-    if (!backup.areProofsIntact()) {
-      throw new CommandFailure(
-          "the configuration proofs in " + directory + " are damaged; use another backup");
-    }
-    Snapshot snapshot = backup.getSnapshot();
-    try {
-      AuditReport report =
-          audit.auditLedger(
-              new DirectorySource(genesis, directory),
-              output,
-              ledger -> compareState(ledger, snapshot));
-      if (!report.ledgerRoot().equals(snapshot.frontier().getRoot())) {
-        throw new CommandFailure(
-            "the entries have root=%s, expected the snapshot's root=%s; use another backup"
-                .formatted(report.ledgerRoot(), snapshot.frontier().getRoot()));
-      }
-    } catch (AuditFailure failure) {
-      throw new CommandFailure(
-          failure.getMessage()
-              + "\nCheck that the genesis is this network's, or use another backup.",
-          failure);
-    }
-    return backup;
-  }
-
-  private static void compareState(Ledger replayed, Snapshot snapshot) {
-    if (!Arrays.equals(replayed.captureSnapshot().toBytes(), snapshot.ledgerState().toBytes())) {
-      throw new CommandFailure(
-          "the state after the backup's %d entries differs from its snapshot of size=%d; check that the genesis is this network's, or use another backup"
-              .formatted(replayed.getSize(), snapshot.ledgerState().getSize()));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.entries.SegmentScanner;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,16 +27,36 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
   }
 
   /**
-   * Returns the newest snapshot's head, if any. Its entries were durable before the snapshot was.
+   * Returns the newest snapshot's head, whose entries were durable before the snapshot was. Only a
+   * new replica has none.
+   *
+   * @throws AuditFailure if the snapshot is lost, since nothing else shows a truncation
    */
   List<TreeHead> listSnapshotHeads() {
-    Backup newest = Backup.find(dataDirectory);
-    return newest == null ? List.of() : List.of(newest.getSnapshot().frontier().getTreeHead());
+    if (FileStorage.awaitsFirstSnapshot(dataDirectory)) {
+      return List.of();
+    }
+    try {
+      return List.of(Backup.open(dataDirectory).getSnapshot().frontier().getTreeHead());
+    } catch (IOException exception) {
+      throw new AuditFailure(new Finding(0, String.valueOf(exception.getMessage())));
+    }
+  }
+
+  /** Visits the entries and returns their count, given the result of {@link #listSnapshotHeads}. */
+  long scanEntries(List<TreeHead> snapshotHeads, SegmentScanner.EntryVisitor visitor) {
+    if (!FileStorage.hasLog(dataDirectory)) {
+      return FileStorage.scanEntries(dataDirectory, visitor);
+    }
+    CrashTailFilter filter =
+        new CrashTailFilter(snapshotHeads.isEmpty() ? 0 : snapshotHeads.getFirst().size(), visitor);
+    return FileStorage.scanEntries(dataDirectory, filter) - filter.getWithheldCount();
   }
 
   @Override
   public void readEntries(LedgerAuditor auditor, ProgressBar progress) {
-    listSnapshotHeads().forEach(auditor::expectPrefix);
+    List<TreeHead> snapshotHeads = listSnapshotHeads();
+    snapshotHeads.forEach(auditor::expectPrefix);
     long estimatedCount = FileStorage.estimateEntryCount(dataDirectory);
     SegmentScanner.EntryVisitor visitor =
         new SegmentScanner.EntryVisitor() {
@@ -53,7 +74,7 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
           }
         };
     try {
-      FileStorage.scanEntries(dataDirectory, visitor);
+      var _ = scanEntries(snapshotHeads, visitor);
     } catch (UncheckedIOException | DecodeException exception) {
       throw auditor.createFailure(String.valueOf(exception.getMessage()));
     }

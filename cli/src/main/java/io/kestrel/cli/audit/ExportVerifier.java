@@ -8,7 +8,6 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.config.InputException;
-import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.entries.SegmentScanner;
 import java.util.List;
 
@@ -24,14 +23,18 @@ final class ExportVerifier implements SegmentScanner.EntryVisitor {
 
   private ExportVerifier(DirectorySource source, SegmentScanner.EntryVisitor output) {
     this.genesis = source.genesis();
-    this.snapshotHeads = source.listSnapshotHeads();
+    try {
+      this.snapshotHeads = source.listSnapshotHeads();
+    } catch (AuditFailure failure) {
+      throw new CommandFailure(failure.getFinding().reason(), failure);
+    }
     this.output = output;
   }
 
   /** Returns the number of entries. */
   static long scanEntries(DirectorySource source, SegmentScanner.EntryVisitor output) {
     ExportVerifier verifier = new ExportVerifier(source, output);
-    long entryCount = FileStorage.scanEntries(source.dataDirectory(), verifier);
+    long entryCount = source.scanEntries(verifier.snapshotHeads, verifier);
     for (TreeHead head : verifier.snapshotHeads) {
       if (entryCount < head.size()) {
         throw new CommandFailure(

@@ -9,13 +9,17 @@ import io.kestrel.server.config.GenesisFile;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditCommandTest {
   private final SampleLedger sample = new SampleLedger();
@@ -57,6 +61,37 @@ class AuditCommandTest {
     int size = (int) Files.size(file);
     for (int offset : new int[] {0, size / 2, size - 100, size - 1}) {
       assertChangeIsFound(file, offset);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ledgerOfACrashedReplicaEndsAtItsLastWholeRequest(boolean isBlockTorn) throws IOException {
+    sample.addTransfers(100);
+    TreeHead expectedHead = sample.computeTreeHead();
+    sample.addTransfers(100);
+    sample.entries.removeLast();
+    sample.writeFiles(directory);
+    if (isBlockTorn) {
+      try (FileChannel file =
+          FileChannel.open(findSegmentFile(".partial"), StandardOpenOption.WRITE)) {
+        file.truncate(file.size() - 1_000);
+      }
+    }
+    assertThat(runOnLedger("audit").exitCode()).as("without a log").isEqualTo(1);
+    Files.createFile(directory.resolve("data/log/0000000000000000001.log"));
+
+    assertThat(runOnLedger("audit").output())
+        .contains("Audit passed", expectedHead.root().toString());
+    assertThat(
+            runOnLedger("ledger", "export", "--output", directory.resolve("ledger.csv")).output())
+        .contains("Wrote 101 entries");
+    TreeHead cutHead = sample.computeTreeHead();
+    assertThat(
+            runOnLedger("audit", "--checkpoint", cutHead.size() + ":" + cutHead.root()).exitCode())
+        .isEqualTo(1);
+    for (int offset = 0; offset < 16; offset++) {
+      assertChangeIsFound(findSegmentFile(".partial"), offset);
     }
   }
 

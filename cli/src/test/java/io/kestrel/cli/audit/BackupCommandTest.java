@@ -12,23 +12,38 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.merge.ExecutionPoint.ChainPoint;
+import io.kestrel.core.sync.Snapshot;
+import io.kestrel.protocol.batch.Certificate;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.Backup;
+import io.kestrel.storage.FileStorage;
+import io.kestrel.storage.disk.Frames;
+import io.kestrel.storage.disk.RecordFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -36,6 +51,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests one backup of over a segment, which is taken from a replica under load. */
 @Timeout(600)
@@ -76,7 +92,10 @@ class BackupCommandTest {
         "member", "add", network.createReplica("lagos", "lagos-6"), "--no-wait");
     assertThat(
             Polling.waitUntil(
-                () -> readSnapshotSize("lagos-1") > lastReceipt.getPosition(), TIMEOUT))
+                () ->
+                    readSnapshot("lagos-1").point().chains().getFirst().nextConfiguration().epoch()
+                        > 0,
+                TIMEOUT))
         .isTrue();
 
     backup = network.getFile("backup");
@@ -118,7 +137,7 @@ class BackupCommandTest {
     network.stopReplica("lagos-2");
     Files.move(network.getFile("lagos-2/data"), network.getFile("lost"));
     runCommand("backup", "restore", backup, "--config", network.getFile("lagos-2"));
-    assertThat(readSnapshotSize("lagos-2")).isGreaterThan(TRANSFER_COUNT);
+    assertThat(readSnapshot("lagos-2").frontier().getSize()).isGreaterThan(TRANSFER_COUNT);
     network.startReplica("lagos-2");
     runCommand(network.addProfile("status", "--wait=3m"));
 
@@ -205,6 +224,143 @@ class BackupCommandTest {
   }
 
   @Test
+  void exportAndAuditRefuseAnInterruptedBackup(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    PathUtils.deleteDirectory(copy.resolve("snapshots"));
+    Path genesisFile = network.getGenesisFile();
+    Path csv = copy.resolve("ledger.csv");
+
+    CommandResult export =
+        CommandResult.runCommand(
+            "ledger",
+            "export",
+            "--data-directory",
+            copy,
+            "--genesis",
+            genesisFile,
+            "--output",
+            csv);
+    CommandResult audit =
+        CommandResult.runCommand("audit", "--data-directory", copy, "--genesis", genesisFile);
+
+    assertThat(List.of(export.exitCode(), audit.exitCode())).containsOnly(1);
+    assertThat(export.errorOutput()).contains("no intact snapshot");
+    assertThat(audit.output()).contains("no intact snapshot");
+    assertThat(csv).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsAProofWithoutItsCertificate(boolean followsSnapshot, @TempDir Path copy)
+      throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    Snapshot snapshot = Backup.open(copy).getSnapshot();
+    List<ConfigurationProof> proofs = readProofs(copy);
+    ConfigurationProof last = followsSnapshot ? proofs.getLast() : proofs.removeLast();
+    proofs.add(
+        new ConfigurationProof(
+            followsSnapshot ? snapshot.point().chains().getFirst().header() : last.header(),
+            new Certificate(0, new SignatureSet(List.of())),
+            last.nextConfiguration()));
+    writeProofs(copy, 0, proofs);
+
+    CommandResult result =
+        CommandResult.runCommand("backup", "verify", copy, "--genesis", network.getGenesisFile());
+
+    assertThat(result.errorOutput()).contains("the configuration proof of clusterId=0", "invalid");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void copiesTheProofsThatFollowATornWrite(@TempDir Path target) throws IOException {
+    Path replica = network.createReplica("lagos", "lagos-7").getParent();
+    PathUtils.copyDirectory(backup, replica.resolve("data"));
+    writeProofs(replica.resolve("data"), 400, readProofs(backup));
+
+    runCommand("backup", "create", target, "--config", replica);
+
+    assertThat(readProofs(target)).isNotEmpty().hasSameSizeAs(readProofs(backup));
+  }
+
+  @Test
+  void missingProofsFailCreationAndVerificationButNotARestore(@TempDir Path directory)
+      throws IOException {
+    Path copy = directory.resolve("copy");
+    PathUtils.copyDirectory(backup, copy);
+    writeProofs(copy, 0, List.of());
+    Path replica = network.createReplica("lagos", "lagos-8").getParent();
+
+    runCommand("backup", "restore", copy, "--config", replica);
+
+    assertThat(
+            List.of(
+                CommandResult.runCommand(
+                    "backup", "verify", copy, "--genesis", network.getGenesisFile()),
+                CommandResult.runCommand(
+                    "backup", "create", directory.resolve("new"), "--config", replica)))
+        .allSatisfy(
+            result -> {
+              assertThat(result.errorOutput()).contains("proof of clusterId=0 epoch=0");
+              assertThat(result.exitCode()).isEqualTo(1);
+            });
+  }
+
+  @Test
+  void rejectsASnapshotWhoseChainHasOtherVotersThanItsLedger(@TempDir Path copy)
+      throws IOException {
+    Configuration first = GenesisFile.read(network.getGenesisFile()).getConfigurations().getFirst();
+    copyWithChainPoint(copy, chain -> new ChainPoint(chain.header(), first));
+
+    CommandResult result =
+        CommandResult.runCommand("backup", "verify", copy, "--genesis", network.getGenesisFile());
+
+    assertThat(result.errorOutput()).contains("chains");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  private void copyWithChainPoint(Path copy, UnaryOperator<ChainPoint> edit) throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    Snapshot snapshot = Backup.open(copy).getSnapshot();
+    ExecutionPoint point = snapshot.point();
+    Snapshot forged =
+        new Snapshot(
+            snapshot.sequence(),
+            snapshot.timestampMillis(),
+            new ExecutionPoint(
+                point.cut(),
+                point.networkEpochStart(),
+                point.chains().stream().map(edit).toList(),
+                point.termHistory(),
+                point.dayHistory()),
+            snapshot.frontier(),
+            snapshot.ledgerState());
+    try (FileStorage storage = FileStorage.open(copy, Runnable::run, Assertions::fail)) {
+      storage.getStorage().snapshots().write(forged.sequence(), forged.toBytes());
+    }
+  }
+
+  private static List<ConfigurationProof> readProofs(Path directory) throws IOException {
+    List<ConfigurationProof> proofs = new ArrayList<>();
+    RecordFile.visitRecords(
+        Files.readAllBytes(findFile(directory, "proofs")),
+        frame -> {
+          frame.skip(1);
+          proofs.add(ConfigurationProof.decode(frame));
+        });
+    return proofs;
+  }
+
+  private static void writeProofs(Path directory, int tornBytes, List<ConfigurationProof> proofs)
+      throws IOException {
+    ByteWriter content = new ByteWriter().writeRaw(new byte[tornBytes]);
+    for (ConfigurationProof proof : proofs) {
+      content.writeRaw(
+          Frames.encode(content.getSize(), body -> body.writeByte(1).write(proof)).toByteArray());
+    }
+    Files.write(findFile(directory, "proofs"), content.toByteArray());
+  }
+
+  @Test
   void independentMerkleLibraryComputesCertifiedRoot() throws Exception {
     assumeTrue(
         Files.isDirectory(GO_LIBRARIES.resolve("src/golang.org/x/mod")),
@@ -257,12 +413,9 @@ class BackupCommandTest {
     return ((Outcome.Saved) outcome).receipt();
   }
 
-  private long readSnapshotSize(String replicaName) {
+  private Snapshot readSnapshot(String replicaName) {
     try {
-      return Backup.open(network.readConfiguration(replicaName).dataDirectory())
-          .getSnapshot()
-          .frontier()
-          .getSize();
+      return Backup.open(network.readConfiguration(replicaName).dataDirectory()).getSnapshot();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -6,45 +6,65 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.StateFile;
+import io.kestrel.core.sync.Snapshot;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.local.PortReservations;
+import io.kestrel.storage.Backup;
+import io.kestrel.storage.FileStorage;
 import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens what the distribution of 0.1.0 wrote for a sandbox of three regions. Its ledger has limits,
- * a suspension, changes of keys and operators, a replaced voter and a pending one. The expected
- * values are that distribution's output.
+ * Opens what a released distribution wrote for a sandbox of three regions. Each ledger has limits,
+ * a suspension and a replaced voter; that of 0.1.0 also has changes of keys and operators, and a
+ * pending voter. The expected values are that distribution's output.
  */
 @Timeout(300)
+@ParameterizedClass
+@CsvSource({
+  "0.1.0, 227:d27c5132b6cae63c4078545be15ab65e5f8ffdcea288aff3c3780c98b51a2a11,"
+      + " 226:a931590a6cf142e13404f9691c747c2dc85913efc00136e53fa20a63ffb55ac3, 225",
+  "0.2.0, 223:39998cbfe857e71cbef50ac21ea3f0ad1c5748a938d948ba013f8fab5b475237,"
+      + " 222:86724e6d0b1ccd4628149347ad43bf2be9d2cbc4ace7c6ad421cb385770d8a87, 221"
+})
 class ReleasedSandboxTest {
-  private static final String HEAD =
-      "227:d27c5132b6cae63c4078545be15ab65e5f8ffdcea288aff3c3780c98b51a2a11";
-  private static final String BACKUP_HEAD =
-      "226:a931590a6cf142e13404f9691c747c2dc85913efc00136e53fa20a63ffb55ac3";
+  @Parameter(0)
+  private String version;
+
+  @Parameter(1)
+  private String head;
+
+  @Parameter(2)
+  private String backupHead;
+
+  @Parameter(3)
+  private long overLimitPosition;
 
   private StoredLedger ledger;
 
   @BeforeEach
   void unpackArchive(@TempDir Path directory) throws IOException {
-    ledger =
-        StoredLedger.unpackArchive(
-            KestrelProcess.CHECKOUT.resolve("cli/src/test/sandboxes/0.1.0.zip"), directory);
+    ledger = StoredLedger.unpackArchive(getArchive(), directory);
   }
 
   @Test
   void dataDirectoryPassesTheAuditBeforeAndAfterAReplicaUsesIt() throws Exception {
-    assertAuditPasses(HEAD);
-    OfflineReplica.assertRecovery(ledger, HEAD);
-    assertAuditPasses(HEAD);
+    assertAuditPasses(head);
+    OfflineReplica.assertRecovery(ledger, head);
+    assertAuditPasses(head);
   }
 
   @Test
@@ -58,7 +78,7 @@ class ReleasedSandboxTest {
                 "--genesis",
                 ledger.getGenesisFile(),
                 "--checkpoint",
-                BACKUP_HEAD))
+                backupHead))
         .startsWith("The backup is valid");
 
     PathUtils.deleteDirectory(ledger.getDataDirectory());
@@ -71,17 +91,50 @@ class ReleasedSandboxTest {
           OfflineReplica.writeConfiguration(ledger, ports));
     }
 
-    OfflineReplica.assertRecovery(ledger, BACKUP_HEAD);
-    assertAuditPasses(BACKUP_HEAD);
+    OfflineReplica.assertRecovery(ledger, backupHead);
+    assertAuditPasses(backupHead);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "first-epoch, 13, ok",
-    "over-limit, 225, transfer_limit_exceeded",
-    "after-backup, 226, ok"
-  })
-  void receiptVerifies(String name, long position, String result) {
+  @Test
+  void backupOpensOnAFileSystemThatCannotSyncADirectory() throws IOException {
+    try (FileSystem archive =
+        FileSystems.newFileSystem(getArchive(), Map.of("accessMode", "readOnly"))) {
+      Snapshot snapshot = Backup.open(archive.getPath("/backup")).getSnapshot();
+
+      assertThat(StoredLedger.formatTreeHead(snapshot.frontier().getTreeHead()))
+          .isEqualTo(backupHead);
+    }
+  }
+
+  @Test
+  void backupOfAnOutdatedLedgerFailsIfItsReplicaRunsAndWarnsOtherwise() throws IOException {
+    try (PortReservations ports = new PortReservations()) {
+      Path configuration = OfflineReplica.writeConfiguration(ledger, ports);
+      Path directory = ledger.directory();
+      assertThat(
+              runCommand(
+                  "backup", "create", directory.resolve("stopped"), "--config", configuration))
+          .contains("Warning: the backup is stale");
+
+      try (var _ = FileStorage.open(ledger.getDataDirectory(), Runnable::run, Assertions::fail)) {
+        CommandResult result =
+            CommandResult.runCommand(
+                "backup", "create", directory.resolve("running"), "--config", configuration);
+
+        assertThat(result.errorOutput()).contains("the backup is stale");
+        assertThat(result.exitCode()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void receiptsVerify() {
+    assertReceiptVerifies("first-epoch", 13, "ok");
+    assertReceiptVerifies("over-limit", overLimitPosition, "transfer_limit_exceeded");
+    assertReceiptVerifies("after-backup", overLimitPosition + 1, "ok");
+  }
+
+  private void assertReceiptVerifies(String name, long position, String result) {
     assertThat(
             CommandResult.runCommand(
                     "receipt",
@@ -102,7 +155,7 @@ class ReleasedSandboxTest {
     assertThat(state.networkId())
         .isEqualTo(GenesisFile.read(ledger.getGenesisFile()).getNetworkId());
     assertThat(state.findCluster(1).configuration().epoch()).isEqualTo(1);
-    assertThat(StoredLedger.formatTreeHead(state.readHead())).isEqualTo(HEAD);
+    assertThat(StoredLedger.formatTreeHead(state.readHead())).isEqualTo(head);
   }
 
   @Test
@@ -112,6 +165,10 @@ class ReleasedSandboxTest {
 
     assertThat(description).contains("ResumeBank[bankId=6]");
     assertThat(description.lines()).filteredOn(line -> line.startsWith("Signed by")).hasSize(2);
+  }
+
+  private Path getArchive() {
+    return KestrelProcess.CHECKOUT.resolve("cli/src/test/sandboxes/" + version + ".zip");
   }
 
   private void assertAuditPasses(String expectedHead) {

@@ -1,6 +1,8 @@
 package io.kestrel.storage.entries;
 
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
@@ -22,12 +24,20 @@ public final class SegmentScanner {
 
     /**
      * Reports bytes at the end of a file that are not intact, although no entry is known to be
-     * missing: a damaged index, or a block that is damaged or was torn by a crash.
+     * missing: a damaged index, or a damaged block.
      *
      * @param position the position after the file's last intact entry
      */
     default void visitUnreadableBytes(String fileName, long position, long byteCount) {}
+
+    /** Reports that a partial file ends inside a frame, as it may after a power loss. */
+    default void visitTornBytes(String fileName, long position, long byteCount) {
+      visitUnreadableBytes(fileName, position, byteCount);
+    }
   }
+
+  /** Exceeds a block of the largest entries. */
+  private static final int MAX_TORN_BYTES = 16 << 20;
 
   private static final long WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -75,17 +85,22 @@ public final class SegmentScanner {
     String name = isSealed ? file.getName() : SegmentFile.getPartialName(file.start());
     long sizeBytes;
     long intactBytes;
+    boolean isTorn;
     try (DiskFile content = directory.openForReading(name)) {
       if (content == null) {
         return false;
       }
       sizeBytes = content.getSize();
       intactBytes = RecordFile.visitFile(content, sizeBytes, this::visitFrame);
+      isTorn = !isSealed && endsInsideFrame(content, intactBytes, sizeBytes);
     }
     if (isSealed) {
       expectPosition(file.end());
     }
-    if (intactBytes < sizeBytes && (isSealed || !wasBeingWritten(directory, name, intactBytes))) {
+    if (isTorn && !wasBeingWritten(directory, name, intactBytes)) {
+      visitor.visitTornBytes(name, nextPosition, sizeBytes - intactBytes);
+    } else if (intactBytes < sizeBytes
+        && (isSealed || !wasBeingWritten(directory, name, intactBytes))) {
       visitor.visitUnreadableBytes(name, nextPosition, sizeBytes - intactBytes);
     }
     return true;
@@ -100,6 +115,28 @@ public final class SegmentScanner {
       return file == null
           ? directory.listFiles(name + SegmentFiles.DAMAGED_SUFFIX).isEmpty()
           : Frames.read(file, offset, Integer.MAX_VALUE, offset) != null;
+    }
+  }
+
+  /** A damaged length can also exceed the file, but then the frame's block is whole. */
+  private static boolean endsInsideFrame(DiskFile file, long frameOffset, long sizeBytes) {
+    if (frameOffset == sizeBytes || sizeBytes - frameOffset > MAX_TORN_BYTES) {
+      return false;
+    }
+    byte[] tail = file.read(frameOffset, (int) (sizeBytes - frameOffset));
+    int bodyBytes = tail.length - Frames.HEADER_BYTES;
+    if (bodyBytes <= 0 || Frames.getBodyLength(tail, 0) <= bodyBytes) {
+      return bodyBytes <= 0;
+    }
+    try {
+      StoredBlock block = StoredBlock.decode(new ByteReader(tail, Frames.HEADER_BYTES, bodyBytes));
+      SegmentLayout layout = SegmentLayout.DEFAULT;
+      long nodeCount =
+          layout.countNodes(layout.blockLevel(), block.getEnd())
+              - layout.countNodes(layout.blockLevel(), block.start());
+      return block.nodes().length < nodeCount * Hash.SIZE;
+    } catch (DecodeException _) {
+      return true;
     }
   }
 

@@ -1,0 +1,60 @@
+package io.kestrel.storage;
+
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.Frames;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the intact proofs of a {@link FileProofStore} without changing any file. */
+final class ProofFileReader implements AutoCloseable {
+  private record ProofId(int clusterId, long epoch) {}
+
+  private final Map<ProofId, Long> offsets = new HashMap<>();
+  private final @Nullable DiskFile file;
+  private boolean hasDamage;
+
+  ProofFileReader(Directory directory) {
+    file = directory.openForReading(FileProofStore.PROOF_FILE_NAME);
+    long sizeBytes = file == null ? 0 : file.getSize();
+    for (long offset = 0; offset < sizeBytes; ) {
+      ByteReader frame = readFrame(offset);
+      if (frame == null) {
+        // The store appends behind a torn or damaged frame, whose length is unknown.
+        hasDamage = true;
+        offset++;
+      } else {
+        int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
+        BatchHeader header = FileProofStore.decodeProof(frame).header();
+        offsets.put(new ProofId(header.clusterId(), header.epoch()), offset);
+        offset += frameBytes;
+      }
+    }
+  }
+
+  boolean hasDamage() {
+    return hasDamage;
+  }
+
+  /** Returns the last intact proof that ends {@code epoch}, or null. It is not verified. */
+  @Nullable ConfigurationProof findProof(int clusterId, long epoch) {
+    Long offset = offsets.get(new ProofId(clusterId, epoch));
+    ByteReader frame = offset == null ? null : readFrame(offset);
+    return frame == null ? null : FileProofStore.decodeProof(frame);
+  }
+
+  @Override
+  public void close() {
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private @Nullable ByteReader readFrame(long offset) {
+    return file == null ? null : Frames.read(file, offset, FileProofStore.MAX_PROOF_BYTES, offset);
+  }
+}
