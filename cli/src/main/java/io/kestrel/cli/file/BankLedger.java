@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.Staleness;
+import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +33,27 @@ final class BankLedger {
     return new Transfer(id, 0, 0, 0, NO_CURRENCY, reference.getBytes(US_ASCII));
   }
 
+  /** Returns the entry that has the submitted ID, or null if {@code outcome} is not final. */
+  static @Nullable TransferReceipt findReceipt(@Nullable Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Saved saved -> saved.receipt();
+      case Outcome.Conflict conflict -> conflict.receipt();
+      case null, default -> null;
+    };
+  }
+
   /** Throws {@link CommandFailure} if the ledger is stale. */
   Map<UUID, TransferReceipt> findTransfers(List<UUID> ids) {
-    return ids.isEmpty() ? Map.of() : Staleness.requireCurrent(bank.findTransfers(ids).join());
+    Map<UUID, TransferReceipt> receipts = new HashMap<>();
+    for (List<UUID> page : splitIntoPages(ids)) {
+      receipts.putAll(Staleness.requireCurrent(bank.findTransfers(page).join()));
+    }
+    return receipts;
+  }
+
+  /** Returns {@code items} in lists that one look-up takes. */
+  static <T> List<List<T>> splitIntoPages(List<T> items) {
+    return items.stream().gather(Gatherers.windowFixed(BankClient.MAX_LOOKUP_COUNT)).toList();
   }
 
   @Nullable TransferReceipt findTransfer(UUID id) {
@@ -55,6 +77,18 @@ final class BankLedger {
       case Outcome.Refused refused -> throw createFailure(refused.detail());
       case Outcome.Unknown unknown -> throw createFailure(unknown.detail());
     };
+  }
+
+  /** Records claims whose IDs no run uses for other content. */
+  void submitClaims(List<Transfer> claims) throws InterruptedException {
+    for (List<Transfer> page : splitIntoPages(claims)) {
+      List<CompletableFuture<Outcome>> outcomes = page.stream().map(bank::submit).toList();
+      for (int index = 0; index < page.size(); index++) {
+        if (findReceipt(outcomes.get(index).join()) == null) {
+          submitClaim(page.get(index));
+        }
+      }
+    }
   }
 
   private static CommandFailure createFailure(String detail) {

@@ -3,7 +3,9 @@ package io.kestrel.cli.file;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a batch name to its rows in the ledger. A row's ID depends on its content, so without this
@@ -14,8 +16,16 @@ import java.util.UUID;
  * one.
  */
 final class BatchClaim {
-  /** The rows of the file that the ledger has. */
-  private record RecordedRows(int count, long fileHash) {}
+  private static final String UNFINISHED =
+      "not sent: another form of the file has this --batch name and pending rows; run that file"
+          + " again, and then this one";
+  private static final String REMOVED_ROW =
+      "not sent: the --batch name has a row that this file lacks, so this row may be an edited"
+          + " copy";
+  private static final String AMBIGUOUS_ROW =
+      "not sent: the --batch name has a payment that may be any of several rows with its accounts"
+          + " and amount, so this row may be paid; restore the earlier rows, or submit only the new"
+          + " ones under a new name";
 
   private final BankLedger ledger;
   private final HistorySearch history;
@@ -29,49 +39,91 @@ final class BatchClaim {
     this.spool = spool;
   }
 
-  /** Returns false if the name belongs to rows that the file lacks. */
-  boolean claimName() throws IOException, InterruptedException {
+  /** Gives the spool's rows their IDs, and returns null if its unpaid rows may be sent. */
+  @Nullable Restriction claimName() throws IOException, InterruptedException {
     Transfer lastClaim = null;
-    int revision = 1;
-    for (; ; revision++) {
-      Transfer claim = createClaim(revision, spool.getFileHash());
+    for (int revision = 1; ; revision++) {
+      Transfer claim =
+          createClaim(TransferIds.deriveForClaim(batch.getName(), revision), spool.getFileHash());
       TransferReceipt recorded = ledger.findTransfer(claim.id());
       if (recorded == null) {
-        break;
+        OccurrenceAssignment assignment = new OccurrenceAssignment(batch, spool, ledger);
+        Restriction restriction = findRestriction(assignment, lastClaim);
+        if (restriction != null
+            || !hasUnpaidRow(assignment)
+            || hasIds(lastClaim, spool.getFileHash())) {
+          return assignIds(assignment, restriction);
+        }
+        recorded = ledger.submitClaim(claim);
+        if (recorded.getTransfer().equals(claim)) {
+          return assignIds(assignment, null);
+        }
       }
       lastClaim = recorded.getTransfer();
-      if (lastClaim.equals(claim)) {
-        return true;
-      }
     }
-    RecordedRows rows = findRecordedRows();
-    if (rows.count == spool.getInstructionCount()) {
-      return true;
-    }
-    boolean hasEveryEarlierRow =
-        lastClaim == null
-            ? !history.hasRemovedRow(batch)
-            : lastClaim.equals(createClaim(revision - 1, rows.fileHash));
-    Transfer claim = createClaim(revision, spool.getFileHash());
-    return hasEveryEarlierRow && ledger.submitClaim(claim).getTransfer().equals(claim);
   }
 
-  private Transfer createClaim(int revision, long fileHash) {
-    return new FileTag(FileTag.NO_DETAILS, fileHash)
-        .appendTo(
-            BankLedger.createClaim(TransferIds.deriveForClaim(batch.getName(), revision), "batch"));
+  private @Nullable Restriction assignIds(
+      OccurrenceAssignment assignment, @Nullable Restriction restriction)
+      throws InterruptedException {
+    boolean hasOtherOrder =
+        restriction == null
+            && !new OrderClaim(ledger, spool.getFileHash(), assignment.getGroups()).claimOrder();
+    spool.replaceIds(assignment::getAssignedId);
+    return hasOtherOrder ? createPending(assignment) : restriction;
   }
 
-  private RecordedRows findRecordedRows() throws IOException {
-    int count = 0;
-    long fileHash = 0;
-    spool.startReading();
-    while (spool.hasUnreadInstructions()) {
-      for (UUID id : ledger.findRows(spool.readPage()).keySet()) {
-        count++;
-        fileHash = FileTag.addToFileHash(fileHash, id);
+  private @Nullable Restriction findRestriction(
+      OccurrenceAssignment assignment, @Nullable Transfer lastClaim) {
+    boolean isAmbiguous = !assignment.getAmbiguousIds().isEmpty();
+    if (hasIds(lastClaim, spool.getFileHash())) {
+      return isAmbiguous ? createPending(assignment) : null;
+    }
+    if (!hasUnpaidRow(assignment)
+        && (lastClaim == null
+            || assignment.getGroups().stream().noneMatch(ContentGroup::hasUnmatchedPayment))) {
+      return null;
+    }
+    if (!hasIds(lastClaim, assignment.hashRecordedIds(List.of()))) {
+      List<Transfer> removedRows = history.findRemovedRows(batch);
+      if (lastClaim != null && !hasIds(lastClaim, assignment.hashRecordedIds(removedRows))) {
+        return createPending(assignment);
+      }
+      if (!removedRows.isEmpty()) {
+        return createConflict(assignment, REMOVED_ROW);
       }
     }
-    return new RecordedRows(count, fileHash);
+    return isAmbiguous ? createConflict(assignment, AMBIGUOUS_ROW) : null;
+  }
+
+  /** The unfinished file may still pay a row that has no entry of its own. */
+  private static Restriction createPending(OccurrenceAssignment assignment) {
+    return new Restriction(
+        InstructionResult.Status.PENDING,
+        UNFINISHED,
+        result -> result.findOwnReceipt().isEmpty() || isAmbiguous(assignment, result));
+  }
+
+  private static Restriction createConflict(OccurrenceAssignment assignment, String detail) {
+    return new Restriction(
+        InstructionResult.Status.CONFLICT,
+        detail,
+        result -> result.receipt() == null || isAmbiguous(assignment, result));
+  }
+
+  private static boolean isAmbiguous(OccurrenceAssignment assignment, InstructionResult result) {
+    return assignment.getAmbiguousIds().contains(result.instruction().transfer().id());
+  }
+
+  private boolean hasUnpaidRow(OccurrenceAssignment assignment) {
+    return assignment.getRecordedCount() < spool.getInstructionCount();
+  }
+
+  private static boolean hasIds(@Nullable Transfer claim, long fileHash) {
+    return claim != null && claim.equals(createClaim(claim.id(), fileHash));
+  }
+
+  private static Transfer createClaim(UUID id, long fileHash) {
+    return new FileTag(FileTag.NO_DETAILS, fileHash).appendTo(BankLedger.createClaim(id, "batch"));
   }
 }

@@ -189,7 +189,7 @@ final class CsvReader {
         line,
         TransferIds.replaceId(content, id),
         List.of(idText),
-        FileTag.hashDetails(selectSalt(id, aliasId), header.listDetails(cells)),
+        RowDetails.createForCsv(selectSalt(id, aliasId), header.listDetails(cells)),
         0,
         aliasId == null ? null : TransferIds.replaceId(content, aliasId));
   }

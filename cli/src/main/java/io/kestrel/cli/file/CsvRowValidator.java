@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,9 +30,16 @@ final class CsvRowValidator {
 
   /** The columns in which the start of a value is another valid value. */
   private static final Set<Column> TRUNCATABLE_COLUMNS =
-      Set.of(Column.ID, Column.FROM, Column.TO, Column.AMOUNT);
+      Set.of(Column.ID, Column.FROM, Column.TO, Column.AMOUNT, Column.LEDGER_REFERENCE);
 
   private static final int MAX_SHIFT = 3;
+
+  /** The most commas of an amount that fits a long, with groups of two digits. */
+  private static final int MAX_COMMA_COUNT = 9;
+
+  /** A digit group or the decimals of an amount, and the text after them. */
+  private static final Pattern AMOUNT_END =
+      Pattern.compile("([0-9]++(?:\\.[0-9]++)?+)(?![./:-][0-9])(.*)", Pattern.DOTALL);
 
   private final CsvHeader header;
   private final String delimiter;
@@ -72,24 +80,48 @@ final class CsvRowValidator {
     validateAmountBoundary(cells);
   }
 
-  /** Rejects a row that is also valid if the comma after its amount is part of the amount. */
+  /** Rejects a row that is also valid, with another amount, if a comma is part of a number. */
   private void validateAmountBoundary(List<String> cells) {
-    int index = requireNonNull(header.indexes().get(Column.AMOUNT));
-    if (!delimiter.equals(",") || index + 1 >= cells.size()) {
+    if (!delimiter.equals(",")) {
       return;
     }
-    String joinedAmount = cells.get(index) + "," + cells.get(index + 1);
-    if (!SpreadsheetAmounts.isNumber(joinedAmount, decimalSeparator)) {
-      return;
+    int amountIndex = requireNonNull(header.indexes().get(Column.AMOUNT));
+    // A row that omits cells has room for a shift, so any number in it is suspect.
+    boolean isShort = cells.size() < header.names().size();
+    for (int index = isShort ? 0 : amountIndex; index <= amountIndex; index++) {
+      if (index == amountIndex || header.findColumn(index) == null) {
+        validateNumberBoundary(cells, index, isShort);
+      }
     }
-    List<String> joinedCells = new ArrayList<>(cells);
-    joinedCells.remove(index + 1);
-    boolean hasId =
-        !header.hasColumn(Column.ID) || !header.getCell(joinedCells, Column.ID).isEmpty();
-    if (hasId && countPaymentCells(joinedCells) == PAYMENT_CELLS.size()) {
-      throw new IllegalArgumentException(
-          "amount=\"%s\" and the next cell may be one amount; write \"%s\" in quotes, or give the amount decimals, such as %s.00"
-              .formatted(cells.get(index), joinedAmount, cells.get(index)));
+  }
+
+  private void validateNumberBoundary(List<String> cells, int index, boolean isShort) {
+    for (int last = index + 1; last < cells.size() && last <= index + MAX_COMMA_COUNT; last++) {
+      Matcher end = AMOUNT_END.matcher(cells.get(last));
+      if (!end.matches()) {
+        return;
+      }
+      List<String> joinedCells = new ArrayList<>(cells);
+      joinedCells.subList(index + 1, last + 1).clear();
+      String number =
+          CsvHeader.stripSpace(String.join(",", cells.subList(index, last))) + "," + end.group(1);
+      boolean isNumber =
+          isShort
+              ? SpreadsheetAmounts.isNumber(number, null)
+              : SpreadsheetAmounts.isNumber(number, decimalSeparator)
+                  && SpreadsheetAmounts.mayFollowAmount(
+                      end.group(2), header.getCell(joinedCells, Column.CURRENCY));
+      boolean hasId =
+          !header.hasColumn(Column.ID) || !header.getCell(joinedCells, Column.ID).isEmpty();
+      if (isNumber && hasId && countPaymentCells(joinedCells) == PAYMENT_CELLS.size()) {
+        String joinedText = String.join(",", cells.subList(index, last + 1));
+        throw new IllegalArgumentException(
+            header.findColumn(index) == Column.AMOUNT
+                ? "amount=\"%s\" and the next cell may be one amount; write \"%s\" in quotes, or give the amount decimals, such as %s.00"
+                    .formatted(cells.get(index), number, cells.get(index))
+                : "the row lacks cells, and %s may be one value that has shifted the amount; write it in quotes, or add the empty cells"
+                    .formatted(joinedText));
+      }
     }
   }
 
@@ -103,7 +135,7 @@ final class CsvRowValidator {
     boolean isTruncatable =
         column != null
             && TRUNCATABLE_COLUMNS.contains(column)
-            && !TransferIdConverter.isUuid(cells.getLast());
+            && !(column == Column.ID && TransferIdConverter.isUuid(cells.getLast()));
     if (cells.size() < header.names().size() && (isTruncatable || !isTerminated)) {
       throw new IllegalArgumentException(
           "the last row has %d cells, expected the header's %d, so the file may be truncated; get the complete file, or add the empty cells"

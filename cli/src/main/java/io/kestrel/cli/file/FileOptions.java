@@ -54,7 +54,8 @@ public final class FileOptions {
   @Option(
       names = "--skip-history",
       description =
-          "State that version 0.1.0 paid no form of this file, so the bank's feed is not searched.")
+          "For pacs.008: state that version 0.1.0 paid no form of this message, so the bank's feed"
+              + " is not searched for dropped UETRs.")
   boolean skipsHistory;
 
   @Option(

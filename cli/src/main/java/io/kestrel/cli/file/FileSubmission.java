@@ -8,48 +8,41 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
-import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a validated payment file against the ledger. */
 final class FileSubmission {
-  private static final String BATCH_CONFLICT =
-      "not sent: the --batch name has a row that this file lacks or that is still pending, so this"
-          + " row may be an edited copy";
-  private static final String DETAILS_CONFLICT =
-      "not sent: a file with the same IDs and other details was submitted; run that one again, and"
-          + " give new payments new IDs";
-
   private final LedgerClient bank;
   private final InstructionSpool spool;
   private final PaymentMatcher matcher;
   private final long initialLedgerSize;
+  private final boolean isBatch;
 
-  /** Set if another file holds a claim that this one needs. */
-  private final @Nullable String claimConflict;
-
-  /** Set if the ledger is stale, and so cannot show which rows are new. */
-  private final Outcome.@Nullable Refused staleRefusal;
+  /** Set if this run sends no payment. */
+  private final @Nullable Restriction restriction;
 
   /** The entries of version 0.1.0 that the ledger cannot tell from the rows with these IDs. */
-  private final Map<UUID, TransferReceipt> droppedUetrs = new HashMap<>();
+  private final Map<UUID, TransferReceipt> droppedUetrs;
+
+  /** The result of {@link ResendSearch}. */
+  private final Map<UUID, UUID> resentPaymentIds;
 
   private final SubmissionWindow window;
   private final RowSubmitter submitter;
-
   private int answeredCount;
   private boolean isLedgerUnreadable;
-  private boolean hasStaleAbsence;
 
   /** Reads what earlier runs have recorded, and makes the file's claims. Pays nothing. */
   FileSubmission(
@@ -57,32 +50,27 @@ final class FileSubmission {
       throws IOException, InterruptedException {
     this.bank = bank;
     this.spool = spool;
+    isBatch = batch != null;
+    matcher = new PaymentMatcher(spool.getFileHash());
+    submitter = new RowSubmitter(bank, matcher);
     BankLedger ledger = new BankLedger(bank);
     try {
       Verified<Checkpoint> head = waitForCurrentHead(bank);
       initialLedgerSize = head.value().size();
-      staleRefusal =
-          head.freshness().isStale()
-              ? new Outcome.Refused(
-                  ErrorCode.NO_QUORUM, "not sent, since " + Staleness.describeStaleAnswer(head))
-              : null;
-      boolean hasBatchConflict =
-          staleRefusal == null
-              && batch != null
-              && !new BatchClaim(ledger, history, batch, spool).claimName();
-      DetailsClaim claim =
-          staleRefusal == null && !hasBatchConflict
-              ? DetailsClaim.acquireClaim(ledger, spool)
-              : DetailsClaim.NONE;
-      claimConflict = hasBatchConflict ? BATCH_CONFLICT : claim.isHeld() ? null : DETAILS_CONFLICT;
-      matcher = new PaymentMatcher(spool.getFileHash(), claim);
-      submitter = new RowSubmitter(bank, matcher);
-      if (staleRefusal == null) {
-        if (batch != null) {
-          new OccurrenceAssignment(batch, spool).assignIds(ledger);
-        }
+      if (head.freshness().isStale()) {
+        restriction =
+            new Restriction(
+                InstructionResult.Status.PENDING,
+                "refused (no_quorum): not sent, since " + Staleness.describeStaleAnswer(head),
+                this::needsCurrentLedger);
+        droppedUetrs = Map.of();
+        resentPaymentIds = Map.of();
+      } else {
+        restriction =
+            batch == null ? null : new BatchClaim(ledger, history, batch, spool).claimName();
         submitter.findRecordedRows(ledger, spool);
-        droppedUetrs.putAll(history.findDroppedUetrs(ledger, spool));
+        droppedUetrs = history.findDroppedUetrs(ledger, spool);
+        resentPaymentIds = new ResendSearch(bank, matcher).findPaymentIds(spool);
       }
     } catch (CompletionException exception) {
       throw new CommandFailure(
@@ -91,9 +79,15 @@ final class FileSubmission {
     }
     spool.startReading();
     window = new SubmissionWindow(spool, this::submitRow, bank.getTimeout());
-    if (claimConflict != null || staleRefusal != null) {
+    if (restriction != null) {
       window.stopSending();
     }
+  }
+
+  /** Returns false if the result's entry is the row's settled payment in every later ledger too. */
+  private boolean needsCurrentLedger(InstructionResult result) {
+    return result.status() != InstructionResult.Status.ALREADY_SETTLED
+        || (isBatch && !requireNonNull(result.match()).hasEqualDetails());
   }
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
@@ -118,72 +112,132 @@ final class FileSubmission {
   /** Waits for the next results in the file's order. */
   List<InstructionResult> awaitNextResults() throws IOException, InterruptedException {
     List<SubmissionWindow.Answer> answers = new ArrayList<>();
-    List<UUID> unresolvedIds = new ArrayList<>();
+    PaymentLookup lookup = new PaymentLookup(this::findTransfers);
     while (hasMoreResults() && answers.size() < BankClient.MAX_LOOKUP_COUNT) {
       SubmissionWindow.Answer answer = window.awaitNextAnswer();
       answers.add(answer);
       answeredCount++;
-      UUID unresolvedId = findUnresolvedId(answer);
-      if (unresolvedId != null) {
-        unresolvedIds.add(unresolvedId);
-      }
+      Optional.ofNullable(answer.findReceipt()).ifPresent(lookup::addEntry);
     }
-    Map<UUID, TransferReceipt> earlierReceipts = findEarlierReceipts(unresolvedIds);
-    return answers.stream().map(answer -> createResult(answer, earlierReceipts)).toList();
+    List<Instruction> rows = answers.stream().map(SubmissionWindow.Answer::instruction).toList();
+    lookup.readPayments(rows);
+    lookup.readEntries(
+        rows.stream().flatMap(row -> Stream.ofNullable(resentPaymentIds.get(row.transfer().id()))));
+    lookup.readEntries(
+        answers.stream()
+            .filter(answer -> !answer.instruction().acceptsTag() && !holdsRowClaim(answer))
+            .map(answer -> lookup.findPaymentId(answer.instruction()))
+            .filter(id -> lookup.findEntry(id) != null)
+            .map(PaymentMatcher::deriveRowClaimId));
+    return answers.stream()
+        .map(answer -> createResult(answer, lookup))
+        .map(
+            result ->
+                restriction == null
+                    ? result
+                    : restriction.restrictResult(result, isLedgerUnreadable))
+        .toList();
   }
 
-  /** Returns the ID under which another run may have paid the row, if the answer does not tell. */
-  private @Nullable UUID findUnresolvedId(SubmissionWindow.Answer answer) {
-    TransferReceipt receipt = answer.findReceipt();
-    return receipt == null
-        ? submitter.selectTransfer(answer.instruction()).id()
-        : RowSubmitter.findClaimantId(receipt);
-  }
-
-  private Map<UUID, TransferReceipt> findEarlierReceipts(List<UUID> ids) {
-    if (ids.isEmpty() || isLedgerUnreadable) {
-      return Map.of();
-    }
+  /**
+   * A stale answer suffices: an entry is final, and an absent payment only leaves its row pending.
+   */
+  private Optional<Map<UUID, TransferReceipt>> findTransfers(List<UUID> ids) {
     try {
-      Verified<Map<UUID, TransferReceipt>> answer = bank.findTransfers(ids).join();
-      hasStaleAbsence |= answer.freshness().isStale() && answer.value().size() < ids.size();
-      return answer.value();
+      return isLedgerUnreadable
+          ? Optional.empty()
+          : Optional.of(bank.findTransfers(ids).join().value());
     } catch (CompletionException _) {
       isLedgerUnreadable = true;
-      return Map.of();
+      return Optional.empty();
     }
   }
 
-  private InstructionResult createResult(
-      SubmissionWindow.Answer answer, Map<UUID, TransferReceipt> earlierReceipts) {
-    Instruction instruction = answer.instruction();
-    TransferReceipt receipt = answer.findReceipt();
-    if (receipt != null && droppedUetrs.containsKey(instruction.transfer().id())) {
-      return InstructionResult.createClaimConflict(
-          instruction,
-          "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 paid at position=%d; remove it if it is that payment, or else give it a new UETR"
-              .formatted(receipt.getTransfer().id(), receipt.getPosition()));
+  private boolean holdsRowClaim(SubmissionWindow.Answer answer) {
+    return answer.outcome() instanceof Outcome.Saved(TransferReceipt receipt)
+        && submitter.needsRowClaim(answer.instruction())
+        && receipt.getTransfer().equals(answer.instruction().transfer());
+  }
+
+  /**
+   * Only a payment's entry gives a final result. A claim without its payment leaves the row
+   * pending.
+   */
+  private InstructionResult createResult(SubmissionWindow.Answer answer, PaymentLookup lookup) {
+    Instruction row = answer.instruction();
+    UUID rowId = row.transfer().id();
+    TransferReceipt droppedUetr = droppedUetrs.get(rowId);
+    if (droppedUetr != null) {
+      return InstructionResult.createUnsent(
+          row,
+          InstructionResult.Status.CONFLICT,
+          "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 %s at position=%d; remove it if it is that payment, or else give it a new UETR"
+              .formatted(
+                  droppedUetr.getTransfer().id(),
+                  droppedUetr.getResult() == ResultCode.OK ? "paid" : "recorded as failed",
+                  droppedUetr.getPosition()));
     }
-    UUID unresolvedId = findUnresolvedId(answer);
-    TransferReceipt earlier = unresolvedId == null ? null : earlierReceipts.get(unresolvedId);
-    if (receipt == null) {
-      receipt = earlier;
-    } else if (earlier != null && earlier.getResult() == ResultCode.OK) {
-      instruction = instruction.withAlias(earlier.getTransfer().id());
-      receipt = earlier;
+    UUID paymentId = resentPaymentIds.getOrDefault(rowId, lookup.findPaymentId(row));
+    TransferReceipt payment = lookup.findEntry(paymentId);
+    if (lookup.isAbsent(paymentId) && answer.findReceipt() != null) {
+      return InstructionResult.createUnsent(
+          row, InstructionResult.Status.PENDING, describeOtherClaim(row, paymentId));
     }
-    if (receipt == null) {
-      return claimConflict != null && !hasLookupFailed()
-          ? InstructionResult.createClaimConflict(instruction, claimConflict)
-          : InstructionResult.createPending(
-              instruction, staleRefusal != null ? staleRefusal : answer.outcome());
+    // A resend with only the TxId would be paid again while that is unclaimed.
+    Transfer alias = row.alias();
+    boolean hasUnclaimedId =
+        !row.isCsvRow()
+            && alias != null
+            && answer.findReceipt() == null
+            && lookup.findEntry(alias.id()) == null;
+    PaymentMatcher.Match match = payment == null ? null : matchPayment(answer, payment, lookup);
+    if (payment == null || match == null || hasUnclaimedId) {
+      return InstructionResult.createPending(row, answer.outcome());
     }
-    boolean isEarlier =
-        receipt.getPosition() < initialLedgerSize
-            || answer.outcome() == null
-            || answer.outcome() instanceof Outcome.Conflict;
-    return InstructionResult.createRecorded(
-        instruction, receipt, matcher.matchReceipt(instruction, receipt), isEarlier);
+    boolean isNew = payment.getPosition() >= initialLedgerSize;
+    // The searches that precede the payments have not seen this entry.
+    if (isNew && !match.hasEqualDetails() && (isBatch || !row.isCsvRow())) {
+      return InstructionResult.createUnsent(
+          row,
+          InstructionResult.Status.PENDING,
+          "a concurrent run recorded id=%s at position=%d"
+              .formatted(paymentId, payment.getPosition()));
+    }
+    boolean isSentByThisRun =
+        isNew
+            && match == PaymentMatcher.Match.SAME_FILE
+            && paymentId.equals(rowId)
+            && answer.outcome() != null
+            && !(answer.outcome() instanceof Outcome.Conflict);
+    return InstructionResult.createRecorded(row, payment, match, !isSentByThisRun);
+  }
+
+  private static String describeOtherClaim(Instruction row, UUID paymentId) {
+    return row.isCsvRow()
+        ? "not sent: an unfinished run of another file has claimed this ID; run that file again,"
+            + " and then this one"
+        : "not sent: an unfinished run has claimed the TxId for UETR %s; resend the transaction with that UETR"
+            .formatted(paymentId);
+  }
+
+  /** Returns null if the claim that holds the payment's tag could not be read. */
+  private PaymentMatcher.@Nullable Match matchPayment(
+      SubmissionWindow.Answer answer, TransferReceipt payment, PaymentLookup lookup) {
+    Instruction row = answer.instruction();
+    if (resentPaymentIds.containsKey(row.transfer().id())) {
+      return matcher.matchFile(row, requireNonNull(FileTag.parseTag(payment.getTransfer())));
+    }
+    if (row.acceptsTag()) {
+      return matcher.matchReceipt(row, payment, null);
+    }
+    if (holdsRowClaim(answer)) {
+      return PaymentMatcher.Match.SAME_FILE;
+    }
+    UUID claimId = PaymentMatcher.deriveRowClaimId(payment.getTransfer().id());
+    return lookup.isKnown(claimId)
+        ? matcher.matchReceipt(
+            row, payment, PaymentMatcher.findClaimedTag(payment, lookup.findEntry(claimId)))
+        : null;
   }
 
   long getInitialLedgerSize() {
@@ -192,10 +246,5 @@ final class FileSubmission {
 
   boolean hasMoreResults() {
     return answeredCount < spool.getInstructionCount();
-  }
-
-  /** Returns whether a pending result may be that of a payment which an earlier run settled. */
-  boolean hasLookupFailed() {
-    return isLedgerUnreadable || hasStaleAbsence;
   }
 }

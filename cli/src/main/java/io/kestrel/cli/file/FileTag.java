@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * payment from another one under a reused ID, and a resumed file from an overlapping one.
  *
  * @param detailsHash of what the file says about the payment beyond the transfer, such as names
- * @param fileHash of the set of the file's transfer IDs
+ * @param fileHash of the set of the file's transfer IDs, plus the row's {@link #hashFractions}
  */
 record FileTag(long detailsHash, long fileHash) {
   /** A value that stays off the ledger, with the name of its column or element. */
@@ -31,6 +31,7 @@ record FileTag(long detailsHash, long fileHash) {
   private static final long HASH_MASK = (1L << 48) - 1;
 
   private static final int HASH_DIGIT_COUNT = 12;
+  private static final int LENGTH = "file::".length() + 2 * HASH_DIGIT_COUNT;
   private static final Pattern FORM = Pattern.compile("file:([0-9a-f]{12}):([0-9a-f]{12})");
 
   private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\h\\v]+");
@@ -39,16 +40,40 @@ record FileTag(long detailsHash, long fileHash) {
   private static final Pattern IGNORED_SEPARATOR = Pattern.compile("(?<!\\p{Nd}) | (?!\\p{Nd})");
 
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,40}([.,][0-9]{1,40})?");
+  private static final Pattern NONZERO_FRACTION = Pattern.compile("[.,](0*[1-9][0-9]*)");
 
-  /** Returns a hash of {@code details} that ignores their order, letter case and punctuation. */
-  static long hashDetails(UUID salt, List<Detail> details) {
-    String text =
-        details.stream()
-            .map(detail -> normalizeValue(detail.name()) + "=" + normalizeValue(detail.value()))
-            .filter(pair -> !pair.endsWith("="))
-            .sorted()
-            .collect(Collectors.joining(","));
-    return text.isEmpty() ? NO_DETAILS : computeHash("details", salt + "," + text);
+  /** Returns a form of {@code details} that ignores their order, letter case and punctuation. */
+  static String normalizeDetails(List<Detail> details) {
+    return details.stream()
+        .map(detail -> normalizeValue(detail.name()) + "=" + normalizeValue(detail.value()))
+        .filter(pair -> !pair.endsWith("="))
+        .sorted()
+        .collect(Collectors.joining(","));
+  }
+
+  static long hashDetails(UUID salt, String normalizedText) {
+    return normalizedText.isEmpty()
+        ? NO_DETAILS
+        : computeHash("details", salt + "," + normalizedText);
+  }
+
+  /**
+   * Returns a hash of the fractions in {@code details} with their trailing zeros, or 0 if there are
+   * none. {@link #normalizeDetails} drops those zeros, since a spreadsheet does, but 2027.10 may be
+   * another period than 2027.1.
+   */
+  static long hashFractions(List<Detail> details) {
+    long hash = 0;
+    for (Detail detail : details) {
+      Matcher fraction = NONZERO_FRACTION.matcher(detail.value());
+      if (NUMBER.matcher(detail.value()).matches() && fraction.find()) {
+        hash =
+            addHashes(
+                hash,
+                computeHash("fraction", normalizeValue(detail.name()) + "=" + fraction.group(1)));
+      }
+    }
+    return hash;
   }
 
   private static String normalizeValue(String value) {
@@ -69,21 +94,32 @@ record FileTag(long detailsHash, long fileHash) {
     return (left + right) & HASH_MASK;
   }
 
-  private static long computeHash(String kind, String text) {
+  static long computeHash(String kind, String text) {
     return TransferIds.deriveId(kind, text).getLeastSignificantBits() & HASH_MASK;
   }
 
   /** Returns the tag that gives {@code recorded} from {@code untagged}, or null if none does. */
   static @Nullable FileTag findTag(Transfer recorded, Transfer untagged) {
+    FileTag tag = parseTag(recorded);
+    return tag != null
+            && untagged.reference().length + LENGTH < Transfer.MAX_REFERENCE_BYTES
+            && tag.appendTo(untagged).equals(recorded)
+        ? tag
+        : null;
+  }
+
+  /** Returns the tag that is the whole reference of {@code recorded}, or null. */
+  static @Nullable FileTag findSoleTag(Transfer recorded) {
+    return recorded.reference().length == LENGTH ? parseTag(recorded) : null;
+  }
+
+  static @Nullable FileTag parseTag(Transfer recorded) {
     Matcher matcher = FORM.matcher(new String(recorded.reference(), US_ASCII));
-    if (!matcher.find()) {
-      return null;
-    }
-    FileTag tag =
-        new FileTag(
+    return matcher.find()
+        ? new FileTag(
             HexFormat.fromHexDigitsToLong(matcher.group(1)),
-            HexFormat.fromHexDigitsToLong(matcher.group(2)));
-    return tag.appendTo(untagged).equals(recorded) ? tag : null;
+            HexFormat.fromHexDigitsToLong(matcher.group(2)))
+        : null;
   }
 
   Transfer appendTo(Transfer transfer) {

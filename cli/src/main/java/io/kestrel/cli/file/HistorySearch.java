@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Searches the bank's feed for payments of version 0.1.0, which recorded no claims. */
 final class HistorySearch {
@@ -24,15 +23,19 @@ final class HistorySearch {
     this.isSkipped = isSkipped;
   }
 
-  /** Returns whether the ledger has a row of the name of {@code batch} that the file lacks. */
-  boolean hasRemovedRow(NamedBatch batch) {
-    if (isSkipped) {
-      return false;
-    }
-    AtomicBoolean isFound = new AtomicBoolean();
+  /**
+   * Returns, for each content, the first row of the name of {@code batch} that the ledger has and
+   * the file lacks. An entry's ID proves that, so no option overrides it.
+   */
+  List<Transfer> findRemovedRows(NamedBatch batch) {
+    List<Transfer> rows = new ArrayList<>();
     bank.readTransfers(
-        receipt -> isFound.compareAndSet(false, batch.isRemovedRow(receipt.getTransfer())));
-    return isFound.get();
+        receipt -> {
+          if (batch.isRemovedRow(receipt.getTransfer())) {
+            rows.add(receipt.getTransfer());
+          }
+        });
+    return rows;
   }
 
   /**
@@ -65,8 +68,9 @@ final class HistorySearch {
     bank.readTransfers(
         receipt -> {
           Transfer transfer = receipt.getTransfer();
-          // Version 0.1.0 accepted any UUID as a UETR, so the form of the ID excludes no entry.
-          if (receipt.getResult() == ResultCode.OK
+          // Version 0.1.0 accepted any UUID as a UETR, so the form of the ID excludes no payment.
+          // A failed one without a UETR is no candidate, since a new TxId replaces it.
+          if ((receipt.getResult() == ResultCode.OK || TransferIds.isUetr(transfer.id()))
               && transfer.reference().length == 2 * TransferIds.REFERENCE_HASH_BYTES
               && !spool.hasId(transfer.id())
               && openKeys.getValue(computeContentKey(transfer)) != TransferIdMap.ABSENT) {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param transfer as the file states it, without a {@link FileTag}
  * @param identifiers the file's own names for it, which the result repeats and the ledger never
  *     sees
- * @param detailsHash from {@link FileTag#hashDetails}
  * @param earliestMillis an entry with an earlier chain time cannot be this payment
  * @param alias the same payment under the ID that another form of the file would give it
  */
@@ -24,7 +23,7 @@ record Instruction(
     int line,
     Transfer transfer,
     List<String> identifiers,
-    long detailsHash,
+    RowDetails details,
     long earliestMillis,
     @Nullable Transfer alias)
     implements Encodable {
@@ -33,7 +32,7 @@ record Instruction(
 
   /** Creates an instruction without details, settlement date or alias. */
   Instruction(int line, Transfer transfer, List<String> identifiers) {
-    this(line, transfer, identifiers, FileTag.NO_DETAILS, 0, null);
+    this(line, transfer, identifiers, RowDetails.NONE, 0, null);
   }
 
   static Instruction decode(ByteReader reader) {
@@ -41,7 +40,7 @@ record Instruction(
         reader.readInt(),
         Transfer.decode(reader),
         reader.readList(PACS_IDENTIFIER_COUNT, element -> element.readString(MAX_IDENTIFIER_BYTES)),
-        reader.readLong(),
+        RowDetails.decode(reader),
         reader.readLong(),
         reader.readBoolean() ? Transfer.decode(reader) : null);
   }
@@ -66,25 +65,39 @@ record Instruction(
 
   Instruction withId(UUID id) {
     return new Instruction(
-        line, TransferIds.replaceId(transfer, id), identifiers, detailsHash, earliestMillis, alias);
+        line, TransferIds.replaceId(transfer, id), identifiers, details, earliestMillis, alias);
   }
 
-  Instruction withAlias(UUID id) {
-    byte[] reference =
-        isCsvRow() ? transfer.reference() : TransferIds.deriveReference(id, getEndToEndId());
+  /** Returns a copy of bounded size, for a caller that holds many rows. */
+  Instruction withoutDetailsText() {
     return new Instruction(
         line,
         transfer,
         identifiers,
-        detailsHash,
+        new RowDetails(details.hash(), details.fractionsHash(), ""),
         earliestMillis,
-        new Transfer(
-            id,
-            transfer.payerAccount(),
-            transfer.payeeAccount(),
-            transfer.amount(),
-            transfer.currency(),
-            reference));
+        alias);
+  }
+
+  Instruction withAlias(UUID id) {
+    return new Instruction(
+        line, transfer, identifiers, details, earliestMillis, createTransferWithId(id));
+  }
+
+  /** Returns the transfer as a form of the file with the transfer ID {@code id} would state it. */
+  Transfer createTransferWithId(UUID id) {
+    if (id.equals(transfer.id())) {
+      return transfer;
+    }
+    byte[] reference =
+        isCsvRow() ? transfer.reference() : TransferIds.deriveReference(id, getEndToEndId());
+    return new Transfer(
+        id,
+        transfer.payerAccount(),
+        transfer.payeeAccount(),
+        transfer.amount(),
+        transfer.currency(),
+        reference);
   }
 
   /** Returns false for a row with a {@code ledger_reference}, which is recorded unchanged. */
@@ -97,6 +110,6 @@ record Instruction(
     writer.writeInt(line).write(transfer);
     writer.writeList(
         identifiers.stream().<Encodable>map(text -> element -> element.writeString(text)).toList());
-    writer.writeLong(detailsHash).writeLong(earliestMillis).writeOptional(alias);
+    writer.write(details).writeLong(earliestMillis).writeOptional(alias);
   }
 }

@@ -47,25 +47,15 @@ record InstructionResult(
       TransferReceipt receipt,
       PaymentMatcher.Match match,
       boolean isEarlier) {
-    if (match == PaymentMatcher.Match.OTHER_PAYMENT
-        && receipt.getTransfer().id().equals(PaymentMatcher.deriveRowClaimId(instruction))) {
-      return createClaimConflict(
-          instruction,
-          "not sent: another file has submitted this ID; run that file again, and give this row a"
-              + " new ID only if it is another payment");
-    }
     if (match == PaymentMatcher.Match.OTHER_PAYMENT) {
-      UUID claimantId = RowSubmitter.findClaimantId(receipt);
       return new InstructionResult(
           instruction,
           Status.CONFLICT,
           receipt,
           match,
           "",
-          claimantId != null
-              ? "the ID belongs to the payment with the transfer ID " + claimantId
-              : "the ID is recorded with other content at position %d, on %s"
-                  .formatted(receipt.getPosition(), getChainTime(receipt)));
+          "the ID is recorded with other content at position %d, on %s"
+              .formatted(receipt.getPosition(), getChainTime(receipt)));
     }
     if (receipt.getResult() != ResultCode.OK) {
       return new InstructionResult(
@@ -76,7 +66,11 @@ record InstructionResult(
     }
     String source =
         switch (match) {
-          case OTHER_FILE -> "another file";
+          case OTHER_FILE ->
+              instruction.details().fractionsHash() == 0
+                  ? "another file"
+                  : "another file, or with other trailing zeros in a detail; it may be another"
+                      + " payment";
           case UNVERIFIED -> "a file whose details cannot be compared; it may be another payment";
           default -> "an earlier run";
         };
@@ -89,8 +83,8 @@ record InstructionResult(
         "paid on " + getChainTime(receipt) + " by " + source);
   }
 
-  static InstructionResult createClaimConflict(Instruction instruction, String detail) {
-    return new InstructionResult(instruction, Status.CONFLICT, null, null, "", detail);
+  static InstructionResult createUnsent(Instruction instruction, Status status, String detail) {
+    return new InstructionResult(instruction, status, null, null, "", detail);
   }
 
   /** {@code outcome} is null if the instruction was not sent. */

@@ -55,8 +55,6 @@ final class InstructionSpool implements Closeable {
   private int instructionCount;
   private int readCount;
   private long fileHash;
-  private boolean hasReferencedRow;
-  private long referencedDetailsHash;
 
   InstructionSpool() throws IOException {}
 
@@ -70,7 +68,7 @@ final class InstructionSpool implements Closeable {
           line, "the file has over %d transfers; split it".formatted(MAX_INSTRUCTION_COUNT));
     }
     if (runCheck(line, () -> encodeInstruction(parser.get()))) {
-      output.writeShort(encoder.getSize());
+      output.writeInt(encoder.getSize());
       output.write(encoder.getBuffer(), 0, encoder.getSize());
       instructionCount++;
     }
@@ -95,10 +93,6 @@ final class InstructionSpool implements Closeable {
     validateTransfer(instruction.line(), transfer, instruction.alias());
     encoder.reset().write(instruction);
     fileHash = FileTag.addToFileHash(fileHash, transfer.id());
-    if (!instruction.acceptsTag()) {
-      hasReferencedRow = true;
-      referencedDetailsHash = FileTag.addHashes(referencedDetailsHash, instruction.detailsHash());
-    }
     totals.merge(
         transfer.currency(),
         BigDecimal.valueOf(transfer.amount(), Amounts.getDecimalCount(transfer.currency())),
@@ -151,11 +145,6 @@ final class InstructionSpool implements Closeable {
     return fileHash;
   }
 
-  /** Returns one tag for all rows with a {@code ledger_reference}, or null if there are none. */
-  @Nullable FileTag findTagOfReferencedRows() {
-    return hasReferencedRow ? new FileTag(referencedDetailsHash, fileHash) : null;
-  }
-
   boolean hasId(UUID id) {
     return linesById.getValue(id) != TransferIdMap.ABSENT;
   }
@@ -204,8 +193,7 @@ final class InstructionSpool implements Closeable {
 
   Instruction readInstruction() throws IOException {
     readCount++;
-    Instruction row =
-        ByteReader.decode(input.readNBytes(input.readUnsignedShort()), Instruction::decode);
+    Instruction row = ByteReader.decode(input.readNBytes(input.readInt()), Instruction::decode);
     return idReplacement == null ? row : row.withId(idReplacement.apply(row));
   }
 

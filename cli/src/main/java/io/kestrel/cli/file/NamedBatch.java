@@ -32,19 +32,28 @@ final class NamedBatch {
     }
     UUID firstId = TransferIds.deriveFromBatch(name, content, 1);
     int occurrence = occurrenceCounts.incrementValue(firstId);
-    long detailsHash = FileTag.hashDetails(firstId, details);
+
     UUID id = occurrence == 1 ? firstId : TransferIds.deriveFromBatch(name, content, occurrence);
     return new Instruction(
-        line, TransferIds.replaceId(content, id), List.of(""), detailsHash, 0, null);
+        line,
+        TransferIds.replaceId(content, id),
+        List.of(""),
+        RowDetails.createForCsv(firstId, details),
+        0,
+        null);
   }
 
-  UUID deriveId(Instruction row, int occurrence) {
-    return TransferIds.deriveFromBatch(name, row.transfer(), occurrence);
+  UUID deriveId(Transfer content, int occurrence) {
+    return TransferIds.deriveFromBatch(name, content, occurrence);
+  }
+
+  /** Returns how many rows have the accounts, amount and currency of {@code content}. */
+  int getRowCount(Transfer content) {
+    return occurrenceCounts.getValue(deriveId(content, 1));
   }
 
   /** Returns whether {@code recorded} is a row of this batch name that the file lacks. */
   boolean isRemovedRow(Transfer recorded) {
-    int rowCount = occurrenceCounts.getValue(TransferIds.deriveFromBatch(name, recorded, 1));
-    return recorded.id().equals(TransferIds.deriveFromBatch(name, recorded, rowCount + 1));
+    return recorded.id().equals(deriveId(recorded, getRowCount(recorded) + 1));
   }
 }

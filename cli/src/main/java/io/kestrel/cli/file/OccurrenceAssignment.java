@@ -1,97 +1,208 @@
 package io.kestrel.cli.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Exchanges the IDs of batch rows with one content, so that each row gets the entry that has its
- * details. After a sort or an insertion, a paid row and an unpaid one would exchange their results.
- * The file's set of IDs does not change.
+ * reference and details. After a sort or an insertion, a paid row would otherwise get an unused ID.
  */
 final class OccurrenceAssignment {
+  private record Occurrence(Transfer content, int number, UUID id) {}
+
+  /** A payment, or the claim of a row whose payment is absent. */
+  private record RecordedRow(Occurrence occurrence, ContentGroup.RowKey key, boolean isPayment) {}
+
   private final NamedBatch batch;
-  private final InstructionSpool spool;
+  private final BankLedger ledger;
 
-  /** The occurrence numbers of the entries, by {@link #createKey}. */
-  private final TransferIdMap recordedOccurrences = new TransferIdMap();
+  /** By their first ID. A row with unique content has one only if its entry differs from it. */
+  private final SortedMap<UUID, ContentGroup> groups = new TreeMap<>();
 
-  private final TransferIdMap assignedIds = new TransferIdMap();
+  /** The occurrence that the file's order gives each row of a group, by that occurrence's ID. */
+  private final TransferIdMap fileOccurrences = new TransferIdMap();
 
-  /** The new occurrence number of each row, by its ID in the file's order. */
-  private final TransferIdMap occurrences = new TransferIdMap();
+  private final Set<UUID> ambiguousIds = new HashSet<>();
+  private int recordedCount;
+  private long recordedIdsHash;
 
-  OccurrenceAssignment(NamedBatch batch, InstructionSpool spool) {
+  OccurrenceAssignment(NamedBatch batch, InstructionSpool spool, BankLedger ledger)
+      throws IOException {
     this.batch = batch;
-    this.spool = spool;
-  }
-
-  void assignIds(BankLedger ledger) throws IOException {
-    if (readEntries(ledger)) {
-      assignRecordedRows();
-      assignOtherRows();
-      spool.replaceIds(row -> batch.deriveId(row, occurrences.getValue(row.transfer().id())));
+    this.ledger = ledger;
+    TransferIdMap contentCounts = new TransferIdMap();
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      addRows(spool.readPage(), contentCounts);
+    }
+    groups.values().forEach(ContentGroup::assignOccurrences);
+    // After the removal of a row, another row's entry may have an ID beyond the file's.
+    List<ContentGroup> unmatchedGroups =
+        groups.values().stream().filter(ContentGroup::hasUnmatchedPayment).toList();
+    readFurtherPayments(unmatchedGroups.stream().map(ContentGroup::getContent).toList())
+        .forEach(this::addEntry);
+    for (ContentGroup group : unmatchedGroups) {
+      group.assignOccurrences();
+      group
+          .listAmbiguousOccurrences()
+          .forEach(number -> ambiguousIds.add(batch.deriveId(group.getContent(), number)));
     }
   }
 
-  /** Returns whether any row has an entry with a tag. */
-  private boolean readEntries(BankLedger ledger) throws IOException {
-    TransferIdMap contentCounts = new TransferIdMap();
-    TransferIdMap detailsCounts = new TransferIdMap();
-    boolean hasEntry = false;
-    spool.startReading();
-    while (spool.hasUnreadInstructions()) {
-      List<Instruction> rows = spool.readPage();
-      Map<UUID, TransferReceipt> receipts = ledger.findRows(rows);
-      for (Instruction row : rows) {
-        int occurrence = contentCounts.incrementValue(batch.deriveId(row, 1));
-        TransferReceipt receipt = receipts.get(row.transfer().id());
+  private void addRows(List<Instruction> rows, TransferIdMap contentCounts) {
+    List<Occurrence> occurrences = new ArrayList<>();
+    for (Instruction row : rows) {
+      Transfer content = row.transfer();
+      occurrences.add(
+          new Occurrence(
+              content, contentCounts.incrementValue(batch.deriveId(content, 1)), content.id()));
+    }
+    Map<UUID, RecordedRow> entries = readEntries(occurrences);
+    for (int index = 0; index < rows.size(); index++) {
+      Occurrence occurrence = occurrences.get(index);
+      ContentGroup.RowKey key =
+          ContentGroup.RowKey.create(occurrence.content, rows.get(index).details().hash());
+      RecordedRow entry = entries.get(occurrence.id);
+      if (entry != null && entry.isPayment) {
+        recordedCount++;
+        recordedIdsHash = FileTag.addToFileHash(recordedIdsHash, occurrence.id);
+      }
+      int rowCount = batch.getRowCount(occurrence.content);
+      if (rowCount > 1 || (entry != null && !entry.key.equals(key))) {
+        groups
+            .computeIfAbsent(
+                batch.deriveId(occurrence.content, 1),
+                _ -> new ContentGroup(occurrence.content, rowCount))
+            .addRow(key);
+        fileOccurrences.putValue(occurrence.id, occurrence.number);
+        if (entry != null) {
+          addEntry(entry);
+        }
+      }
+    }
+  }
+
+  private void addEntry(RecordedRow entry) {
+    getGroup(entry.occurrence.content)
+        .addEntry(entry.occurrence.number, entry.key, entry.isPayment);
+  }
+
+  private ContentGroup getGroup(Transfer content) {
+    return requireNonNull(groups.get(batch.deriveId(content, 1)));
+  }
+
+  private Map<UUID, RecordedRow> readEntries(List<Occurrence> occurrences) {
+    Map<UUID, TransferReceipt> payments =
+        ledger.findTransfers(occurrences.stream().map(Occurrence::id).toList());
+    Map<UUID, RecordedRow> entries = new HashMap<>();
+    List<Occurrence> untagged = new ArrayList<>();
+    for (Occurrence occurrence : occurrences) {
+      TransferReceipt payment = payments.get(occurrence.id);
+      FileTag tag = payment == null ? null : FileTag.findSoleTag(payment.getTransfer());
+      if (tag == null) {
+        untagged.add(occurrence);
+      } else {
+        entries.put(
+            occurrence.id,
+            new RecordedRow(occurrence, new ContentGroup.RowKey("", tag.detailsHash()), true));
+      }
+    }
+    Map<UUID, TransferReceipt> claims =
+        ledger.findTransfers(
+            untagged.stream()
+                .map(occurrence -> PaymentMatcher.deriveRowClaimId(occurrence.id))
+                .toList());
+    for (Occurrence occurrence : untagged) {
+      TransferReceipt payment = payments.get(occurrence.id);
+      TransferReceipt claim = claims.get(PaymentMatcher.deriveRowClaimId(occurrence.id));
+      TransferReceipt entry = payment != null ? payment : claim;
+      if (entry != null) {
         FileTag tag =
-            receipt == null ? null : FileTag.findTag(receipt.getTransfer(), row.transfer());
-        if (tag != null) {
-          hasEntry = true;
-          recordedOccurrences.putValue(
-              createKey(row, tag.detailsHash(), detailsCounts), occurrence);
-        }
+            payment == null
+                ? FileTag.parseTag(entry.getTransfer())
+                : PaymentMatcher.findClaimedTag(payment, claim);
+        long detailsHash = tag == null ? ContentGroup.RowKey.UNKNOWN_DETAILS : tag.detailsHash();
+        entries.put(
+            occurrence.id,
+            new RecordedRow(
+                occurrence,
+                ContentGroup.RowKey.create(entry.getTransfer(), detailsHash),
+                payment != null));
       }
     }
-    return hasEntry;
+    return entries;
   }
 
-  private void assignRecordedRows() throws IOException {
-    TransferIdMap detailsCounts = new TransferIdMap();
-    spool.startReading();
-    while (spool.hasUnreadInstructions()) {
-      Instruction row = spool.readInstruction();
-      int occurrence =
-          recordedOccurrences.getValue(createKey(row, row.detailsHash(), detailsCounts));
-      if (occurrence != TransferIdMap.ABSENT) {
-        occurrences.putValue(row.transfer().id(), occurrence);
-        assignedIds.putValue(batch.deriveId(row, occurrence), row.line());
+  /** Reads the payments whose occurrences follow those of the file, in steps that double. */
+  private List<RecordedRow> readFurtherPayments(List<Transfer> contents) {
+    List<RecordedRow> payments = new ArrayList<>();
+    List<Transfer> openContents = contents;
+    for (int step = 1; !openContents.isEmpty(); step *= 2) {
+      List<Occurrence> occurrences = new ArrayList<>();
+      for (Transfer content : openContents) {
+        int first = batch.getRowCount(content) + step;
+        IntStream.range(first, first + step)
+            .forEach(
+                number ->
+                    occurrences.add(
+                        new Occurrence(content, number, batch.deriveId(content, number))));
       }
+      List<RecordedRow> found =
+          BankLedger.splitIntoPages(occurrences).stream()
+              .flatMap(page -> readEntries(page).values().stream())
+              .filter(RecordedRow::isPayment)
+              .toList();
+      payments.addAll(found);
+      openContents = found.stream().map(entry -> entry.occurrence.content).distinct().toList();
     }
+    return payments;
   }
 
-  private void assignOtherRows() throws IOException {
-    TransferIdMap contentCounts = new TransferIdMap();
-    spool.startReading();
-    while (spool.hasUnreadInstructions()) {
-      Instruction row = spool.readInstruction();
-      while (occurrences.getValue(row.transfer().id()) == TransferIdMap.ABSENT) {
-        int occurrence = contentCounts.incrementValue(batch.deriveId(row, 1));
-        if (assignedIds.getValue(batch.deriveId(row, occurrence)) == TransferIdMap.ABSENT) {
-          occurrences.putValue(row.transfer().id(), occurrence);
-        }
-      }
-    }
+  /** Returns how many of the file's IDs are recorded. */
+  int getRecordedCount() {
+    return recordedCount;
   }
 
-  /** Returns a key of the content, the details, and how often {@code counts} has seen both. */
-  private UUID createKey(Instruction row, long detailsHash, TransferIdMap counts) {
-    long contentHash = batch.deriveId(row, 1).getMostSignificantBits();
-    return new UUID(
-        contentHash + counts.incrementValue(new UUID(contentHash, detailsHash)), detailsHash);
+  /**
+   * Returns the hash of the file's recorded IDs, and of the further ones of {@code removedRows}.
+   */
+  long hashRecordedIds(List<Transfer> removedRows) {
+    long hash = recordedIdsHash;
+    for (RecordedRow entry : readFurtherPayments(removedRows)) {
+      hash = FileTag.addToFileHash(hash, entry.occurrence.id);
+    }
+    return hash;
+  }
+
+  Collection<ContentGroup> getGroups() {
+    return groups.values();
+  }
+
+  /** Returns the assigned IDs of the rows of which the ledger cannot tell which ones are paid. */
+  Set<UUID> getAmbiguousIds() {
+    return ambiguousIds;
+  }
+
+  /** Returns the ID of a row that still has the ID from the file's order. */
+  UUID getAssignedId(Instruction row) {
+    Transfer content = row.transfer();
+    int occurrence = fileOccurrences.getValue(content.id());
+    return occurrence == TransferIdMap.ABSENT
+        ? content.id()
+        : batch.deriveId(content, getGroup(content).getOccurrence(occurrence - 1));
   }
 }

@@ -186,7 +186,7 @@ final class Pacs008Reader {
             line,
             transfer,
             List.of(instructionId, endToEndId, transactionId, uetr.toLowerCase(Locale.ROOT)),
-            FileTag.hashDetails(salt, details),
+            RowDetails.createForPacs008(salt, details),
             date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli(),
             null);
     return salt.equals(id) ? instruction : instruction.withAlias(salt);

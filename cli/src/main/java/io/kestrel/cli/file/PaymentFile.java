@@ -1,20 +1,14 @@
 package io.kestrel.cli.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.client.BankClient;
-import io.kestrel.protocol.file.AtomicFiles;
-import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.server.config.InputException;
-import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -86,10 +80,7 @@ public final class PaymentFile implements Closeable {
             "the amounts sum to %s, expected --control-total=%s"
                 .formatted(spool.computeControlTotal().toPlainString(), options.controlTotal));
       }
-      Path defaultResultFile =
-          Path.of(
-              FilenameUtils.removeExtension(file.toString())
-                  + (isXml ? ".result.xml" : ".result.csv"));
+      Path defaultResultFile = ResultFile.deriveName(file, isXml ? "xml" : "csv");
       return new PaymentFile(
           options,
           requireNonNullElse(options.resultFile, defaultResultFile),
@@ -137,33 +128,31 @@ public final class PaymentFile implements Closeable {
 
   boolean submit(LedgerClient bank, @Nullable ReceiptDirectory receipts, OutputOptions output)
       throws IOException, InterruptedException {
-    FileSubmission submission =
-        new FileSubmission(bank, spool, batch, new HistorySearch(bank, options.skipsHistory));
-    SubmissionSummary summary = new SubmissionSummary(submission.getInitialLedgerSize());
-    // The result file appears whole or not at all, so a crash cannot leave one that looks complete.
-    Path partialFile = Path.of(resultFile + ".partial");
-    Writer text =
-        new BufferedWriter(
-            new OutputStreamWriter(PrivateFiles.createOrTruncate(partialFile), UTF_8.newEncoder()));
-    Path writtenFile = resultFile;
-    try {
-      try (text;
-          ProgressBar progress = output.startProgressBar("Submitting")) {
-        writeResults(submission, writerFactory.createWriter(text), receipts, summary, progress);
+    SubmissionSummary summary;
+    Path writtenFile;
+    try (ResultFile result = new ResultFile(resultFile)) {
+      FileSubmission submission =
+          new FileSubmission(bank, spool, batch, new HistorySearch(bank, options.skipsHistory));
+      summary = new SubmissionSummary(submission.getInitialLedgerSize());
+      try (ProgressBar progress = output.startProgressBar("Submitting")) {
+        writeResults(
+            submission,
+            writerFactory.createWriter(result.getWriter()),
+            receipts,
+            summary,
+            progress);
+        writtenFile = result.publishResult(summary.hasPendingRow());
+      } catch (IOException exception) {
+        throw new CommandFailure(
+            "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
+                .formatted(resultFile, exception.getMessage()),
+            exception);
       }
-      if (submission.hasLookupFailed() && Files.exists(resultFile)) {
-        writtenFile = Path.of(resultFile + ".pending");
-        output.printProgress(
-            "warning: the ledger could not be read, so %s keeps the results of the earlier run"
-                .formatted(resultFile));
-      }
-      Files.deleteIfExists(Path.of(resultFile + ".pending"));
-      AtomicFiles.replaceFile(partialFile, writtenFile);
-    } catch (IOException exception) {
-      throw new CommandFailure(
-          "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
-              .formatted(resultFile, exception.getMessage()),
-          exception);
+    }
+    if (!writtenFile.equals(resultFile)) {
+      output.printProgress(
+          "warning: this run has pending rows, so %s keeps the results of an earlier run"
+              .formatted(resultFile));
     }
     output.print(summary.getCounts(writtenFile), summary.formatText(writtenFile));
     if (receipts != null && receipts.findFailure() != null) {

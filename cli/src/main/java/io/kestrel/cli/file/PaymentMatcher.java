@@ -3,6 +3,7 @@ package io.kestrel.cli.file;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Tags a file's transfers, and decides whether a recorded transfer is one of its payments. */
 final class PaymentMatcher {
@@ -11,65 +12,87 @@ final class PaymentMatcher {
     OTHER_PAYMENT,
     /** The same payment, from a file with the same IDs. */
     SAME_FILE,
-    /** The same payment as far as the ledger shows, from a file with other IDs. */
+    /** The same payment as far as the ledger shows, from a file with other IDs or fractions. */
     OTHER_FILE,
     /** The same transfer from an unknown file, and the instruction has no details. */
     UNTAGGED,
     /** The same transfer, but only one side has details, so it may be another payment. */
-    UNVERIFIED
+    UNVERIFIED;
+
+    boolean hasEqualDetails() {
+      return this == SAME_FILE || this == OTHER_FILE;
+    }
   }
 
   private final long fileHash;
-  private final DetailsClaim claim;
 
-  PaymentMatcher(long fileHash, DetailsClaim claim) {
+  PaymentMatcher(long fileHash) {
     this.fileHash = fileHash;
-    this.claim = claim;
+  }
+
+  private FileTag createTag(Instruction instruction) {
+    RowDetails details = instruction.details();
+    return new FileTag(details.hash(), FileTag.addHashes(fileHash, details.fractionsHash()));
   }
 
   Transfer createTransfer(Instruction instruction) {
     return instruction.acceptsTag()
-        ? new FileTag(instruction.detailsHash(), fileHash).appendTo(instruction.transfer())
+        ? createTag(instruction).appendTo(instruction.transfer())
         : instruction.transfer();
   }
 
-  static UUID deriveRowClaimId(Instruction instruction) {
-    return TransferIds.deriveId("row", instruction.transfer().id().toString());
+  static UUID deriveRowClaimId(UUID paymentId) {
+    return TransferIds.deriveId("row", paymentId.toString());
   }
 
   Transfer createRowClaim(Instruction instruction) {
-    return new FileTag(instruction.detailsHash(), fileHash)
-        .appendTo(BankLedger.createClaim(deriveRowClaimId(instruction), "row"));
+    return createTag(instruction)
+        .appendTo(BankLedger.createClaim(deriveRowClaimId(instruction.transfer().id()), "row"));
   }
 
-  Match matchReceipt(Instruction instruction, TransferReceipt receipt) {
+  /** Returns the tag of a payment with a {@code ledger_reference}. A later claim is not its own. */
+  static @Nullable FileTag findClaimedTag(
+      TransferReceipt payment, @Nullable TransferReceipt rowClaim) {
+    return rowClaim != null && rowClaim.getPosition() < payment.getPosition()
+        ? FileTag.parseTag(rowClaim.getTransfer())
+        : null;
+  }
+
+  /** Compares a payment, whose tag is {@code claimedTag} if its reference has none. */
+  Match matchReceipt(
+      Instruction instruction, TransferReceipt receipt, @Nullable FileTag claimedTag) {
     Transfer recorded = receipt.getTransfer();
-    Transfer alias = instruction.alias();
-    Transfer expected =
-        alias != null && alias.id().equals(recorded.id()) ? alias : instruction.transfer();
+    Transfer expected = instruction.createTransferWithId(recorded.id());
     if (recorded.equals(expected)) {
-      return matchUntagged(instruction, receipt);
+      return claimedTag == null
+          ? matchUntagged(instruction, receipt)
+          : matchTag(instruction, claimedTag);
     }
     FileTag tag = FileTag.findTag(recorded, expected);
-    if (tag == null) {
-      return Match.OTHER_PAYMENT;
+    return tag == null ? Match.OTHER_PAYMENT : matchTag(instruction, tag);
+  }
+
+  Match matchTag(Instruction instruction, FileTag tag) {
+    FileTag expected = createTag(instruction);
+    if (tag.detailsHash() == expected.detailsHash()) {
+      return matchFile(instruction, tag);
     }
-    if (tag.detailsHash() == instruction.detailsHash()) {
-      return tag.fileHash() == fileHash ? Match.SAME_FILE : Match.OTHER_FILE;
-    }
-    return tag.detailsHash() == FileTag.NO_DETAILS
-            || instruction.detailsHash() == FileTag.NO_DETAILS
+    return tag.detailsHash() == FileTag.NO_DETAILS || expected.detailsHash() == FileTag.NO_DETAILS
         ? Match.UNVERIFIED
         : Match.OTHER_PAYMENT;
   }
 
-  private Match matchUntagged(Instruction instruction, TransferReceipt receipt) {
+  /** Compares a tag whose details are the instruction's. Version 0.2.0 hashed no fractions. */
+  Match matchFile(Instruction instruction, FileTag tag) {
+    return tag.fileHash() == createTag(instruction).fileHash() || tag.fileHash() == fileHash
+        ? Match.SAME_FILE
+        : Match.OTHER_FILE;
+  }
+
+  private static Match matchUntagged(Instruction instruction, TransferReceipt receipt) {
     if (InstructionResult.getChainTime(receipt).toEpochMilli() < instruction.earliestMillis()) {
       return Match.OTHER_PAYMENT;
     }
-    if (!instruction.acceptsTag() && receipt.getPosition() > claim.position()) {
-      return claim.isHeld() ? Match.SAME_FILE : Match.OTHER_PAYMENT;
-    }
-    return instruction.detailsHash() == FileTag.NO_DETAILS ? Match.UNTAGGED : Match.UNVERIFIED;
+    return instruction.details().hash() == FileTag.NO_DETAILS ? Match.UNTAGGED : Match.UNVERIFIED;
   }
 }

@@ -10,6 +10,8 @@ import io.kestrel.protocol.receipt.ReceiptFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ final class ReceiptDirectory {
   private final Path directory;
   private final BankClient bank;
   private final boolean isSelfContained;
+
+  /** Keeps a crashed or concurrent run from truncating a receipt that another has written. */
+  private final Path partialFile;
 
   /** Its configuration proofs serve the next receipt too, unless the epoch has changed. */
   private @Nullable ReceiptFile lastFile;
@@ -28,6 +33,7 @@ final class ReceiptDirectory {
     this.isSelfContained = isSelfContained;
     this.directory = Files.createDirectories(directory);
     this.bank = bank;
+    this.partialFile = directory.resolve("." + UUID.randomUUID() + ".partial");
   }
 
   /**
@@ -40,7 +46,8 @@ final class ReceiptDirectory {
     try {
       lastFile = exportReceipt(receipt);
       String fileName = receipt.getPosition() + ".receipt";
-      PrivateFiles.writeFile(directory.resolve(fileName), lastFile.toBytes());
+      PrivateFiles.writeFile(partialFile, lastFile.toBytes());
+      Files.move(partialFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
       return fileName;
     } catch (IOException | CompletionException exception) {
       failure = String.valueOf(requireNonNullElse(exception.getCause(), exception).getMessage());

@@ -9,11 +9,11 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A look-up misses a run that is in flight, and a row without its UETR cannot look that up. So a
  * row with a UETR and a TxId, or with a UUID that lacks its hyphens, first claims its alias. The
- * other form of the row pays under that ID, so the ledger records only one of the two.
+ * other form of the row pays under that ID, so the ledger records only one of the two. If that form
+ * came first, the row claims its own ID for it. Each ID of a row thus leads to its one payment,
+ * whichever of them a resend keeps.
  *
  * <p>A row with a {@code ledger_reference} has no {@link FileTag}, so it first records its tag in a
  * claim. Only the file that holds that claim pays the row.
@@ -30,7 +32,6 @@ final class RowSubmitter {
   private static final String CLAIM_PREFIX = "alias/";
   private static final int RECORDED_UNDER_ID = 1;
   private static final int RECORDED_UNDER_ALIAS = 2;
-  private static final int PAID_BY_OTHER_FILE = 3;
 
   private final LedgerClient bank;
   private final PaymentMatcher matcher;
@@ -54,88 +55,102 @@ final class RowSubmitter {
         : null;
   }
 
-  /** Finds the rows that need no claim, among them those of version 0.1.0, which made none. */
+  /** Returns the ID of the claim that names the TxId of {@code uetr}, if another entry has that. */
+  static UUID deriveSharedAliasClaimId(UUID uetr) {
+    return TransferIds.deriveId("shared", uetr.toString());
+  }
+
+  /** Finds the CSV rows that need no claim, among them those of version 0.1.0, which made none. */
   void findRecordedRows(BankLedger ledger, InstructionSpool spool) throws IOException {
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
-      List<Instruction> page = spool.readPage();
-      List<Instruction> rows = page.stream().filter(row -> row.alias() != null).toList();
+      List<Instruction> rows =
+          spool.readPage().stream()
+              .filter(row -> row.isCsvRow() && (row.alias() != null || !row.acceptsTag()))
+              .toList();
+      List<Instruction> aliasRows = rows.stream().filter(row -> row.alias() != null).toList();
       Map<UUID, TransferReceipt> aliases =
-          ledger.findTransfers(rows.stream().map(row -> requireNonNull(row.alias()).id()).toList());
-      for (Instruction row : rows) {
+          ledger.findTransfers(
+              aliasRows.stream().map(row -> requireNonNull(row.alias()).id()).toList());
+      for (Instruction row : aliasRows) {
         TransferReceipt receipt = aliases.get(requireNonNull(row.alias()).id());
         if (receipt != null && mayBePaymentOfRow(row, receipt)) {
           recordedRows.putValue(row.transfer().id(), RECORDED_UNDER_ALIAS);
         }
       }
       ledger.findRows(rows).keySet().forEach(id -> recordedRows.putValue(id, RECORDED_UNDER_ID));
-      findReferencedRows(ledger, page.stream().filter(row -> !row.acceptsTag()).toList());
     }
   }
 
-  private void findReferencedRows(BankLedger ledger, List<Instruction> rows) {
-    Map<UUID, TransferReceipt> payments = ledger.findRows(rows);
-    payments.keySet().forEach(id -> recordedRows.putValue(id, RECORDED_UNDER_ID));
-    Map<UUID, Instruction> rowsByClaimId = new HashMap<>();
-    for (Instruction row : rows) {
-      TransferReceipt payment = payments.get(row.transfer().id());
-      if (payment != null && matcher.matchReceipt(row, payment) == PaymentMatcher.Match.SAME_FILE) {
-        rowsByClaimId.put(matcher.createRowClaim(row).id(), row);
-      }
-    }
-    for (TransferReceipt claim :
-        ledger.findTransfers(List.copyOf(rowsByClaimId.keySet())).values()) {
-      Instruction row = requireNonNull(rowsByClaimId.get(claim.getTransfer().id()));
-      if (!claim.getTransfer().equals(matcher.createRowClaim(row))) {
-        recordedRows.putValue(row.transfer().id(), PAID_BY_OTHER_FILE);
-      }
-    }
-  }
-
-  /** A TxId need not be unique beside a UETR, so another transfer under it is no conflict. */
-  private static boolean mayBePaymentOfRow(Instruction row, TransferReceipt aliasReceipt) {
+  /**
+   * A failed payment counts, since it is final. A TxId need not be unique beside a UETR, so another
+   * transfer under it is no conflict.
+   */
+  static boolean mayBePaymentOfRow(Instruction row, TransferReceipt aliasReceipt) {
     Transfer alias = requireNonNull(row.alias());
     Transfer recorded = aliasReceipt.getTransfer();
-    return aliasReceipt.getResult() == ResultCode.OK
+    return findClaimantId(aliasReceipt) == null
         && (row.isCsvRow() || recorded.equals(alias) || FileTag.findTag(recorded, alias) != null);
   }
 
-  /** An alias or a claim is selected only if its ID is recorded, so its submission pays nothing. */
-  Transfer selectTransfer(Instruction row) {
-    return switch (recordedRows.getValue(row.transfer().id())) {
-      case RECORDED_UNDER_ALIAS -> requireNonNull(row.alias());
-      case PAID_BY_OTHER_FILE -> matcher.createRowClaim(row);
-      default -> matcher.createTransfer(row);
-    };
+  /** Returns whether the row's payment is sent only after this file holds the row's claim. */
+  boolean needsRowClaim(Instruction row) {
+    return !row.acceptsTag() && recordedRows.getValue(row.transfer().id()) == TransferIdMap.ABSENT;
   }
 
+  /** Returns the outcome of the row's last submission, which may be that of a claim. */
   CompletableFuture<Outcome> submitRow(Instruction row) {
-    if (row.acceptsTag() || recordedRows.getValue(row.transfer().id()) != TransferIdMap.ABSENT) {
+    if (!needsRowClaim(row)) {
       return submitPayment(row);
     }
-    return bank.submit(matcher.createRowClaim(row))
-        .thenCompose(
-            outcome ->
-                outcome instanceof Outcome.Saved
-                    ? submitPayment(row)
-                    : CompletableFuture.completedFuture(outcome));
+    return submitClaim(
+        matcher.createRowClaim(row),
+        claim -> {
+          FileTag tag = FileTag.parseTag(claim.getTransfer());
+          return tag != null && matcher.matchTag(row, tag) == PaymentMatcher.Match.SAME_FILE
+              ? submitPayment(row)
+              : CompletableFuture.completedFuture(new Outcome.Conflict(claim));
+        });
   }
 
   private CompletableFuture<Outcome> submitPayment(Instruction row) {
-    Transfer transfer = selectTransfer(row);
-    if (!row.claimsAlias() || recordedRows.getValue(row.transfer().id()) != TransferIdMap.ABSENT) {
+    Transfer transfer = matcher.createTransfer(row);
+    int recordedForm = recordedRows.getValue(transfer.id());
+    if (recordedForm == RECORDED_UNDER_ALIAS) {
+      return bank.submit(requireNonNull(row.alias()));
+    }
+    if (recordedForm == RECORDED_UNDER_ID || !row.claimsAlias()) {
       return bank.submit(transfer);
     }
-    return bank.submit(
-            BankLedger.createClaim(requireNonNull(row.alias()).id(), CLAIM_PREFIX + transfer.id()))
+    UUID aliasId = requireNonNull(row.alias()).id();
+    return submitClaim(
+        createAliasClaim(aliasId, transfer.id()),
+        aliasReceipt -> {
+          if (transfer.id().equals(findClaimantId(aliasReceipt))) {
+            return bank.submit(transfer);
+          }
+          return mayBePaymentOfRow(row, aliasReceipt)
+              ? bank.submit(createAliasClaim(transfer.id(), aliasId))
+              : submitClaim(
+                  createAliasClaim(deriveSharedAliasClaimId(transfer.id()), aliasId),
+                  _ -> bank.submit(transfer));
+        });
+  }
+
+  private static Transfer createAliasClaim(UUID id, UUID claimantId) {
+    return BankLedger.createClaim(id, CLAIM_PREFIX + claimantId);
+  }
+
+  /** Calls {@code nextStep} once an entry has the ID of {@code claim}. */
+  private CompletableFuture<Outcome> submitClaim(
+      Transfer claim, Function<TransferReceipt, CompletableFuture<Outcome>> nextStep) {
+    return bank.submit(claim)
         .thenCompose(
-            outcome ->
-                switch (outcome) {
-                  case Outcome.Saved _ -> bank.submit(transfer);
-                  case Outcome.Conflict(TransferReceipt receipt)
-                      when !mayBePaymentOfRow(row, receipt) ->
-                      bank.submit(transfer);
-                  default -> CompletableFuture.completedFuture(outcome);
-                });
+            outcome -> {
+              TransferReceipt receipt = BankLedger.findReceipt(outcome);
+              return receipt == null
+                  ? CompletableFuture.completedFuture(outcome)
+                  : nextStep.apply(receipt);
+            });
   }
 }

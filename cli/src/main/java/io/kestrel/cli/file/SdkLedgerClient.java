@@ -60,7 +60,7 @@ final class SdkLedgerClient implements LedgerClient {
           }
           if (++entryCount % ENTRIES_PER_PROGRESS_LINE == 0) {
             output.printProgress(
-                "Searching for payments of version 0.1.0: position %d of %d. Pass --skip-history if that version paid no form of this file."
+                "Searching the bank's feed for earlier forms of this file: position %d of %d."
                     .formatted(entry.getPosition(), endPosition));
           }
         }

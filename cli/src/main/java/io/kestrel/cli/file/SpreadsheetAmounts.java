@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.cli.common.Amounts;
 import java.math.BigDecimal;
+import java.util.Currency;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,7 +48,37 @@ final class SpreadsheetAmounts {
 
   private static final Pattern LONG_FRACTION = Pattern.compile(".*,[0-9]{4,}");
 
+  private static final Pattern FIRST_WORD = Pattern.compile("\\p{L}+");
+
+  /** Such as kr, zł, Fr. or R$. */
+  private static final Pattern ABBREVIATION = Pattern.compile("\\P{L}+\\p{L}{1,2}\\P{L}*");
+
   private SpreadsheetAmounts() {}
+
+  /**
+   * Returns whether {@code text} has no word, or starts with one that may name {@code currency}.
+   */
+  static boolean mayFollowAmount(String text, String currency) {
+    Matcher firstWord = FIRST_WORD.matcher(text);
+    if (!firstWord.find() || ABBREVIATION.matcher(text).matches()) {
+      return true;
+    }
+    String word = firstWord.group().toUpperCase(Locale.ROOT);
+    return text.substring(0, firstWord.start())
+            .chars()
+            .anyMatch(character -> Character.getType(character) == Character.CURRENCY_SYMBOL)
+        || listCurrencyWords(currency.toUpperCase(Locale.ROOT))
+            .anyMatch(name -> word.equals(name) || word.equals(name + "S"));
+  }
+
+  private static Stream<String> listCurrencyWords(String code) {
+    try {
+      String name = Currency.getInstance(code).getDisplayName(Locale.ENGLISH);
+      return Stream.of((code + " " + name.toUpperCase(Locale.ROOT)).split(" "));
+    } catch (IllegalArgumentException _) {
+      return Stream.of(code);
+    }
+  }
 
   /** Returns whether {@code text} is an amount as people write one, in any currency. */
   static boolean isNumber(String text, @Nullable Separator separator) {

@@ -64,6 +64,10 @@ final class SubmissionSummary {
     return getPaidCount() == transferCount && !isMixed();
   }
 
+  boolean hasPendingRow() {
+    return getCount(InstructionResult.Status.PENDING) > 0;
+  }
+
   private boolean isMixed() {
     return hasRowOfOtherFile || (hasRowOfUnknownFile && hasRowOfThisFile);
   }

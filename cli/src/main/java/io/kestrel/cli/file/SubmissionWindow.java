@@ -24,11 +24,7 @@ final class SubmissionWindow {
   /** {@code outcome} is null for an instruction that was not sent. */
   record Answer(Instruction instruction, @Nullable Outcome outcome) {
     @Nullable TransferReceipt findReceipt() {
-      return switch (outcome) {
-        case Outcome.Saved saved -> saved.receipt();
-        case Outcome.Conflict conflict -> conflict.receipt();
-        case null, default -> null;
-      };
+      return BankLedger.findReceipt(outcome);
     }
   }
 
@@ -63,11 +59,11 @@ final class SubmissionWindow {
     while (!isStopped
         && sentCount < spool.getInstructionCount()
         && openSubmissions.size() < MAX_OPEN_COUNT) {
-      openSubmissions.add(submitInstruction(spool.readInstruction()));
+      openSubmissions.add(submitInstruction(spool.readInstruction().withoutDetailsText()));
       sentCount++;
     }
     if (openSubmissions.isEmpty()) {
-      return new Answer(spool.readInstruction(), null);
+      return new Answer(spool.readInstruction().withoutDetailsText(), null);
     }
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     while (!isStopped

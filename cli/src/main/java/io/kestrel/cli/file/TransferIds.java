@@ -32,12 +32,6 @@ final class TransferIds {
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9._/-]{0,63}");
   private static final Pattern UUID_LIKE_NAME = Pattern.compile("[A-Fa-f]\\p{XDigit}{31}");
 
-  /** A month and a number, in English, German, French, Spanish or Portuguese, become a date. */
-  private static final Pattern DATE_LIKE =
-      Pattern.compile(
-          "(JAN|ENE|FEB|FEV|MAR|MRZ|APR|ABR|AVR|MAY|MAI|JUN|JUL|AUG|AGO|SEP|SET|OCT|OKT|OUT|NOV|DEC|DEZ|DIC)"
-              + "(T|E|Y|I|CH|IL|UST|UARY?|RUARY?|TEMBER|OBER|EMBER)?[./-]*[0-9]{1,4}([./-][0-9]{1,4})?");
-
   private TransferIds() {}
 
   /**
@@ -53,14 +47,22 @@ final class TransferIds {
       return deriveId("id", number.group(1));
     }
     String name = text.toUpperCase(Locale.ROOT);
-    if (!NAME.matcher(text).matches() || DATE_LIKE.matcher(name).matches()) {
+    if (!NAME.matcher(text).matches()) {
       throw FieldParser.createError(
           "id",
           text,
           "a UUID, up to %d digits, or a name such as PAY-0001 that is not date-like (a letter, then letters, digits and ._/-); if a spreadsheet changed the value, restore the original"
               .formatted(MAX_SPREADSHEET_DIGITS));
     }
-    return deriveId("id", name);
+    UUID id = deriveId("id", name);
+    if (SpreadsheetDates.isDateLike(name)) {
+      throw FieldParser.createError(
+          "id",
+          text,
+          "a name such as PAY-0001 that is not date-like, since a spreadsheet rewrites a month and a number; if one changed the value, restore the original; before you replace it, check with 'transfer get --id %s' that it is not paid"
+              .formatted(id));
+    }
+    return id;
   }
 
   /**

@@ -113,6 +113,12 @@ class CsvReaderTest {
         "1-Mar",
         "MAR1",
         "Sept-27",
+        "MARS-1",
+        "JANVIER-2027",
+        "janv.-27",
+        "juin-27",
+        "Enero2027",
+        "mrt-27",
         "2027-01-07",
         "=A1",
         "A 1"
@@ -183,6 +189,14 @@ class CsvReaderTest {
           id,from,to,currency,amount,note/U-1,1,3,EUR,1,250.00/U-2,1,3,EUR,80.00/ | line 2: amount="1" and
           id,from,to,currency,amount,note/U-1,1,3,EUR,12,50/ | line 2: amount="12" and
           id,currency,amount,from,to,note/U-1,EUR,1,250,1,3/ | line 2: amount="1" and
+          id,from,to,currency,amount,name,note/U-1,1,3,EUR,1,250.00 net/ | line 2: amount="1" and
+          id,from,to,currency,amount,note/U-1,1,3,EUR,1,250.00 EUR/ | line 2: amount="1" and
+          id,from,to,currency,amount,note/U-1,1,3,EUR,1,250.-/ | line 2: amount="1" and
+          id,from,to,currency,amount,note/U-1,1,3,EUR,12,50 €/ | line 2: amount="12" and
+          id,from,to,currency,amount,note/U-1,1,3,SEK,12,50 kr/ | line 2: amount="12" and
+          id,from,to,currency,amount,note/U-1,1,3,USD,1,250 dollars/ | line 2: amount="1" and
+          id,from,to,currency,gross,amount,name,note/U-1,1,3,EUR,1,250.00,900.00/ | line 2: the row lacks cells
+          id,from,to,amount,currency,ledger_reference/A1,1,3,5,EUR,INV-1002 | line 2: the file ends in ledger_reference
           id,from,to,amount,currency,note/A1,1,3,5,EUR,"/A2,1,3,6,EUR,"/A3,1,3,7,EUR,/ | line 2: a quote
           id;note;from;to;amount;currency/A1;";1;3;5;EUR/A2;";1;3;6;EUR/ | line 2: a quote
           name,id,from,to,amount,currency/"Doe, J,A1,1,3,5,EUR/Tan",A2,1,3,6,EUR/ | line 2: a quote
@@ -202,6 +216,10 @@ class CsvReaderTest {
         "id,from,to,currency,amount,note/A1,1,3,EUR,5,rent",
         "id,from,to,currency,amount,invoice/A1,1,3,EUR,5,4711/",
         "id,from,to,currency,amount,unit/A1,1,3,EUR,5.00,250/",
+        "id,from,to,currency,amount,address/A1,1,3,EUR,5,12 High Street/",
+        "id,from,to,currency,amount,date,note/A1,1,3,EUR,5,07.01.2027/",
+        "id,from,to,currency,count,amount,invoice/A1,1,3,EUR,3,5,4711/",
+        "id,from,to,amount,currency/GEN-0001,1,3,5,EUR",
         "id,currency,amount,from,to,note/A1,EUR,5,100,300,rent/",
         "from,to,currency,amount,id/1,3,EUR,5,250/",
         "from,to,amount,currency,id/1,3,5,EUR,7c9e6679-7425-40de-944b-e07fc1f90ae7",
@@ -212,6 +230,18 @@ class CsvReaderTest {
     assertThat(readTransfers(lines.replace('/', '\n'), null))
         .extracting(Transfer::amount)
         .containsExactly(500L);
+  }
+
+  @Test
+  void rejectsUnquotedAmountWithSeveralCommas() throws IOException {
+    String text = "id,from,to,currency,amount,name,note\nA1,1,3,INR,1,25,000.00\n";
+    try (InstructionSpool spool = new InstructionSpool()) {
+      new CsvReader(null, SpreadsheetAmounts.Separator.POINT, false)
+          .readInstructions(
+              new RecordLimitInputStream(new ByteArrayInputStream(text.getBytes(UTF_8))), spool);
+
+      assertThatThrownBy(spool::requireNoErrors).hasMessageContaining("\"1,25,000.00\" in quotes");
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.server.local.Polling;
 import io.kestrel.testkit.fixture.KestrelProcess;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,7 +126,7 @@ class FileSubmissionTest {
   void paysIdenticalRowsOnceEachAfterCrash() throws IOException, InterruptedException {
     Path file =
         writeFile("crash.csv", "from,to,amount,currency\n" + "400,500,0.01,EUR\n".repeat(40_000));
-    Path partialFile = directory.resolve("crash.result.csv.partial");
+
     Process process =
         new ProcessBuilder(
                 KestrelProcess.createCommand(
@@ -142,7 +143,10 @@ class FileSubmissionTest {
     try {
       assertThat(
               Polling.waitUntil(
-                  () -> partialFile.toFile().length() > 0 || !process.isAlive(), TIMEOUT))
+                  () ->
+                      listPartialFiles().stream().anyMatch(partialFile -> partialFile.length() > 0)
+                          || !process.isAlive(),
+                  TIMEOUT))
           .isTrue();
     } finally {
       process.destroyForcibly().waitFor();
@@ -152,8 +156,12 @@ class FileSubmissionTest {
     assertThat(resumed.exitCode()).isZero();
     assertThat(resumed.output())
         .contains("40000 of 40000 transfers are settled", "were not paid again");
-    assertThat(partialFile).doesNotExist();
+    assertThat(listPartialFiles()).isEmpty();
     assertBalance(4, "-400.00");
+  }
+
+  private List<File> listPartialFiles() {
+    return List.of(directory.toFile().listFiles((_, name) -> name.endsWith(".partial")));
   }
 
   private static List<String> listValues(Document report, String name) {

@@ -9,7 +9,6 @@ import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
-import io.kestrel.client.Feed;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.TransferReceipt;
@@ -111,11 +110,11 @@ class RepeatedFileTest {
         new Instruction(
             1,
             untagged.getTransfer(),
-            List.of(),
-            0,
+            List.of("PAY-0001"),
+            RowDetails.NONE,
             InstructionResult.getChainTime(untagged).toEpochMilli() + 1,
             null);
-    assertThat(new PaymentMatcher(0, DetailsClaim.NONE).matchReceipt(dueLater, untagged))
+    assertThat(new PaymentMatcher(0).matchReceipt(dueLater, untagged, null))
         .isEqualTo(PaymentMatcher.Match.OTHER_PAYMENT);
 
     String extended = batch + "1,3,7.00,EUR,Mei Tan\n";
@@ -298,7 +297,7 @@ class RepeatedFileTest {
             1,
             createTransfer(id, 12_50, TransferIds.deriveReference(id, endToEndId)),
             List.of("", endToEndId, "TX-1", ""),
-            FileTag.NO_DETAILS,
+            RowDetails.NONE,
             Instant.now().plus(Duration.ofDays(30)).toEpochMilli(),
             null);
     ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
@@ -311,28 +310,6 @@ class RepeatedFileTest {
       return new HistorySearch(bank, /* isSkipped= */ false)
           .findDroppedUetrs(new BankLedger(bank), spool);
     }
-  }
-
-  @Test
-  void neverPassesReferencedRowThatAnInterleavedFilePaid() throws IOException {
-    String sharedRow = HEADER.replace("note", "ledger_reference") + "1,FROM,TO,7.00,EUR,RENT\n";
-    String first = sharedRow + "2,FROM,TO,1.00,EUR,FEE\n";
-    String second = sharedRow + "3,FROM,TO,2.00,EUR,FEE\n";
-    // Another bank's run yields the claim of a run that stopped before its first row.
-    assertThat(submitFile(first)).isEqualTo("0 settled settled");
-    ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
-    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
-        Feed feed = connection.openBank(bankId, 0, profile.readSigner()).openFeed(0)) {
-      Transfer fileClaim = feed.readNext().join().getFirst().getTransfer();
-      selectNextBank();
-      submitTransfers(List.of(fileClaim));
-    }
-
-    assertThat(submitFile(second)).isEqualTo("0 settled settled");
-    assertThat(submitFile(first)).isEqualTo("1 conflict settled");
-    assertThat(submitFile(first)).isEqualTo("1 conflict already_settled");
-    assertThat(submitFile(second)).isEqualTo("0 already_settled already_settled");
-    assertBalance("-10.00");
   }
 
   @Test
@@ -372,8 +349,8 @@ class RepeatedFileTest {
     assertThat(submitFile(february)).isEqualTo("1 conflict");
     assertThat(submitFile(january)).isEqualTo("0 already_settled");
     String extended = february + "2,FROM,TO,1.00,EUR,FEE,\n";
-    assertThat(submitFile(extended)).isEqualTo("1 already_settled settled");
-    assertThat(submitFile(extended)).isEqualTo("1 already_settled already_settled");
+    assertThat(submitFile(extended)).isEqualTo("1 conflict settled");
+    assertThat(submitFile(extended)).isEqualTo("1 conflict already_settled");
     assertBalance("-8.00");
   }
 

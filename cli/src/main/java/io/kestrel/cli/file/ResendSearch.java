@@ -1,0 +1,144 @@
+package io.kestrel.cli.file;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Recognizes the pacs.008 transactions that are paid although the entry under their ID does not
+ * show it, so that none of them is rejected.
+ *
+ * <p>The salt of a details hash is the TxId that the payment was made with. After a change of the
+ * TxId, only the claim of that TxId has it. And if several UETRs share a TxId, its claim leads only
+ * to the first. Both are found in the bank's feed.
+ */
+final class ResendSearch {
+  private final LedgerClient bank;
+  private final BankLedger ledger;
+  private final PaymentMatcher matcher;
+
+  /** The ID of the entry with the row's content and details, by the row's ID. */
+  private final Map<UUID, UUID> paymentIds = new HashMap<>();
+
+  /** By a row's ID, the entry that differs from the row only in its details hash. */
+  private final Map<UUID, Candidate> candidates = new HashMap<>();
+
+  /** The TxIds that are claimed for each candidate's ID. */
+  private final Map<UUID, List<UUID>> salts = new HashMap<>();
+
+  /** By their details hash, the rows without a UETR whose TxId may be shared. */
+  private final Map<Long, Instruction> unmatchedRows = new HashMap<>();
+
+  private record Candidate(UUID id, long detailsHash) {
+    boolean hasDetails(Instruction row, UUID salt) {
+      return FileTag.hashDetails(salt, row.details().text()) == detailsHash;
+    }
+  }
+
+  ResendSearch(LedgerClient bank, PaymentMatcher matcher) {
+    this.bank = bank;
+    this.ledger = new BankLedger(bank);
+    this.matcher = matcher;
+  }
+
+  /** Returns, by a transaction's ID, the ID of an entry that has its content and details. */
+  Map<UUID, UUID> findPaymentIds(InstructionSpool spool) throws IOException {
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      List<Instruction> rows = spool.readPage();
+      if (rows.getFirst().isCsvRow()) {
+        return Map.of();
+      }
+      PaymentLookup lookup = new PaymentLookup(ids -> Optional.of(ledger.findTransfers(ids)));
+      lookup.readPayments(rows);
+      rows.stream()
+          .filter(row -> !lookup.isAbsent(row.transfer().id()))
+          .forEach(row -> compareRow(row, lookup));
+    }
+    if (!candidates.isEmpty() || !unmatchedRows.isEmpty()) {
+      bank.readTransfers(this::addFeedEntry);
+      readSharedSalts();
+      compareCandidates(spool);
+    }
+    return paymentIds;
+  }
+
+  private void compareRow(Instruction row, PaymentLookup lookup) {
+    UUID rowId = row.transfer().id();
+    UUID paymentId = lookup.findPaymentId(row);
+    TransferReceipt payment = lookup.findEntry(paymentId);
+    boolean isMismatch =
+        payment != null
+            && matcher.matchReceipt(row, payment, null) == PaymentMatcher.Match.OTHER_PAYMENT;
+    boolean isClaimantUnpaid =
+        !paymentId.equals(rowId) && (payment == null || payment.getResult() != ResultCode.OK);
+    if (row.lacksUetr()
+        && (isMismatch || isClaimantUnpaid)
+        && row.details().hash() != FileTag.NO_DETAILS) {
+      unmatchedRows.put(row.details().hash(), row.withoutDetailsText());
+    }
+    FileTag tag =
+        payment != null && isMismatch
+            ? FileTag.findTag(payment.getTransfer(), row.createTransferWithId(paymentId))
+            : null;
+    if (tag == null) {
+      return;
+    }
+    Candidate candidate = new Candidate(paymentId, tag.detailsHash());
+    if (candidate.hasDetails(row, paymentId)) {
+      paymentIds.put(rowId, paymentId);
+    } else if (TransferIds.isUetr(paymentId)) {
+      candidates.put(rowId, candidate);
+      salts.put(paymentId, new ArrayList<>(1));
+    }
+  }
+
+  private void addFeedEntry(TransferReceipt entry) {
+    Transfer transfer = entry.getTransfer();
+    List<UUID> claimedIds = salts.get(RowSubmitter.findClaimantId(entry));
+    if (claimedIds != null) {
+      claimedIds.add(transfer.id());
+    }
+    FileTag tag = FileTag.parseTag(transfer);
+    Instruction row = tag == null ? null : unmatchedRows.get(tag.detailsHash());
+    if (row != null
+        && entry.getResult() == ResultCode.OK
+        && matcher.matchReceipt(row, entry, null) != PaymentMatcher.Match.OTHER_PAYMENT) {
+      paymentIds.put(row.transfer().id(), transfer.id());
+    }
+  }
+
+  private void readSharedSalts() {
+    for (List<UUID> ids : BankLedger.splitIntoPages(List.copyOf(salts.keySet()))) {
+      Map<UUID, TransferReceipt> claims =
+          ledger.findTransfers(ids.stream().map(RowSubmitter::deriveSharedAliasClaimId).toList());
+      for (UUID id : ids) {
+        Optional.ofNullable(claims.get(RowSubmitter.deriveSharedAliasClaimId(id)))
+            .map(RowSubmitter::findClaimantId)
+            .ifPresent(requireNonNull(salts.get(id))::add);
+      }
+    }
+  }
+
+  private void compareCandidates(InstructionSpool spool) throws IOException {
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      Instruction row = spool.readInstruction();
+      Candidate candidate = candidates.get(row.transfer().id());
+      if (candidate != null
+          && requireNonNull(salts.get(candidate.id)).stream()
+              .anyMatch(salt -> candidate.hasDetails(row, salt))) {
+        paymentIds.putIfAbsent(row.transfer().id(), candidate.id);
+      }
+    }
+  }
+}

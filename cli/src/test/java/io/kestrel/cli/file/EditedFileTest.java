@@ -1,0 +1,338 @@
+package io.kestrel.cli.file;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
+class EditedFileTest {
+  private static final UUID UETR = UUID.fromString("3f2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59");
+  private static final UUID OTHER_UETR = UUID.fromString("5a2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59");
+
+  private final SimulatedLedger ledger = new SimulatedLedger();
+  @TempDir private Path directory;
+  private SimulatedLedger.Client nextClient = ledger.createClient();
+  private SimulatedRun lastRun;
+
+  @Test
+  void paysOnlyTheInsertedRowOfBatchWithReferences() {
+    submitBatch("INV-1,", "INV-2,");
+
+    assertThat(submitBatch("INV-3,", "INV-1,", "INV-2,"))
+        .isEqualTo("1 settled already_settled already_settled");
+    assertThat(listReferences()).containsExactly("INV-1", "INV-2", "INV-3");
+  }
+
+  @Test
+  void sendsNoBatchRowWhileAPaymentMatchesNone() {
+    submitBatch(",Zoe 2027-01-07");
+
+    assertThat(submitBatch(",Anna 07.01.2027", ",Zoe 07.01.2027")).isEqualTo("1 conflict conflict");
+    assertThat(ledger.listPayments()).hasSize(1);
+    assertThat(submitBatch(",Anna 2027-01-07", ",Zoe 2027-01-07"))
+        .isEqualTo("1 settled already_settled");
+  }
+
+  @Test
+  void sendsNoBatchRowThatAnEntryWithoutDetailsMayBe() {
+    recordFirstReleaseRow(5_00);
+
+    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 conflict conflict");
+    assertThat(submitBatch(",Zoe", ",Zoe")).isEqualTo("1 already_settled settled");
+  }
+
+  @Test
+  void findsEditedBatchOfTheFirstReleaseDespiteSkipHistory() {
+    recordFirstReleaseRow(5_00);
+
+    assertThat(
+            submitFile(
+                "batch.csv",
+                "from,to,amount,currency\n1,3,5.50,EUR\n",
+                "--batch=payroll",
+                "--skip-history"))
+        .isEqualTo("1 conflict");
+  }
+
+  @Test
+  void findsPaymentOfBatchRowAfterTheRemovalOfAnother() {
+    submitBatch(",Anna", ",Mei", ",Zoe");
+
+    assertThat(submitBatch(",Zoe")).isEqualTo("1 already_settled");
+  }
+
+  @Test
+  void paysConcurrentSortOrdersOfBatchOnce() {
+    runBeforePayment(2, () -> submitBatch("INV-3,", "INV-2,", "INV-1,"));
+    submitBatch("INV-1,", "INV-2,", "INV-3,");
+
+    assertThat(listReferences()).containsExactlyInAnyOrder("INV-1", "INV-2", "INV-3");
+  }
+
+  @Test
+  void resumesSortedBatchWithTheIdsOfTheKilledRun() {
+    List<String> rows = IntStream.range(0, 1500).mapToObj(index -> ",Name " + index).toList();
+    killBeforePayment(10);
+    submitBatch(rows.toArray(String[]::new));
+    List<UUID> ids = lastRun.rows().stream().map(SimulatedRun.Row::transferId).toList();
+
+    assertThat(submitBatch(rows.reversed().toArray(String[]::new))).startsWith("0");
+    assertThat(lastRun.rows()).extracting(SimulatedRun.Row::transferId).isEqualTo(ids.reversed());
+  }
+
+  @Test
+  void leavesExtendedBatchPendingUntilTheKilledFileIsFinished() {
+    killBeforePayment(2);
+    submitBatch(",Anna", ",Mei");
+
+    assertThat(submitBatch(",Anna", ",Mei", ",Zoe")).isEqualTo("1 already_settled pending pending");
+    assertThat(submitBatch(",Anna", ",Mei")).isEqualTo("0 already_settled settled");
+    assertThat(submitBatch(",Anna", ",Mei", ",Zoe"))
+        .isEqualTo("1 already_settled already_settled settled");
+  }
+
+  @Test
+  void keepsFailureFinalWhenResendAddsUetr() {
+    for (UUID uetr : Arrays.asList(null, UETR)) {
+      assertThat(
+              submitMessage(
+                  SimulatedRun.formatTransaction(
+                      "TX-1", uetr, SimulatedLedger.UNKNOWN_ACCOUNT, 5, "rent")))
+          .isEqualTo("1 failed");
+    }
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  void keepsFailureFinalInTheOtherSpellingOfUuid() {
+    String file = "id,from,to,amount,currency\nac9e6679-7425-40de-944b-e07fc1f90ae7,1,9,5,EUR\n";
+
+    assertThat(submitFile("ids.csv", file)).isEqualTo("1 failed");
+    assertThat(submitFile("ids.csv", file.replace("-", "").replace(",9,", ",3,")))
+        .isEqualTo("1 conflict");
+  }
+
+  @Test
+  void keepsFailureOfTheFirstReleaseFinalWhenResendDropsUetr() {
+    nextClient
+        .submit(
+            new Transfer(
+                UETR,
+                1,
+                SimulatedLedger.UNKNOWN_ACCOUNT,
+                5_00,
+                "EUR",
+                TransferIds.deriveReference(UETR, "NOTPROVIDED")))
+        .join();
+
+    assertThat(
+            submitMessage(
+                SimulatedRun.formatTransaction(
+                    "TX-1", null, SimulatedLedger.UNKNOWN_ACCOUNT, 5, "rent")))
+        .isEqualTo("1 conflict");
+  }
+
+  @Test
+  void recognizesResendWithAnotherTxId() {
+    submitTransaction("TX-1", UETR, "rent");
+
+    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("0 already_settled");
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("0 already_settled");
+    assertThat(submitTransaction("TX-3", UETR, "fee")).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  void recognizesResendThatKeepsOnlyTheAddedUetr() {
+    submitTransaction("TX-1", null, "rent");
+    submitTransaction("TX-1", UETR, "rent");
+
+    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 already_settled");
+  }
+
+  @Test
+  void recognizesResendsOfPaymentsThatShareTxId() {
+    submitTransaction("1", UETR, "rent");
+    assertThat(submitTransaction("1", OTHER_UETR, "fee")).isEqualTo("0 settled");
+
+    assertThat(submitTransaction("2", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
+    assertThat(submitTransaction("1", null, "fee")).isEqualTo("1 already_settled");
+    assertThat(lastRun.rows().getFirst().transferId()).isEqualTo(OTHER_UETR);
+  }
+
+  @Test
+  void reportsClaimWithoutPaymentAsPending() {
+    killBeforePayment(1);
+    submitTransaction("TX-1", UETR, "rent");
+
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 pending");
+    assertThat(lastRun.resultFile()).content().contains(UETR.toString());
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("0 settled");
+  }
+
+  @Test
+  void rejectsNoPaidRowOnStaleLedger() throws IOException {
+    submitBatch(",Zoe", ",Anna");
+    submitTransaction("TX-1", UETR, "rent");
+    String result = Files.readString(directory.resolve("batch.result.csv"));
+
+    nextClient.isStale = true;
+    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 pending pending");
+    assertThat(directory.resolve("batch.result.csv")).hasContent(result);
+    nextClient.isStale = true;
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
+  }
+
+  @Test
+  void neverPassesReferencedRowsThatAnotherFilePaid() {
+    submitRows("1,LEASE-17,", "2,LEASE-18,");
+
+    assertThat(submitRows("1,LEASE-17,")).isEqualTo("1 already_settled");
+    assertThat(lastRun.resultFile()).content().contains("by another file");
+  }
+
+  @Test
+  void neverPassesReferencedRowThatAnInterleavedFilePaid() {
+    runBeforeSubmission(
+        _ -> true,
+        1,
+        () -> assertThat(submitRows("1,RENT,", "3,FEE,")).isEqualTo("0 settled settled"));
+
+    assertThat(submitRows("1,RENT,", "2,FEE,")).isEqualTo("1 already_settled settled");
+    assertThat(submitRows("1,RENT,", "2,FEE,")).isEqualTo("1 already_settled already_settled");
+    assertThat(lastRun.resultFile()).content().containsOnlyOnce("by another file");
+    assertThat(submitRows("1,RENT,", "3,FEE,")).isEqualTo("0 already_settled already_settled");
+    assertThat(ledger.listPayments()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'',2027.1,2027.10", "'',2027.10,2027.1", "RENT,2027.1,2027.10"})
+  void neverPassesDetailWithOtherTrailingZeros(
+      String reference, String period, String otherPeriod) {
+    submitRows("1," + reference + "," + period);
+
+    assertThat(submitRows("1," + reference + "," + otherPeriod)).isEqualTo("1 already_settled");
+    assertThat(submitRows("1," + reference + "," + period)).isEqualTo("0 already_settled");
+  }
+
+  @Test
+  void writesWholeResultDespiteConcurrentRun() {
+    runBeforePayment(2, () -> submitRows("1,,", "2,,"));
+
+    assertThat(submitRows("1,,", "2,,")).matches("0( (already_)?settled){2}");
+  }
+
+  @Test
+  void keepsResultOfConcurrentRunThatFinished() {
+    SimulatedLedger.Client client = nextClient;
+    runBeforePayment(
+        2,
+        () -> {
+          submitRows("1,,", "2,,");
+          client.isDisconnected = true;
+        });
+
+    assertThat(submitRows("1,,", "2,,")).endsWith("pending");
+    assertThat(directory.resolve("ids.result.csv"))
+        .content()
+        .hasLineCount(3)
+        .doesNotContain("pending");
+  }
+
+  @Test
+  void givesEachFileItsOwnResult() {
+    List<Path> resultFiles = new ArrayList<>();
+    for (String name : List.of("payments.csv", "payments.001", "payments.002", "payments")) {
+      submitFile(name, "id,from,to,amount,currency\n%s,1,3,5,EUR\n".formatted(name));
+      resultFiles.add(lastRun.resultFile());
+    }
+
+    assertThat(resultFiles)
+        .doesNotHaveDuplicates()
+        .startsWith(
+            directory.resolve("payments.result.csv"), directory.resolve("payments.001.result.csv"));
+  }
+
+  private void recordFirstReleaseRow(long amount) {
+    Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
+    nextClient
+        .submit(TransferIds.replaceId(content, TransferIds.deriveFromBatch("payroll", content, 1)))
+        .join();
+  }
+
+  private void killBeforePayment(int paymentNumber) {
+    SimulatedLedger.Client client = nextClient;
+    runBeforePayment(paymentNumber, () -> client.isDisconnected = true);
+  }
+
+  private void runBeforePayment(int paymentNumber, Runnable action) {
+    runBeforeSubmission(transfer -> transfer.amount() > 0, paymentNumber, action);
+  }
+
+  /** Pauses the next run before its {@code number}-th submission that passes {@code filter}. */
+  private void runBeforeSubmission(Predicate<Transfer> filter, int number, Runnable action) {
+    AtomicInteger count = new AtomicInteger();
+    nextClient.callListener =
+        transfer -> {
+          if (transfer != null && filter.test(transfer) && count.incrementAndGet() == number) {
+            action.run();
+          }
+        };
+  }
+
+  private List<String> listReferences() {
+    return ledger.listPayments().stream()
+        .map(entry -> new String(entry.getTransfer().reference(), US_ASCII))
+        .toList();
+  }
+
+  /** Each row has a reference and a note. */
+  private String submitBatch(String... rows) {
+    return submitFile("batch.csv", formatCsv("ledger_reference,note", rows), "--batch=payroll");
+  }
+
+  /** Each row has an ID, a reference and a note. */
+  private String submitRows(String... rows) {
+    return submitFile("ids.csv", formatCsv("id,ledger_reference,note", rows));
+  }
+
+  private static String formatCsv(String columns, String... rows) {
+    return Stream.of(rows)
+        .map(row -> "1,3,5.00,EUR," + row + "\n")
+        .collect(Collectors.joining("", "from,to,amount,currency," + columns + "\n", ""));
+  }
+
+  private String submitTransaction(String transactionId, UUID uetr, String note) {
+    return submitMessage(SimulatedRun.formatTransaction(transactionId, uetr, 3, 5, note));
+  }
+
+  private String submitMessage(String transaction) {
+    return submitFile("message.xml", SimulatedRun.formatMessage(List.of(transaction)));
+  }
+
+  private String submitFile(String name, String text, String... arguments) {
+    SimulatedLedger.Client client = nextClient;
+    nextClient = ledger.createClient();
+    lastRun = SimulatedRun.submitFile(client, directory.resolve(name), text, arguments);
+    return lastRun.formatStatuses();
+  }
+}
