@@ -5,15 +5,20 @@ import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.crypto.PublicKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Builds responses on workers and sends them within a bandwidth budget. A request beyond its bounds
- * is answered with {@link SyncResponse.Unavailable}. Used on the replica thread.
+ * Builds responses on workers and sends them within a bandwidth budget, to the peers in turn. A
+ * request beyond its bounds is answered with {@link SyncResponse.Unavailable}. Used on the replica
+ * thread.
  */
 final class ResponseQueue {
   /** Where a response goes. */
@@ -33,24 +38,36 @@ final class ResponseQueue {
   /** Below the requester's timeout, so that it turns to another peer without waiting for that. */
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Beyond {@link #maxPendingCount}, this many peers can still have one response each. */
+  private static final int RESERVED_PENDING_COUNT = 16;
+
   private final Environment environment;
+  private final long bytesPerSecond;
   private final TokenBucket budget;
   private final int maxPendingCount;
 
   /** One element for each response that is being built or delayed. */
   private final List<PublicKey> pendingPeers = new ArrayList<>();
 
+  /** The responses that wait for bandwidth. The first peer is the next to get one. */
+  private final SequencedMap<PublicKey, Deque<BuiltResponse>> builtResponses =
+      new LinkedHashMap<>();
+
+  private boolean isSendScheduled;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record BuiltResponse(Recipient recipient, byte[] frame) {}
+
   ResponseQueue(Environment environment, long bytesPerSecond, int maxPendingCount) {
     this.environment = environment;
+    this.bytesPerSecond = bytesPerSecond;
     this.budget = new TokenBucket(environment.scheduler(), bytesPerSecond, BURST_NANOS);
     this.maxPendingCount = maxPendingCount;
   }
 
   /** Runs {@code responseBuilder} on a worker and sends its result. */
   void submit(Recipient recipient, Supplier<SyncResponse> responseBuilder) {
-    if (pendingPeers.size() >= maxPendingCount
-        || Collections.frequency(pendingPeers, recipient.peer()) >= MAX_PENDING_COUNT_PER_PEER
-        || budget.getDelayNanos() > MAX_DELAY_NANOS) {
+    if (!hasCapacityFor(recipient.peer())) {
       environment.diagnostics().countEvent("sync_request_over_budget");
       sendUnavailable(recipient);
       return;
@@ -68,17 +85,49 @@ final class ResponseQueue {
     sendFrame(recipient, recipient.encodeFrame(new SyncResponse.Unavailable()));
   }
 
+  /** What other peers have requested refuses no peer's only request. */
+  private boolean hasCapacityFor(PublicKey peer) {
+    int ownCount = Collections.frequency(pendingPeers, peer);
+    if (ownCount == 0) {
+      return pendingPeers.size() < maxPendingCount + RESERVED_PENDING_COUNT;
+    }
+    long builtBytes =
+        builtResponses.values().stream()
+            .flatMap(Deque::stream)
+            .mapToLong(response -> response.frame().length)
+            .sum();
+    return pendingPeers.size() < maxPendingCount
+        && ownCount < MAX_PENDING_COUNT_PER_PEER
+        && budget.getDelayNanos() + TimeUnit.SECONDS.toNanos(builtBytes) / bytesPerSecond
+            <= MAX_DELAY_NANOS;
+  }
+
   private void sendWithinBudget(Recipient recipient, byte[] frame) {
-    long delayNanos = budget.getDelayNanos();
-    budget.charge(frame.length);
-    environment
-        .scheduler()
-        .schedule(
-            delayNanos,
-            () -> {
-              pendingPeers.remove(recipient.peer());
-              sendFrame(recipient, frame);
-            });
+    builtResponses
+        .computeIfAbsent(recipient.peer(), _ -> new ArrayDeque<>())
+        .add(new BuiltResponse(recipient, frame));
+    scheduleSend();
+  }
+
+  private void scheduleSend() {
+    if (!isSendScheduled && !builtResponses.isEmpty()) {
+      isSendScheduled = true;
+      environment.scheduler().schedule(budget.getDelayNanos(), this::sendNextResponse);
+    }
+  }
+
+  private void sendNextResponse() {
+    Deque<BuiltResponse> responses = builtResponses.pollFirstEntry().getValue();
+    BuiltResponse response = responses.removeFirst();
+    PublicKey peer = response.recipient().peer();
+    if (!responses.isEmpty()) {
+      builtResponses.put(peer, responses);
+    }
+    pendingPeers.remove(peer);
+    budget.charge(response.frame().length);
+    sendFrame(response.recipient(), response.frame());
+    isSendScheduled = false;
+    scheduleSend();
   }
 
   private void sendFrame(Recipient recipient, byte[] frame) {
