@@ -1,15 +1,19 @@
 package io.kestrel.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.file.DurableDirectories;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +31,7 @@ final class AccessToken {
 
   static AccessToken readOrCreate(Path file) throws IOException {
     if (Files.notExists(file)) {
-      byte[] bytes = new byte[GENERATED_BYTES];
-      new SecureRandom().nextBytes(bytes);
-      KeyFiles.writeSecret(file, HexFormat.of().formatHex(bytes) + "\n");
+      createFile(file);
     }
     String text = KeyFiles.readSecret(file).strip();
     if (!FORM.matcher(text).matches()) {
@@ -38,6 +40,24 @@ final class AccessToken {
               .formatted(file));
     }
     return new AccessToken(text);
+  }
+
+  /**
+   * The file appears with its content, and of several gateways that start together one creates it.
+   */
+  private static void createFile(Path file) throws IOException {
+    byte[] bytes = new byte[GENERATED_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
+    try {
+      KeyFiles.writeSecret(temporaryFile, HexFormat.of().formatHex(bytes) + "\n");
+      Files.createLink(file, temporaryFile);
+    } catch (FileAlreadyExistsException _) {
+      // The other gateway's token applies.
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    DurableDirectories.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
   /** Compares in a time that depends only on the length of {@code authorizationHeader}. */

@@ -1,5 +1,6 @@
 package io.kestrel.cli.gateway;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
@@ -29,6 +30,9 @@ final class SharedFeed {
   /** How long a poll without entries keeps the others waiting. */
   private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
 
+  /** The interval between two checks that the key is not revoked, and the timeout of each. */
+  private static final Duration ACCESS_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final BankClient bank;
   private final Lock lock = new ReentrantLock(true);
 
@@ -38,6 +42,7 @@ final class SharedFeed {
   private long firstPosition;
   private long endPosition;
   private @Nullable Feed feed;
+  private long nextAccessCheckNanos = System.nanoTime();
 
   SharedFeed(BankClient bank) {
     this.bank = bank;
@@ -57,6 +62,9 @@ final class SharedFeed {
       try {
         boolean isLastRead = System.nanoTime() - deadlineNanos >= 0;
         List<TransferReceipt> entries = readPage(position, maxCount, isLastRead);
+        if (!entries.isEmpty()) {
+          requireAccess();
+        }
         if (!entries.isEmpty() || isLastRead) {
           return entries;
         }
@@ -66,14 +74,37 @@ final class SharedFeed {
     }
   }
 
+  /**
+   * Drops the retained entries once the replicas deny the key. An outage does not withhold them.
+   */
+  private void requireAccess() {
+    if (System.nanoTime() - nextAccessCheckNanos < 0) {
+      return;
+    }
+    try {
+      var _ = HttpError.awaitAnswer(bank.withTimeout(ACCESS_CHECK_INTERVAL).getLedgerHead());
+    } catch (HttpError error) {
+      if (error.getStatus() == HTTP_FORBIDDEN) {
+        closeFeed();
+        throw error;
+      }
+    }
+    nextAccessCheckNanos = System.nanoTime() + ACCESS_CHECK_INTERVAL.toNanos();
+  }
+
+  private void closeFeed() {
+    if (feed != null) {
+      feed.close();
+      feed = null;
+    }
+    retainedEntries.clear();
+    retainedBytes = 0;
+  }
+
   private List<TransferReceipt> readPage(long position, int maxCount, boolean isLastRead) {
     if (feed == null || position < firstPosition || position > endPosition) {
-      if (feed != null) {
-        feed.close();
-      }
+      closeFeed();
       feed = bank.openFeed(position);
-      retainedEntries.clear();
-      retainedBytes = 0;
       firstPosition = position;
       endPosition = position;
     }

@@ -3,6 +3,7 @@ package io.kestrel.cli.gateway;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.kestrel.cli.client.OutcomeView;
 import io.kestrel.client.BankClient;
@@ -78,12 +79,13 @@ final class SubmissionRoutes {
   }
 
   /** Only moved money is a success, so a caller that checks nothing but the status is safe. */
-  private static int selectStatus(Outcome outcome) {
+  static int selectStatus(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Saved(TransferReceipt receipt) ->
           receipt.getResult() == ResultCode.OK ? HTTP_OK : HTTP_UNPROCESSABLE;
       case Outcome.Conflict _ -> HTTP_CONFLICT;
-      case Outcome.Refused(ErrorCode code, _) -> HttpError.selectStatus(code);
+      case Outcome.Refused(ErrorCode code, _) ->
+          code == ErrorCode.DEADLINE_EXCEEDED ? HTTP_UNAVAILABLE : HttpError.selectStatus(code);
       case Outcome.Unknown _ -> HTTP_GATEWAY_TIMEOUT;
     };
   }

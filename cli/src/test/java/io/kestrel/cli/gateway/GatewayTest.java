@@ -16,6 +16,7 @@ import io.kestrel.client.RegionConnection;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.RegionOperation;
+import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
@@ -286,6 +287,21 @@ class GatewayTest {
       }
     } finally {
       clients.forEach(HttpClient::shutdownNow);
+    }
+  }
+
+  @Test
+  void servesNoRetainedFeedEntryOnceItsKeyIsRevoked() throws IOException, InterruptedException {
+    UUID id = UUID.randomUUID();
+    try (GatewayProcess revoked = new GatewayProcess(network.getProfileFile(5))) {
+      revoked.sendPost("/v1/transfers", formatTransfer(id, 500, "1"));
+      assertThat(readFeed(revoked, 0, 1)).isNotEmpty();
+
+      network.executeCommand(List.of(new RegistryOperation.RevokeBankKey(5, 0)));
+
+      HttpRequest.Builder request = revoked.createRequest("/v1/feed?from=0");
+      Polling.waitUntil(() -> revoked.sendRequest(request).status() == 403, Duration.ofSeconds(30));
+      assertReply(revoked.sendRequest(request), 403, "key_revoked");
     }
   }
 
