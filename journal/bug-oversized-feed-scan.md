@@ -8,6 +8,6 @@
 
 **Fix.** A scan's answer ends after 1 MiB. Released SDKs already read omitted entries backward. The three buffers have limits in bytes. `FeedBuffer` counts the whole range that an entry retains, and gives an entry its own proof if the rest of its range is not delivered.
 
-**Cost.** A feed of such entries is read mostly in backward pages of 8 entries.
+**Cost.** A feed of such entries is read mostly in backward pages of 8 entries. A page of the SDK's statements ends early at 4 MiB beyond 512 bytes per requested entry.
 
-**Test.** `ApiMemoryTest.feedScanOfLargeEntriesEndsAtItsByteLimit`, `FeedTest.boundsTheBytesThatBufferedAndDeliveredEntriesRetain`.
+**Test.** `ApiMemoryTest.pagesOfLargeEntriesEndAtTheirByteLimits`, `FeedTest.boundsTheBytesThatBufferedAndDeliveredEntriesRetain`.

@@ -33,4 +33,12 @@ public record AccountStatement(
   public boolean hasEarlierEntries() {
     return previousPosition != Entry.NO_POSITION;
   }
+
+  /**
+   * Returns the size at which a page ends early. Only entries with the hashes of many duplicates
+   * reach it.
+   */
+  static long computeMaxPageBytes(int maxCount) {
+    return (4 << 20) + 512L * maxCount;
+  }
 }

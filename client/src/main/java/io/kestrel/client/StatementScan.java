@@ -20,6 +20,7 @@ final class StatementScan {
   private final int maxCount;
   private final List<TransferReceipt> entries = new ArrayList<>();
   private long nextPosition;
+  private long entryBytes;
 
   StatementScan(BalanceStatement closing, long firstPosition, int maxCount) {
     this.closing = closing;
@@ -79,11 +80,14 @@ final class StatementScan {
 
   private Optional<List<TransferReceipt>> addPage(List<EntryReceipt> page) {
     page.forEach(entry -> entries.add((TransferReceipt) entry));
+    page.forEach(entry -> entryBytes += entry.getEntryBytes().length);
     nextPosition = page.get(page.size() - 1).getPosition() + 1;
     return isComplete() ? Optional.of(entries) : Optional.empty();
   }
 
   private boolean isComplete() {
-    return nextPosition > closing.lastPosition() || entries.size() == maxCount;
+    return nextPosition > closing.lastPosition()
+        || entries.size() == maxCount
+        || entryBytes >= AccountStatement.computeMaxPageBytes(maxCount);
   }
 }

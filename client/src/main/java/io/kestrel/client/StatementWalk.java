@@ -29,6 +29,7 @@ final class StatementWalk {
 
   private long balance;
   private long closingBalance;
+  private long entryBytes;
 
   /** Prepares a walk from the end of {@code start}, an empty statement, to {@code endPosition}. */
   StatementWalk(
@@ -92,13 +93,17 @@ final class StatementWalk {
     balance -= entry.getBalanceChange(accountId);
     if (entry.getPosition() < endPosition) {
       entries.addFirst(entry);
+      entryBytes += entry.getEntryBytes().length;
     } else {
       closingBalance = balance;
     }
   }
 
   private boolean isComplete() {
-    return position == Entry.NO_POSITION || (position < endPosition && entries.size() == maxCount);
+    return position == Entry.NO_POSITION
+        || (position < endPosition
+            && (entries.size() == maxCount
+                || entryBytes >= AccountStatement.computeMaxPageBytes(maxCount)));
   }
 
   private AccountStatement createStatement() {
