@@ -13,6 +13,7 @@ import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.runtime.Cancellable;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ final class Call {
   private final Outbox outbox;
   private Runnable onFinished = () -> {};
   private Cancellable currentWait = () -> {};
+  private BooleanSupplier isAnswerObsolete = () -> false;
+  private Runnable restart = () -> {};
   private @Nullable ReadQuota quota;
   private boolean finished;
 
@@ -70,6 +73,12 @@ final class Call {
   /** Sets the wait that the end of the call cancels, so that it retains no uncharged memory. */
   void setCurrentWait(Cancellable wait) {
     currentWait = wait;
+  }
+
+  /** Makes {@link #reply} run {@code firstStep} instead, if {@code condition} holds by then. */
+  void setRestart(BooleanSupplier condition, Runnable firstStep) {
+    isAnswerObsolete = condition;
+    restart = firstStep;
   }
 
   void setOnFinished(Runnable onFinished) {
@@ -125,7 +134,11 @@ final class Call {
   }
 
   void reply(ServerFrame.Builder answer) {
-    finish(() -> outbox.send(answer.setCallId(frame.getCallId())));
+    if (isAnswerObsolete.getAsBoolean()) {
+      runStep(restart);
+    } else {
+      finish(() -> outbox.send(answer.setCallId(frame.getCallId())));
+    }
   }
 
   void acknowledge() {

@@ -114,8 +114,19 @@ record CallRouter(
     long minEpoch = Call.requireNonNegative("min_epoch", frame.getMinEpoch());
     session.reads.addRead(
         call,
-        () ->
-            steps.awaitExecution(
-                call, minSize, minEpoch, () -> read.accept(call, session.getPermissions())));
+        () -> steps.awaitExecution(call, minSize, minEpoch, () -> startRead(session, call, read)));
+  }
+
+  /** A read that outlasts a revocation in its session starts again, with the remaining rights. */
+  private static void startRead(
+      ClientSession session, Call call, BiConsumer<Call, Permissions> read) {
+    int revokedCount = session.credentials.getRevokedCount();
+    // A command can revoke the key that submits it, and its entry is still the answer.
+    if (!call.getFrame().hasSubmitCommand()) {
+      call.setRestart(
+          () -> session.credentials.getRevokedCount() != revokedCount,
+          () -> startRead(session, call, read));
+    }
+    read.accept(call, session.getPermissions());
   }
 }

@@ -132,7 +132,12 @@ final class OperatorCommands {
     CommandError error =
         checkSignatures ? ledger.findCommandError(signed.toEncodedCommand()) : null;
     if (error == null) {
-      error = ledger.findOperationError(signed.command());
+      // This comes first, because running the operations takes their memory.
+      String excess = pool.getStateCapacity().findRefusal(signed.command());
+      error =
+          excess != null
+              ? new CommandError(ResultCode.CAPACITY_EXCEEDED, 0, excess)
+              : OperationChecks.findError(ledger, signed.command());
     }
     if (error != null) {
       throw createRejection(error);

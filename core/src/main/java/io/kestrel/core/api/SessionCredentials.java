@@ -31,6 +31,7 @@ final class SessionCredentials {
   private final Map<Credential, Principal> credentials = new LinkedHashMap<>();
   private @Nullable Permissions permissions;
   private int invalidSignatureCount;
+  private int revokedCount;
 
   SessionCredentials(
       SigningContext signing,
@@ -111,7 +112,12 @@ final class SessionCredentials {
   boolean removeRevoked() {
     int previousCount = credentials.size();
     removeIf(this::isRevoked);
+    revokedCount += previousCount - credentials.size();
     return credentials.size() < previousCount;
+  }
+
+  int getRevokedCount() {
+    return revokedCount;
   }
 
   void clear() {

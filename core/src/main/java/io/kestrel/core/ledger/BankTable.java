@@ -32,6 +32,10 @@ final class BankTable {
     return keys.contains(key);
   }
 
+  int getKeyCount() {
+    return keys.size();
+  }
+
   List<Bank> listBanks() {
     return List.copyOf(banks);
   }

@@ -185,6 +185,30 @@ public final class Ledger {
     }
   }
 
+  /** The parts of the state that commands can make large. A row is an account or a cap. */
+  public record StateCounts(
+      long rowCount, long bankCount, long keyCount, long withdrawnHashCount) {}
+
+  public StateCounts countState() {
+    long withdrawnHashCount =
+        Stream.concat(
+                Stream.of(Scope.NETWORK), listClusterIds().stream().map(Scope.RegionScope::new))
+            .flatMap(scope -> Stream.ofNullable(findOperatorState(scope)))
+            .flatMap(state -> state.recentCommands().stream())
+            .mapToLong(command -> command.withdrawnHashes().size())
+            .sum();
+    return new StateCounts(
+        (long) getAccountCount() + registry.limits.rows.getRowCount(),
+        registry.banks.rows.getRowCount(),
+        registry.banks.getKeyCount(),
+        withdrawnHashCount);
+  }
+
+  /** Returns whether an auditor or a bank has {@code key}, revoked or not. */
+  public boolean isClientKey(PublicKey key) {
+    return registry.banks.containsKey(key) || isAuditor(key);
+  }
+
   public int getAccountCount() {
     return registry.accounts.rows.getRowCount();
   }

@@ -45,6 +45,7 @@ public final class ControlRecordPool implements ChainListener {
   private final Ledger ledger;
   private final CommandSlots slots;
   private final LivenessCheck liveness;
+  private final StateCapacity stateCapacity;
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final VerificationBudgets budgets;
@@ -73,6 +74,8 @@ public final class ControlRecordPool implements ChainListener {
     this.ledger = ledger;
     this.slots = slots;
     this.liveness = new LivenessCheck(ledger, chains, directory, environment.scheduler());
+    this.stateCapacity =
+        new StateCapacity(ledger, environment.scheduler(), environment.workers().getMaxHeapBytes());
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.budgets = budgets;
@@ -85,17 +88,22 @@ public final class ControlRecordPool implements ChainListener {
     return slots;
   }
 
+  public StateCapacity getStateCapacity() {
+    return stateCapacity;
+  }
+
   public LivenessCheck getLivenessCheck() {
     return liveness;
   }
 
   /**
-   * Returns whether a batch with {@code timestampMillis} may hold the command, as far as its expiry
-   * and {@link LivenessCheck} decide that.
+   * Returns whether a batch with {@code timestampMillis} may hold the command, as far as its
+   * expiry, {@link StateCapacity} and {@link LivenessCheck} decide that.
    */
   public boolean meetsPreconditions(EncodedCommand encoded, long timestampMillis) {
     Command command = CommandSlots.decodeCommand(encoded);
     return command != null
+        && stateCapacity.findRefusal(command) == null
         && timestampMillis <= command.expiryMillis()
         && liveness.canOrder(command);
   }
@@ -256,6 +264,7 @@ public final class ControlRecordPool implements ChainListener {
             && isFirstForFreeSlot(command)
             && !isForeignWithdrawal(command)) {
           commands.add(command, sender, nowNanos);
+          stateCapacity.reserveGrowth(SignedCommand.fromEncodedCommand(command).command());
         }
       }
     }

@@ -35,6 +35,11 @@ public interface Workers {
     return false;
   }
 
+  /** Returns the largest heap of the process. The default is that of the server's JVM options. */
+  default long getMaxHeapBytes() {
+    return 592L << 20;
+  }
+
   /**
    * Returns how many times longer than on a server's core the check of a request counts. The
    * simulator raises it, so that a low rate takes the paths of a high one.

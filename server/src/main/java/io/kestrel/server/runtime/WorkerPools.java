@@ -100,6 +100,11 @@ public final class WorkerPools implements Workers, AutoCloseable {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
   public boolean hasIdleCores() {
     return !contention.isContended(System.nanoTime());
   }

@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.CommandEntry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.receipt.BalanceList;
+import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
@@ -113,6 +120,68 @@ final class ApiAuthorizationTest extends ApiScenario {
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(auditor.verifyEntries(auditor.makeCall(Calls.getEntries(0, 100)).getEntries()))
         .hasSize((int) simulation.getNewestLedger().getSize());
+  }
+
+  @Test
+  void checkOfACreditLimitRevealsNoDebt() {
+    settleTransfer(createTransfer(1, 50));
+    FrameClient operator = connect(HOME, 1).authenticateOperator();
+    List<Operation> change = List.of(new RegistryOperation.SetCreditLimit(0, 49));
+
+    assertThat(operator.makeCall(createCommandCall(change, true)).hasAcknowledgement()).isTrue();
+    assertThat(
+            operator
+                .verifyEntries(operator.makeCall(createCommandCall(change, false)).getEntries())
+                .values())
+        .singleElement()
+        .matches(entry -> ((CommandEntry) entry).result() == ResultCode.CREDIT_LIMIT_BELOW_DEBT);
+  }
+
+  @Test
+  void refusesAMembersKeyForABankOrAnAuditor() {
+    PublicKey key = simulation.getReplicas(REMOTE).getFirst().getMember().identityKey();
+    FrameClient operator = connect(HOME, 1).authenticateOperator();
+
+    for (Operation operation :
+        List.of(
+            new RegistryOperation.AdmitBank(77, "bank", HOME, key),
+            new RegistryOperation.AddBankKey(0, key),
+            new RegistryOperation.AddAuditor(key))) {
+      assertThat(
+              operator
+                  .makeCall(createCommandCall(List.of(operation), false))
+                  .getFailure()
+                  .getResultCode())
+          .isEqualTo(ResultCode.KEY_IN_USE.getNumber());
+    }
+  }
+
+  @Test
+  void readThatWaitsLosesTheRightsOfAKeyThatIsRevokedMeanwhile() {
+    long size = settleTransfer(createTransfer(1, 5)) + 1;
+    FrameClient shared = connect(HOME, 1).authenticateBank(0).authenticateBank(1);
+    ClientFrame.Builder read =
+        ClientFrame.newBuilder()
+            .setGetBalances(
+                GetBalances.newBuilder().addAccountIds(0).addAccountIds(1).setLedgerSize(size + 2));
+    // Consecutive call IDs are charged to different principals.
+    List<Long> callIds = List.of(shared.startCall(read), shared.startCall(read));
+
+    executeOperation(Scope.NETWORK, new RegistryOperation.RevokeBankKey(1, 0));
+    settleTransfer(createTransfer(1, 7));
+
+    assertThat(
+            callIds.stream()
+                .map(shared::awaitAnswer)
+                .filter(ServerFrame::hasStatement)
+                .flatMap(
+                    answer ->
+                        shared
+                            .verifyStatement(answer.getStatement(), BalanceList::decode)
+                            .balances()
+                            .stream()))
+        .extracting(BalanceStatement::accountId)
+        .containsExactly(0L);
   }
 
   @Test

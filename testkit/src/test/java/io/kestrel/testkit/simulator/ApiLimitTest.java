@@ -15,7 +15,6 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PrivateKey;
-import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Transfer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -133,28 +132,21 @@ final class ApiLimitTest extends ApiScenario {
 
   @Test
   void refusesARegionWithAnUnknownEngine() {
-    List<Member> members =
-        simulation.createRegion("lagos", 4).stream().map(SimulatedReplica::getMember).toList();
-    Operation addition =
-        new RegionOperation.AddRegion(
-            "lagos",
-            "PBFT",
-            simulation.getKeys().createOperators(new Scope.RegionScope(3)),
-            members);
-    Command command =
-        new Command(
-            Scope.NETWORK,
-            simulation.getNewestLedger().findOperatorState(Scope.NETWORK).nextSequence(),
-            List.of(addition));
-    SignedCommand signed =
-        simulation.getKeys().createCommandSigner(simulation.getGenesis()).signCommand(command);
+    Operation addition = createMisspelledAddition(simulation.createRegion("lagos", 4));
 
-    assertThat(
-            bank.authenticateOperator()
-                .makeCall(Calls.submitCommand(signed, false))
-                .getFailure()
-                .getMessage())
+    ServerFrame answer =
+        bank.authenticateOperator().makeCall(createCommandCall(List.of(addition), false));
+
+    assertThat(answer.getFailure().getMessage())
         .isEqualTo("engineName=PBFT, expected one of [linear, pbft]");
+  }
+
+  private Operation createMisspelledAddition(List<SimulatedReplica> voters) {
+    return new RegionOperation.AddRegion(
+        "lagos",
+        "PBFT",
+        simulation.getKeys().createOperators(new Scope.RegionScope(3)),
+        voters.stream().map(SimulatedReplica::getMember).toList());
   }
 
   @Test

@@ -3,15 +3,17 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kestrel.client.AccountStatement;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Signer;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindTransfers;
 import io.kestrel.protocol.api.ServerFrame;
-import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +25,9 @@ import org.junit.jupiter.api.Test;
 /** The limits in bytes, with entries and calls that are far larger than usual. */
 final class ApiMemoryTest extends ApiScenario {
   @Test
-  void feedScanOfLargeEntriesEndsAtItsByteLimit() {
+  void pagesOfLargeEntriesEndAtTheirByteLimits() {
     long firstPosition = settleTransfer(createTransfer(1, 1));
-    for (int count = 0; count < 60; count++) {
+    for (int count = 0; count < 130; count++) {
       bank.awaitReceipts(bank.submit(0, Collections.nCopies(1_024, createTransfer(1, 1))), 1);
     }
 
@@ -33,6 +35,18 @@ final class ApiMemoryTest extends ApiScenario {
 
     assertThat(answer.getSerializedSize()).isBetween(1 << 20, 1_400 << 10);
     assertThat(bank.verifyEntries(answer.getEntries())).containsKey(firstPosition);
+
+    PrivateKey key = simulation.getKeys().getBankKey(0);
+    Signer signer = Signer.create(FastSignatureScheme.INSTANCE, key);
+    BankClient client = simulation.openConnection("reader", HOME).openBank(0, 0, signer);
+    AccountStatement statement =
+        simulation
+            .await(
+                "the statement", client.getStatement(0, Long.MAX_VALUE, 200), FrameClient.TIMEOUT)
+            .value();
+    assertThat(statement.entries().size()).isBetween(100, 129);
+    assertThat(statement.hasEarlierEntries()).isTrue();
+    assertThat(statement.openingBalance()).isEqualTo(statement.entries().size() - 131);
   }
 
   @Test
@@ -67,27 +81,36 @@ final class ApiMemoryTest extends ApiScenario {
   }
 
   @Test
+  void refusesConcurrentCommandsBeyondTheStateThatTheHeapHolds() {
+    FrameClient operator = connect(HOME, 1).authenticateOperator();
+    List<Long> callIds = new ArrayList<>();
+    for (long index = 1; index <= 9; index++) {
+      callIds.add(
+          operator.startCall(
+              createCommandCall(
+                  List.of(new RegistryOperation.OpenAccounts(0, 1_000 + index, 1 << 18, "EUR", 0)),
+                  false)));
+    }
+
+    // The accounts overlap, so only the first command takes memory when it executes.
+    assertThat(callIds.stream().map(operator::awaitAnswer).filter(ServerFrame::hasFailure))
+        .hasSize(2)
+        .allMatch(answer -> answer.getFailure().getMessage().contains("stateBytes"));
+  }
+
+  @Test
   void commandOfAClosedSessionReleasesItsQuota() {
     List<Operation> operations =
         Collections.nCopies(2_048, new RegistryOperation.SetCreditLimit(0, Long.MAX_VALUE));
-    Command command =
-        new Command(
-            Scope.NETWORK,
-            simulation.getNewestLedger().findOperatorState(Scope.NETWORK).nextSequence(),
-            operations);
-    SignedCommand signed =
-        simulation.getKeys().createCommandSigner(simulation.getGenesis()).signCommand(command);
+    ClientFrame.Builder call = createCommandCall(operations, false);
     for (int count = 0; count < 130; count++) {
       FrameClient operator = connect(HOME, 1).authenticateOperator();
-      operator.startCall(Calls.submitCommand(signed, false));
+      operator.startCall(call);
       simulation.runFor(Duration.ofNanos(1));
       operator.disconnect();
     }
 
-    assertThat(
-            connect(HOME, 1)
-                .authenticateOperator()
-                .getErrorCode(Calls.submitCommand(signed, false)))
+    assertThat(connect(HOME, 1).authenticateOperator().getErrorCode(call))
         .isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
   }
 

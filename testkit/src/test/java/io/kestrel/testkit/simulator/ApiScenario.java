@@ -2,6 +2,8 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
@@ -44,5 +46,21 @@ abstract class ApiScenario {
     assertThat(simulation.await("the command's entry", result, FrameClient.TIMEOUT))
         .isEqualTo(ResultCode.OK);
     simulation.runFor(Duration.ofMillis(500));
+  }
+
+  /** Returns the call that submits, or only checks, the network's next command. */
+  final ClientFrame.Builder createCommandCall(
+      List<? extends Operation> operations, boolean dryRun) {
+    long sequence = simulation.getNewestLedger().findOperatorState(Scope.NETWORK).nextSequence();
+    Command command =
+        new Command(
+            Scope.NETWORK,
+            sequence,
+            Command.MAX_SEQUENCE_COUNT,
+            bank.getChainTimeMillis() + 60_000,
+            List.copyOf(operations));
+    return Calls.submitCommand(
+        simulation.getKeys().createCommandSigner(simulation.getGenesis()).signCommand(command),
+        dryRun);
   }
 }
