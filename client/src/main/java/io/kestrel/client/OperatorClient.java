@@ -12,7 +12,6 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
-import io.kestrel.protocol.api.GetMembership;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.MoveCoordinator;
@@ -22,6 +21,7 @@ import io.kestrel.protocol.api.RegistryPage;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.evidence.Equivocation;
 import io.kestrel.protocol.evidence.EquivocationProof;
 import io.kestrel.protocol.merkle.ParentHashCache;
@@ -37,8 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Submits commands, and reads status and membership. */
 public final class OperatorClient extends PrincipalClient {
@@ -67,19 +66,19 @@ public final class OperatorClient extends PrincipalClient {
     byte[] expectedBytes = command.command().toBytes();
     return callReplica(
         createCommandCall(command, false),
-        core.getRouter()::findHomeSession,
+        /* isProved= */ true,
         COMMAND_FAILOVER_NANOS,
         (session, reply) -> verifyCommandEntry(session, reply.getEntries(), expectedBytes));
   }
 
   /**
-   * Checks {@code command} against one replica's state without ordering it. Fails with the reason
-   * if f + 1 voters would reject it; success is only a hint.
+   * Checks {@code command} without ordering it. Succeeds if f + 1 voters would accept it now, and
+   * fails with the reason if f + 1 would reject it.
    */
   public CompletableFuture<Acknowledgement> checkCommand(SignedCommand command) {
     return callReplica(
         createCommandCall(command, true),
-        core.getRouter()::findHomeSession,
+        /* isProved= */ false,
         FailoverCall.READ_TIMEOUT_NANOS,
         (session, reply) -> reply.getAcknowledgement());
   }
@@ -119,24 +118,29 @@ public final class OperatorClient extends PrincipalClient {
     return runCall(callContext -> core.getExporter().exportEvidence(callContext, equivocation));
   }
 
-  /** Returns one replica's unverified view of all clusters' members, learners included. */
+  /**
+   * Returns the members of all clusters, learners included, as f + 1 voters see them. It needs no
+   * quorum, and may be stale.
+   */
   public CompletableFuture<Membership> getMembership() {
-    return callReplica(
-        ClientFrame.newBuilder().setGetMembership(GetMembership.getDefaultInstance()),
-        core.getRouter()::findReadSession,
-        FailoverCall.READ_TIMEOUT_NANOS,
-        (session, reply) -> {
-          if (!reply.hasMembership()) {
-            throw new VerificationException(
-                "reply has body=" + reply.getBodyCase() + ", expected MEMBERSHIP");
-          }
-          return reply.getMembership();
-        });
+    return runCall(
+        callContext ->
+            MembershipPoll.start(core, callContext)
+                .thenApply(AgreedMembership::view)
+                .thenCompose(this::trySaveStateBefore));
+  }
+
+  /** Like {@link #getMembership}, but at or after a checkpoint, and with its freshness. */
+  public CompletableFuture<Verified<AgreedMembership>> readMembership() {
+    return runRead(
+        (callContext, head) ->
+            MembershipPoll.start(core, callContext)
+                .thenApply(agreed -> new Verified<>(agreed, head)));
   }
 
   /**
-   * Reads up to one page of a cluster's latest membership entries, newest first. The history of a
-   * cluster that is not in the genesis ends with the topology entry that added it.
+   * Reads up to {@code maxCount} of a cluster's latest membership entries, newest first. The
+   * history of a cluster that is not in the genesis ends with the topology entry that added it.
    */
   public CompletableFuture<Verified<List<EntryReceipt>>> getMembershipHistory(
       int clusterId, int maxCount) {
@@ -144,7 +148,31 @@ public final class OperatorClient extends PrincipalClient {
     EntryList list = new EntryList.EpochChanges(clusterId);
     return runRead(
         (callContext, head) ->
-            core.getReads().readNewestEntries(callContext, head, list, 0, maxCount));
+            core.getReads()
+                .readNewestEntries(callContext, head, list, 0, maxCount)
+                .thenCompose(page -> readEarlierEntries(callContext, list, page, maxCount)));
+  }
+
+  /**
+   * Extends {@code page} along the entries' links, since the voter that sent it chose its length.
+   */
+  private CompletableFuture<Verified<List<EntryReceipt>>> readEarlierEntries(
+      CallContext callContext, EntryList list, Verified<List<EntryReceipt>> page, int maxCount) {
+    List<EntryReceipt> entries = page.value();
+    long position =
+        entries.isEmpty()
+            ? Entry.NO_POSITION
+            : list.getPreviousPosition(entries.get(entries.size() - 1));
+    if (position == Entry.NO_POSITION || entries.size() >= maxCount) {
+      return CompletableFuture.completedFuture(
+          page.withValue(entries.stream().limit(maxCount).toList()));
+    }
+    return core.getReads()
+        .readLinkedPage(callContext, list, position, 0, maxCount - entries.size())
+        .thenApply(
+            earlier -> Stream.concat(entries.stream(), earlier.value().entries().stream()).toList())
+        .thenCompose(
+            joined -> readEarlierEntries(callContext, list, page.withValue(joined), maxCount));
   }
 
   /** Reads a page of banks or accounts on which f + 1 voters agree, at or after the checkpoint. */
@@ -215,7 +243,7 @@ public final class OperatorClient extends PrincipalClient {
 
   private <T> CompletableFuture<T> callReplica(
       ClientFrame.Builder call,
-      Supplier<@Nullable ClusterSession> route,
+      boolean isProved,
       long failoverNanos,
       BiFunction<ClusterSession, ServerFrame, T> verifier) {
     FailoverCall.Exchange<T> exchange =
@@ -230,11 +258,24 @@ public final class OperatorClient extends PrincipalClient {
           public T verifyReply(ClusterSession session, ServerFrame reply) {
             return verifier.apply(session, reply);
           }
+
+          @Override
+          public boolean isReplyProved() {
+            return isProved;
+          }
         };
     return runCall(
         callContext ->
-            FailoverCall.start(core.getScheduler(), callContext, route, failoverNanos, exchange)
-                .thenCompose(
-                    value -> core.getTrustedState().save().handle((ignored, failure) -> value)));
+            FailoverCall.start(
+                    core.getScheduler(),
+                    callContext,
+                    core.getRouter()::findHomeSession,
+                    failoverNanos,
+                    exchange)
+                .thenCompose(this::trySaveStateBefore));
+  }
+
+  private <T> CompletableFuture<T> trySaveStateBefore(T value) {
+    return core.getTrustedState().save().handle((ignored, failure) -> value);
   }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.ReplicaLink;
 import io.kestrel.client.session.Router;
@@ -64,8 +65,18 @@ final class StatusPoll {
         .thenApply(ignored -> acknowledged.size());
   }
 
+  /** Fails for a retired region: its successor's voters cannot answer or act in its name. */
   private CompletableFuture<ClusterSession> awaitSession() {
-    return callContext.waitUntilPresent(scheduler, CHECK_INTERVAL_NANOS, this::findSettledSession);
+    return callContext
+        .waitUntilPresent(scheduler, CHECK_INTERVAL_NANOS, this::findSettledSession)
+        .thenApply(
+            session -> {
+              Failure retirement = router.findRetirement();
+              if (retirement != null) {
+                throw new CallFailedException(retirement);
+              }
+              return session;
+            });
   }
 
   private Optional<ClusterSession> findSettledSession() {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   private final DiskFile proofFile;
   private final RecordFile locationFile;
   private final Object flushLock = new Object();
+  private final AtomicLong damageCount = new AtomicLong();
 
   // Guarded by this.
   private final Map<Integer, long[]> offsetsByCluster = new HashMap<>();
@@ -91,6 +93,7 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
       ByteReader frame = readFrame(offset);
       if (frame == null) {
         setLocation(new Location(clusterId, (int) epoch, ABSENT));
+        damageCount.incrementAndGet();
         break;
       }
       proofs.add(decodeProof(frame));
@@ -106,6 +109,11 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
       epoch++;
     }
     return epoch;
+  }
+
+  @Override
+  public long getDamageCount() {
+    return damageCount.get();
   }
 
   @Override

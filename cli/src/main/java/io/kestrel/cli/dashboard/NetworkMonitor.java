@@ -5,12 +5,9 @@ import io.kestrel.client.OperatorClient;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;
-import io.kestrel.protocol.batch.ChainHeights;
-import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
-import io.kestrel.protocol.genesis.Names;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -148,15 +145,14 @@ final class NetworkMonitor {
         .thenApply(rows -> new History(rows.isEmpty() ? 0 : rows.getLast().epoch(), rows));
   }
 
-  /** Chooses among the latest answers only, so that a false one does not outlast its source. */
+  /** Each region's view, and its ledger size, are those of f + 1 voters. */
   private void selectNewestMembership() {
     long newestSize = -1;
     for (ClusterMembership cluster : listClusters()) {
       Membership candidate = getPolls(cluster).membership().findValue();
       if (cluster.getState() == ClusterMembership.State.STATE_ACTIVE
           && candidate != null
-          && candidate.getLedgerSize() > newestSize
-          && isPlausible(candidate)) {
+          && candidate.getLedgerSize() > newestSize) {
         newestSize = candidate.getLedgerSize();
         membership = candidate;
         sourceRegion = cluster.getName();
@@ -165,23 +161,6 @@ final class NetworkMonitor {
     pollsByRegion
         .keySet()
         .retainAll(listClusters().stream().map(ClusterMembership::getName).toList());
-  }
-
-  /** One replica's answer is unverified. This keeps a false one from breaking the next poll. */
-  private static boolean isPlausible(Membership candidate) {
-    try {
-      for (ClusterMembership cluster : candidate.getClustersList()) {
-        Names.validateName("region", cluster.getName());
-        cluster.getMembersList().forEach(MembershipViews::decodeMember);
-      }
-    } catch (IllegalArgumentException | DecodeException _) {
-      return false;
-    }
-    long activeCount =
-        candidate.getClustersList().stream()
-            .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
-            .count();
-    return activeCount > 0 && activeCount <= ChainHeights.MAX_CLUSTER_COUNT;
   }
 
   private RegionView describeRegion(ClusterMembership cluster) {

@@ -68,6 +68,14 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
     return signedCommand.command();
   }
 
+  void requireNetwork(Hash expectedId) {
+    if (!networkId.equals(expectedId)) {
+      throw new InputException(
+          "the proposal has networkId=%s, expected the profile's networkId=%s"
+              .formatted(networkId, expectedId));
+    }
+  }
+
   CommandProposal addSignature(PrivateKey key) {
     return new CommandProposal(networkId, signedCommand.addSignature(getSigningContext(), key));
   }

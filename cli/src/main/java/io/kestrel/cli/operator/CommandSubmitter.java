@@ -7,9 +7,11 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.entry.ResultCode;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
@@ -70,30 +72,56 @@ final class CommandSubmitter {
                               command.computeHash(),
                               command.scope() instanceof Scope.RegionScope
                                   ? " --of-region NAME"
-                                  : "")),
+                                  : " --of-network")),
           failure);
     }
   }
 
-  void submitAndFollow(OperatorSession session, SignedCommand command, OperatorOptions options)
+  /** Only a region's own voters can confirm that they store a removed member's history. */
+  private ChangeProgress followChange(
+      OperatorSession session, CommandReceipt receipt, OperatorOptions options)
+      throws IOException, InterruptedException {
+    Command command = receipt.getEntry().getCommand();
+    String region =
+        !noWait
+                && command.scope() instanceof Scope.RegionScope(int clusterId)
+                && command.operations().stream().anyMatch(MemberOperation.class::isInstance)
+            ? session.getRegionName(clusterId)
+            : session.getRegion();
+    if (region.equals(session.getRegion())) {
+      return awaitCompletion(session, receipt, options);
+    }
+    try (OperatorSession regionSession =
+        new OperatorSession(options.readProfile().withRegion(region), options.timeout)) {
+      return awaitCompletion(regionSession, receipt, options);
+    }
+  }
+
+  private ChangeProgress awaitCompletion(
+      OperatorSession session, CommandReceipt receipt, OperatorOptions options)
       throws InterruptedException {
+    return session
+        .getAdministrator()
+        .awaitCompletion(
+            receipt.getEntry().getCommand(),
+            receipt.getPosition() + 1,
+            noWait ? Duration.ZERO : waitTimeout,
+            update -> {
+              if (!noWait && update.state() == ChangeProgress.State.WAITING) {
+                options.output.printProgress(update.description());
+              }
+            });
+  }
+
+  void submitAndFollow(OperatorSession session, SignedCommand command, OperatorOptions options)
+      throws IOException, InterruptedException {
     CommandReceipt receipt = submitCommand(session, command, options);
     String recorded = "Recorded at position " + receipt.getPosition() + ".";
     if (receipt.getResult() != ResultCode.OK) {
       throw new CommandFailure(
           "%s It changed nothing: result=%s.".formatted(recorded, receipt.getResult().getName()));
     }
-    ChangeProgress progress =
-        session
-            .getAdministrator()
-            .awaitCompletion(
-                command.command(),
-                noWait ? Duration.ZERO : waitTimeout,
-                update -> {
-                  if (!noWait && update.state() == ChangeProgress.State.WAITING) {
-                    options.output.printProgress(update.description());
-                  }
-                });
+    ChangeProgress progress = followChange(session, receipt, options);
     boolean completed = progress.state() == ChangeProgress.State.COMPLETED;
     String text = recorded + " " + progress.description();
     if (progress.state() == ChangeProgress.State.CANCELLED) {

@@ -65,7 +65,8 @@ public final class EvidenceCommand {
       description = {
         "Write one verified proof for each member that a voter of the region holds evidence"
             + " against.",
-        "A claim that does not verify is reported and skipped."
+        "A claim that does not verify is reported and skipped.",
+        "The exit code is 1 if a voter did not answer, or a claim could not be checked."
       },
       footer =
           "%nExample:%n  kestrel evidence export --output-directory evidence --profile"
@@ -82,8 +83,14 @@ public final class EvidenceCommand {
     Genesis genesis = GenesisFile.read(options.readProfile().genesisFile());
     Files.createDirectories(outputDirectory);
     Map<PublicKey, Finding> findings = new LinkedHashMap<>();
+    Map<PublicKey, String> uncheckedNames = new LinkedHashMap<>();
     try (OperatorSession session = options.openSession()) {
       for (ReplicaReport report : options.timeout.await(session.getOperator().getStatus())) {
+        if (report.status() == null) {
+          uncheckedNames.put(report.member().identityKey(), report.member().name());
+          options.output.printProgress(
+              "%s did not answer: %s".formatted(report.member().name(), report.problem()));
+        }
         try {
           for (Accusation accusation : report.listAccusations()) {
             if (!findings.containsKey(accusation.member().identityKey())) {
@@ -95,6 +102,9 @@ public final class EvidenceCommand {
             }
           }
         } catch (CommandFailure | VerificationException exception) {
+          if (exception instanceof CommandFailure) {
+            uncheckedNames.put(report.member().identityKey(), report.member().name());
+          }
           options.output.printProgress(
               "Skipped the remaining claims of %s: %s"
                   .formatted(report.member().name(), exception.getMessage()));
@@ -105,6 +115,13 @@ public final class EvidenceCommand {
         findings.values().stream().map(Finding::formatLine).collect(Collectors.joining("\n"));
     options.output.print(
         findings.values(), findings.isEmpty() ? "No evidence was exported." : lines);
+    // Operators cut off a voter that has equivocated, and it would withhold evidence anyway.
+    uncheckedNames.keySet().removeAll(findings.keySet());
+    if (!uncheckedNames.isEmpty()) {
+      throw new CommandFailure(
+          "voters=%s may hold evidence that was not exported; repeat the command before you wipe them"
+              .formatted(uncheckedNames.values()));
+    }
   }
 
   @Command(

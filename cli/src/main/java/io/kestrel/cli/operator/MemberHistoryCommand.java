@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.cli.common.Table;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.core.runtime.PinnedConfiguration;
@@ -42,7 +43,7 @@ final class MemberHistoryCommand implements Callable<Integer> {
     List<EpochRow> rows = new ArrayList<>();
     try (OperatorSession session = options.openSession()) {
       var history = session.getOperator().getMembershipHistory(session.getClusterId(), maxCount);
-      for (EntryReceipt receipt : options.timeout.await(history).value()) {
+      for (EntryReceipt receipt : Staleness.requireCurrent(options.timeout.await(history))) {
         if (receipt.getEntry() instanceof MembershipEntry entry) {
           rows.add(createRow(receipt.getPosition(), entry));
         }

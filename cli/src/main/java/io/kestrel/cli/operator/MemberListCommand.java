@@ -2,6 +2,7 @@ package io.kestrel.cli.operator;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.Table;
+import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
@@ -11,7 +12,9 @@ import io.kestrel.protocol.membership.Member;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -19,7 +22,7 @@ import picocli.CommandLine.Mixin;
 /** {@code kestrel member list}. */
 @Command(
     name = "list",
-    description = "List a region's members and requested changes, as one replica sees them.",
+    description = "List a region's members and requested changes.",
     footer = "%nExample:%n  kestrel member list --region lagos --profile operator.toml")
 final class MemberListCommand implements Callable<Integer> {
   private record MemberRow(
@@ -35,37 +38,59 @@ final class MemberListCommand implements Callable<Integer> {
       long position, String added, String removed, String moved, String waitReason) {}
 
   private record Result(
-      String region, long epoch, List<MemberRow> members, List<ChangeRow> requestedChanges) {}
+      String region,
+      long epoch,
+      List<MemberRow> members,
+      List<ChangeRow> requestedChanges,
+      boolean stale) {}
 
   @Mixin private OperatorOptions options;
 
   @Override
   public Integer call() throws IOException {
     try (OperatorSession session = options.openSession()) {
+      CompletableFuture<List<ReplicaReport>> reports = session.getOperator().getStatus();
+      OperatorSession.Listing membership = session.readMembership(options.output);
       ClusterMembership cluster =
-          MembershipViews.findCluster(
-                  session.getAdministrator().getMembership(), session.getClusterId())
-              .orElseThrow(
-                  () -> new CommandFailure("the replica did not list its region; try again"));
+          MembershipViews.findCluster(membership.value(), session.getRegion())
+              .orElseThrow(() -> OperatorSession.createUnknownRegionError(session.getRegion()));
+      Set<String> backfillingNames =
+          switch (cluster.getState()) {
+            case STATE_ACTIVE ->
+                RegionStatus.summarize(session.getRegion(), options.timeout.await(reports))
+                    .listBackfillingNames();
+            case STATE_PENDING -> Set.of();
+            default ->
+                throw new CommandFailure(
+                    "region=%s is retired or cancelled; see 'kestrel region list'"
+                        .formatted(session.getRegion()));
+          };
       Result result =
           new Result(
               session.getRegion(),
               cluster.getEpoch(),
-              cluster.getMembersList().stream().map(MemberListCommand::createMemberRow).toList(),
+              cluster.getMembersList().stream()
+                  .map(member -> createMemberRow(member, backfillingNames))
+                  .toList(),
               cluster.getRequestedChangesList().stream()
                   .map(MemberListCommand::createChangeRow)
-                  .toList());
+                  .toList(),
+              membership.isStale());
       options.output.print(result, formatResult(result));
     }
     return ExitCode.OK;
   }
 
-  private static MemberRow createMemberRow(MemberStatus status) {
+  /**
+   * The ledger still lists a voter as complete after a jump or damage, so its own report counts
+   * too.
+   */
+  private static MemberRow createMemberRow(MemberStatus status, Set<String> backfillingNames) {
     Member member = MembershipViews.decodeMember(status);
     return new MemberRow(
         member.name(),
         status.getRole().name().replace("MEMBER_ROLE_", "").toLowerCase(Locale.ROOT),
-        status.getComplete(),
+        status.getComplete() && !backfillingNames.contains(member.name()),
         status.getResponsive(),
         member.peerAddress(),
         member.apiAddress(),

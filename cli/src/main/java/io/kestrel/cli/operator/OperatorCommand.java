@@ -28,13 +28,12 @@ public final class OperatorCommand {
 
   @Command(
       name = "list",
-      description =
-          "List the operators of the network and of each region, as one replica sees them.",
+      description = "List the operators of the network and of each region.",
       footer = "%nExample:%n  kestrel operator list --profile operator.toml")
   void listOperators(@Mixin OperatorOptions options) throws IOException {
     List<OperatorsRow> rows = new ArrayList<>();
     try (OperatorSession session = options.openSession()) {
-      Membership membership = session.getAdministrator().getMembership();
+      Membership membership = session.readMembership(options.output).value();
       rows.add(createRow(null, membership.getNetworkOperators()));
       for (ClusterMembership cluster : membership.getClustersList()) {
         rows.add(createRow(cluster.getName(), cluster.getOperators()));

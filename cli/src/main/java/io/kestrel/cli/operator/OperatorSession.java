@@ -2,7 +2,10 @@ package io.kestrel.cli.operator;
 
 import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.cli.common.Staleness;
 import io.kestrel.cli.common.TimeoutOption;
+import io.kestrel.client.AgreedMembership;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.RegionConnection;
@@ -11,6 +14,7 @@ import io.kestrel.client.Verified;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ListRegistry;
+import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.RegistryPage;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
@@ -21,10 +25,16 @@ import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.MemberFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connection to one region. */
 final class OperatorSession implements AutoCloseable {
+  private static final long CONFIRMATION_TIMEOUT_SECONDS = 5;
+
+  record Listing(Membership value, boolean isStale) {}
+
   private final String region;
   private final TimeoutOption timeout;
   private final PrivateKey key;
@@ -81,7 +91,8 @@ final class OperatorSession implements AutoCloseable {
 
   /** Returns a verified ID: with another, a lying replica could have the wrong region retired. */
   int getClusterId(String regionName) {
-    if (MembershipViews.findCluster(administrator.getMembership(), regionName).isEmpty()) {
+    if (MembershipViews.findCluster(timeout.await(operator.getMembership()), regionName)
+        .isEmpty()) {
       throw createUnknownRegionError(regionName);
     }
     return timeout.await(connection.getClusterId(regionName));
@@ -90,6 +101,36 @@ final class OperatorSession implements AutoCloseable {
   /** Returns the scope of a region's operators, or of the network's for null. */
   Scope getScope(@Nullable String regionName) {
     return regionName == null ? Scope.NETWORK : new Scope.RegionScope(getClusterId(regionName));
+  }
+
+  /** Returns the name of a region that has operators. */
+  String getRegionName(int clusterId) {
+    return MembershipViews.findCluster(administrator.getMembership(), clusterId)
+        .orElseThrow(
+            () ->
+                new CommandFailure("region %s lists no clusterId=%d".formatted(region, clusterId)))
+        .getName();
+  }
+
+  /**
+   * Reads the membership for a listing, which works without a quorum, and then warns that it may be
+   * stale.
+   */
+  Listing readMembership(OutputOptions output) {
+    CompletableFuture<Verified<AgreedMembership>> read = operator.readMembership();
+    // Fails the command if not even f + 1 voters answer.
+    Membership unconfirmed = timeout.await(operator.getMembership());
+    try {
+      Verified<AgreedMembership> answer =
+          timeout.await(read.orTimeout(CONFIRMATION_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+      if (answer.freshness().isStale()) {
+        output.printProgress(Staleness.formatWarning(answer).strip());
+      }
+      return new Listing(answer.value().view(), answer.freshness().isStale());
+    } catch (CommandFailure _) {
+      output.printProgress("Warning: this may be stale: no quorum of the region confirmed it");
+      return new Listing(unconfirmed, true);
+    }
   }
 
   /** Returns all pages of {@code query} as one. */

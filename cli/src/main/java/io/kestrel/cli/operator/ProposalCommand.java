@@ -11,6 +11,7 @@ import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,11 +71,7 @@ public final class ProposalCommand {
     CommandProposal proposal =
         files.stream().map(CommandProposal::read).reduce(CommandProposal::merge).orElseThrow();
     try (OperatorSession session = options.openSession()) {
-      if (!proposal.networkId().equals(session.getNetworkId())) {
-        throw new InputException(
-            "the proposal has networkId=%s, expected the profile's networkId=%s"
-                .formatted(proposal.networkId(), session.getNetworkId()));
-      }
+      proposal.requireNetwork(session.getNetworkId());
       // Under rules version 1, a dry run does not recognize a command that has executed.
       if (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2) {
         session.getAdministrator().checkUnsigned(proposal.getCommand());
@@ -87,28 +84,61 @@ public final class ProposalCommand {
       name = "withdraw",
       description = "Void a signed command that has not executed.",
       footer =
-          "%nExample:%n  kestrel proposal withdraw HASH --sign-with second.key --profile"
+          "%nExample:%n  kestrel proposal withdraw change.toml --sign-with second.key --profile"
               + " operator.toml")
   static final class Withdraw extends GovernanceCommand {
+    private static final Pattern HASH_PATTERN = Pattern.compile("\\p{XDigit}{64}");
+
     @Parameters(
-        paramLabel = "HASH",
-        description = "The command's hash, from 'kestrel proposal show'.")
-    private String commandHash;
+        paramLabel = "FILE|HASH",
+        description = "The proposal; or the command's hash, with --of-region or --of-network.")
+    private String target;
 
     @Option(
         names = "--of-region",
         paramLabel = "NAME",
-        description = "This region's operators approved the command, not the network's.")
+        description = "This region's operators approved the command.")
     private @Nullable String targetRegion;
 
+    @Option(names = "--of-network", description = "The network's operators approved the command.")
+    private boolean ofNetwork;
+
+    /** The ledger accepts any hash in any scope, but voids only a command of that scope. */
     @Override
     Scope getScope(OperatorSession session) {
-      return session.getScope(targetRegion);
+      if (ofNetwork && targetRegion != null) {
+        throw new InputException("both --of-network and --of-region are set, expected at most one");
+      }
+      boolean hasScopeOption = ofNetwork || targetRegion != null;
+      if (isHash()) {
+        if (!hasScopeOption) {
+          throw new InputException(
+              "a hash does not tell whose command it is; pass the proposal's file instead, or add"
+                  + " --of-region NAME or --of-network");
+        }
+        return session.getScope(targetRegion);
+      }
+      CommandProposal proposal = CommandProposal.read(Path.of(target));
+      proposal.requireNetwork(session.getNetworkId());
+      Scope scope = proposal.getCommand().scope();
+      if (hasScopeOption && !scope.equals(session.getScope(targetRegion))) {
+        throw new InputException(
+            "%s is a command of %s; omit --of-region and --of-network"
+                .formatted(target, proposal.summarize().approvers()));
+      }
+      return scope;
     }
 
     @Override
     Operation createOperation(OperatorSession session) {
-      return new WithdrawCommand(Hash.parseHex(commandHash));
+      return new WithdrawCommand(
+          isHash()
+              ? Hash.parseHex(target)
+              : CommandProposal.read(Path.of(target)).getCommand().computeHash());
+    }
+
+    private boolean isHash() {
+      return HASH_PATTERN.matcher(target).matches();
     }
   }
 }

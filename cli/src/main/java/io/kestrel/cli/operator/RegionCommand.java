@@ -34,13 +34,13 @@ public final class RegionCommand {
 
   @Command(
       name = "list",
-      description = "List all regions, as one replica sees them.",
+      description = "List all regions.",
       footer = "%nExample:%n  kestrel region list --profile operator.toml")
   void listRegions(@Mixin OperatorOptions options) throws IOException {
     List<RegionRow> rows;
     try (OperatorSession session = options.openSession()) {
       rows =
-          session.getAdministrator().getMembership().getClustersList().stream()
+          session.readMembership(options.output).value().getClustersList().stream()
               .map(RegionCommand::createRow)
               .toList();
     }

@@ -8,10 +8,12 @@ import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.monitoring.Json;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,22 @@ public record RegionStatus(
           && details != null
           && diagnosis.voting()
           && details.at("/sync/history_complete").asBoolean(false);
+    }
+
+    private VoterRow requireLedgerSize(long minLedgerSize) {
+      if (ledgerSize == null || ledgerSize >= minLedgerSize || !problem.isEmpty()) {
+        return this;
+      }
+      return new VoterRow(
+          name,
+          role,
+          epoch,
+          ledgerSize,
+          ledgerRoot,
+          "behind: expected ledger_size=" + minLedgerSize,
+          diagnosis,
+          equivocators,
+          details);
     }
 
     /** Returns the diagnosis and the problem; empty if it has neither. */
@@ -188,6 +206,42 @@ public record RegionStatus(
       return "unknown";
     }
     return acceptsWrites ? "accepted" : "refused";
+  }
+
+  /** Returns the voters that report a gap in their history. */
+  Set<String> listBackfillingNames() {
+    return voters.stream()
+        .filter(
+            voter ->
+                voter.details != null
+                    && !voter.details.at("/sync/history_complete").asBoolean(false))
+        .map(VoterRow::name)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the largest ledger size that f + 1 voters report, so that a correct one has reached it.
+   */
+  long computeConfirmedSize() {
+    return voters.stream()
+        .flatMap(voter -> Stream.ofNullable(voter.ledgerSize))
+        .sorted(Comparator.reverseOrder())
+        .skip(Configuration.computeFaultTolerance(voters.size()))
+        .findFirst()
+        .orElse(0L);
+  }
+
+  /**
+   * Returns this status with a problem for each voter that has fewer than {@code minLedgerSize}
+   * entries.
+   */
+  RegionStatus requireLedgerSize(long minLedgerSize) {
+    return new RegionStatus(
+        region,
+        acceptsWrites,
+        coordinates,
+        summary,
+        voters.stream().map(voter -> voter.requireLedgerSize(minLedgerSize)).toList());
   }
 
   boolean isHealthy() {

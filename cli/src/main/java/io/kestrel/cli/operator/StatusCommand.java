@@ -9,11 +9,13 @@ import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.genesis.GenesisCluster;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.config.GenesisFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,29 @@ import picocli.CommandLine.Option;
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+  /**
+   * How long another region has to list the regions, once the profile's own has too few voters for
+   * that.
+   */
+  private static final long FALLBACK_TIMEOUT_SECONDS = 8;
+
+  /** {@code isComplete} is false if regions may be missing from {@code statuses}. */
+  private record Poll(List<RegionStatus> statuses, boolean isComplete) {
+    boolean satisfies(Predicate<RegionStatus> condition) {
+      return isComplete && statuses.stream().allMatch(condition);
+    }
+
+    long computeConfirmedSize() {
+      return statuses.stream().mapToLong(RegionStatus::computeConfirmedSize).max().orElse(0);
+    }
+
+    Poll requireLedgerSize(long minLedgerSize) {
+      return new Poll(
+          statuses.stream().map(status -> status.requireLedgerSize(minLedgerSize)).toList(),
+          isComplete);
+    }
+  }
+
   @Mixin private OperatorOptions options;
 
   @Option(
@@ -46,8 +71,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ClientProfile profile = options.readProfile();
-    Predicate<RegionStatus> isExpected =
-        waitTimeout == null ? RegionStatus::acceptsWrites : RegionStatus::isHealthy;
+
     long deadlineNanos = System.nanoTime() + (waitTimeout == null ? 0 : waitTimeout.toNanos());
     List<String> genesisRegions =
         GenesisFile.read(profile.genesisFile()).getClusters().stream()
@@ -58,13 +82,23 @@ public final class StatusCommand implements Callable<Integer> {
         // Rejects a misspelled name, whose poll would wait for the whole timeout.
         var _ = sessions.getSession(profile.region()).getClusterId();
       }
+      long minLedgerSize = -1;
       while (true) {
-        List<String> regions =
+        Poll poll =
             options.hasRegion()
-                ? List.of(profile.region())
-                : listRegions(profile.region(), genesisRegions, sessions);
-        List<RegionStatus> statuses = pollRegions(sessions, regions);
-        boolean succeeded = statuses.stream().allMatch(isExpected);
+                ? new Poll(pollRegions(sessions, List.of(profile.region())), true)
+                : pollNetwork(profile.region(), genesisRegions, sessions);
+        if (waitTimeout != null && minLedgerSize < 0 && poll.satisfies(RegionStatus::isHealthy)) {
+          // A region that is behind as a whole looks healthy to its own voters.
+          minLedgerSize =
+              (options.hasRegion() ? pollNetwork(profile.region(), genesisRegions, sessions) : poll)
+                  .computeConfirmedSize();
+        }
+        poll = poll.requireLedgerSize(minLedgerSize);
+        List<RegionStatus> statuses = poll.statuses();
+        boolean succeeded =
+            poll.satisfies(
+                waitTimeout == null ? RegionStatus::acceptsWrites : RegionStatus::isHealthy);
         if (succeeded || System.nanoTime() - deadlineNanos >= 0) {
           options.output.print(statuses, RegionStatus.formatAll(statuses));
           return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -74,16 +108,33 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> listRegions(
+  private Poll pollNetwork(
       String homeRegion, List<String> genesisRegions, RegionSessions sessions) {
     CompletableFuture<Membership> membership = sessions.getOperator(homeRegion).getMembership();
     // Most of these are still active, and their handshakes can overlap the call.
     genesisRegions.forEach(sessions::getOperator);
+    var _ =
+        sessions
+            .getOperator(homeRegion)
+            .getStatus()
+            .thenAccept(
+                reports -> {
+                  if (reports.stream().filter(report -> report.status() != null).count()
+                      <= Configuration.computeFaultTolerance(reports.size())) {
+                    CompletableFuture.delayedExecutor(FALLBACK_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .execute(
+                            () ->
+                                membership.completeExceptionally(
+                                    new CommandFailure("at most f of its voters answer")));
+                  }
+                });
     try {
-      return options.timeout.await(membership).getClustersList().stream()
-          .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
-          .map(ClusterMembership::getName)
-          .toList();
+      List<String> regions =
+          options.timeout.await(membership).getClustersList().stream()
+              .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
+              .map(ClusterMembership::getName)
+              .toList();
+      return new Poll(pollRegions(sessions, regions), true);
     } catch (CommandFailure exception) {
       if (exception.getCause() instanceof KestrelException cause
           && cause.getCode() == ErrorCode.UNKNOWN_KEY) {
@@ -92,7 +143,7 @@ public final class StatusCommand implements Callable<Integer> {
       options.output.printProgress(
           "Polling the regions of the genesis, since %s did not list the current ones: %s"
               .formatted(homeRegion, exception.getMessage()));
-      return genesisRegions;
+      return new Poll(pollRegions(sessions, genesisRegions), false);
     }
   }
 

@@ -79,6 +79,22 @@ class HealthReportingTest extends OperatorTestBase {
   }
 
   @Test
+  void answersWithoutAQuorumAreNeitherCurrentNorComplete() throws Exception {
+
+    runCommand(network.addProfile("status", "--wait=2m"));
+    network.stopReplica("lagos-1");
+    network.stopReplica("lagos-2");
+    waitUntil(() -> fetchPage("/readyz").statusCode() == 503);
+
+    assertFailure(0, "may be stale", network.addProfile("member", "list"));
+    assertFailure(
+        1,
+        "voters=[lagos-1, lagos-2] may hold evidence",
+        network.addProfile(
+            "evidence", "export", "--output-directory", network.getFile("evidence")));
+  }
+
+  @Test
   void exportsEveryMetricThatDocsAlertsAndDashboardName() throws IOException {
     String metrics = fetchPage("/metrics").body();
 

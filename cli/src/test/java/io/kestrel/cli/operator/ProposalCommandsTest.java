@@ -42,7 +42,10 @@ class ProposalCommandsTest extends OperatorTestBase {
     Path withdrawn = createSignedProposal("withdrawn", "1h");
 
     network.runApprovedCommand(
-        "proposal", "withdraw", showProposal(withdrawn).path("command_hash").asString());
+        "proposal",
+        "withdraw",
+        "--of-network",
+        showProposal(withdrawn).path("command_hash").asString());
     runCommand(network.addProfile("proposal", "submit", second));
     runCommand(network.addProfile("proposal", "submit", first));
 
@@ -58,6 +61,28 @@ class ProposalCommandsTest extends OperatorTestBase {
                     voter ->
                         voter.at("/details/ordering/chain_time_millis").asLong(0) > expiryMillis));
     assertFailure(1, "command_expired", network.addProfile("proposal", "submit", expired));
+  }
+
+  @Test
+  void withdrawalTakesTheScopeOfTheProposal() {
+    Path file = network.getFile("addition.proposal");
+    network.runApprovedCommand(
+        "member", "add", network.createReplica("lagos", "lagos-5"), "--propose", file);
+    String hash = showProposal(file).path("command_hash").asString();
+    String approval = "--sign-with=" + network.getFile("cosigner.key");
+
+    assertFailure(
+        2,
+        "--of-region NAME or --of-network",
+        network.addProfile("proposal", "withdraw", hash, approval));
+    assertFailure(
+        2,
+        "operators of cluster 0",
+        network.addProfile("proposal", "withdraw", file, "--of-network", approval));
+    network.runApprovedCommand("proposal", "withdraw", file);
+
+    assertFailure(
+        1, "command_withdrawn", network.addProfile("proposal", "submit", file, "--no-wait"));
   }
 
   @Test

@@ -4,11 +4,15 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
+import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.testkit.byzantine.Liar;
+import io.kestrel.testkit.forwarding.ForwardingSink;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +38,62 @@ class RegionCommandsTest extends OperatorTestBase {
     assertThat(runCommand(network.addProfile("region", "list")))
         .containsPattern("nairobi +retired");
     assertThat(submitTransfer(profile, "1")).contains("result ok");
+  }
+
+  @Test
+  void successorDoesNotAnswerForARetiredRegion() throws Exception {
+    replaceLagosWithNairobi();
+
+    assertFailure(
+        1,
+        "lagos is retired; its successor is nairobi",
+        network.addProfile("status", "--region=lagos"));
+    assertFailure(1, "lagos is retired", network.addProfile("move", "leader", "--region=lagos"));
+    assertFailure(1, "lagos is retired", network.addProfile("member", "list", "--region=lagos"));
+    assertThat(runCommand(network.addProfile("status", "--wait=2m"))).doesNotContain("lagos");
+  }
+
+  @Test
+  void replacementThatIsSubmittedThroughAnotherRegionEndsWithItsHandover() throws Exception {
+    addNairobi();
+    Path file = network.getFile("replacement.proposal");
+    Path memberFile = network.createReplica("lagos", "lagos-5");
+    network.startReplica("lagos-5");
+    network.runApprovedCommand("member", "replace", "lagos-1", memberFile, "--propose", file);
+
+    assertThat(
+            runCommand(
+                network.addProfile(
+                    "proposal", "submit", file, "--region=nairobi", "--wait-timeout=2m")))
+        .contains("lagos-5 is a voter", "lagos-1 has left");
+  }
+
+  @Test
+  void statusWaitsForARegionThatIsBehindTheOthers() throws Exception {
+    addNairobi();
+    for (int number = 1; number <= 4; number++) {
+      network.stopReplica("nairobi-" + number);
+      network.startReplica("nairobi-" + number, createLaggingHooks());
+    }
+
+    waitUntil(
+        () -> {
+          CommandResult result =
+              CommandResult.runCommand(network.addProfile("status", "--wait=1s"));
+          assertThat(result.exitCode()).isEqualTo(1);
+          return result.output().contains("behind: expected ledger_size=");
+        });
+    assertFailure(1, "nairobi", network.addProfile("status", "--region=nairobi", "--wait=1s"));
+  }
+
+  @Test
+  void staleMemberHistoryFails() throws Exception {
+    addNairobi();
+    for (int number = 1; number <= 4; number++) {
+      network.stopReplica("nairobi-" + number);
+    }
+
+    assertFailure(1, "may be stale", network.addProfile("member", "history", "--region=nairobi"));
   }
 
   @Test
@@ -150,6 +210,27 @@ class RegionCommandsTest extends OperatorTestBase {
     network.startReplica("nairobi-5");
 
     assertThat(addNairobiVoter(memberFile)).contains("nairobi-5 is a voter");
+  }
+
+  /** Makes a replica's status show a ledger of one entry, as after a pause. */
+  private static ServerHooks createLaggingHooks() {
+    return new ServerHooks() {
+      @Override
+      public SessionAcceptor decorateApi(SessionAcceptor api) {
+        return sink ->
+            api.openSession(
+                new ForwardingSink(sink) {
+                  @Override
+                  public void send(ServerFrame frame) {
+                    ServerFrame.Builder edited = frame.toBuilder();
+                    if (frame.hasOperatorStatus()) {
+                      edited.getOperatorStatusBuilder().getStateBuilder().setLedgerSize(1);
+                    }
+                    super.send(edited.build());
+                  }
+                });
+      }
+    };
   }
 
   private void replaceLagosWithNairobi() throws IOException {

@@ -10,15 +10,12 @@ import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.command.SetOperators;
 import io.kestrel.protocol.command.SignedCommand;
-import io.kestrel.protocol.command.WithdrawCommand;
-import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Ed25519;
-import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -44,14 +41,20 @@ public final class Administrator {
     this.operator = operator;
   }
 
-  /** Returns one replica's unverified view of all clusters. */
+  /**
+   * Returns the members of all clusters, as f + 1 voters see them. It is current if the region has
+   * a quorum.
+   */
   public Membership getMembership() {
-    return Futures.joinUnwrapped(operator.getMembership());
+    return Futures.joinUnwrapped(operator.readMembership()).value().view();
   }
 
-  /** Returns who signs the commands of {@code scope}, and the next sequence number. Unverified. */
+  /** Returns who signs the commands of {@code scope}, and the next sequence number. */
   public Operators getOperators(Scope scope) {
-    Membership membership = getMembership();
+    return getOperators(getMembership(), scope);
+  }
+
+  private static Operators getOperators(Membership membership, Scope scope) {
     if (!(scope instanceof Scope.RegionScope region)) {
       return membership.getNetworkOperators();
     }
@@ -76,8 +79,9 @@ public final class Administrator {
    */
   public Command createCommand(
       Scope scope, List<Operation> operations, Duration lifetime, int sequenceCount) {
-    long sequence = getOperators(scope).getNextSequence();
-    return supportsExpiry()
+    Membership membership = getMembership();
+    long sequence = getOperators(membership, scope).getNextSequence();
+    return membership.getRulesVersion() >= RulesVersions.V2
         ? new Command(
             scope,
             sequence,
@@ -128,10 +132,25 @@ public final class Administrator {
   public ChangeProgress awaitCompletion(
       Command command, Duration timeout, Consumer<ChangeProgress> onProgress)
       throws InterruptedException {
+    return awaitCompletion(command, 0, timeout, onProgress);
+  }
+
+  /**
+   * Does the same for a command that another connection has recorded among the first {@code
+   * minLedgerSize} entries.
+   */
+  public ChangeProgress awaitCompletion(
+      Command command, long minLedgerSize, Duration timeout, Consumer<ChangeProgress> onProgress)
+      throws InterruptedException {
+    if (ChangeAssessor.isImmediate(command)) {
+      return ChangeProgress.IMMEDIATE;
+    }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     ChangeProgress previous = null;
     while (true) {
-      ChangeProgress progress = assessProgress(command);
+      ChangeProgress progress =
+          ChangeAssessor.assessProgress(
+              command, minLedgerSize, Futures.joinUnwrapped(operator.readMembership()));
       if (!progress.equals(previous)) {
         onProgress.accept(progress);
       }
@@ -142,40 +161,5 @@ public final class Administrator {
       previous = progress;
       TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
     }
-  }
-
-  /**
-   * A rejection needs f + 1 voters, so no single replica can obtain a command without an expiry.
-   */
-  private boolean supportsExpiry() {
-    Command probe =
-        new Command(
-            Scope.NETWORK,
-            0,
-            List.of(new WithdrawCommand(Hash.compute(Domain.COMMAND, new byte[0]))));
-    try {
-      var unused =
-          Futures.joinUnwrapped(operator.checkCommand(SignedCommand.createUnsigned(probe)));
-      return true;
-    } catch (KestrelException exception) {
-      if (exception.isRejectedWith(ResultCode.RULES_NOT_ACTIVE)) {
-        return false;
-      }
-      throw exception;
-    }
-  }
-
-  private ChangeProgress assessProgress(Command command) {
-    // The command may have removed the key with which this client would read the membership.
-    if (command.operations().stream().allMatch(SetOperators.class::isInstance)) {
-      return ChangeProgress.IMMEDIATE;
-    }
-    ChangeAssessor assessor =
-        new ChangeAssessor(
-            getMembership(),
-            cluster ->
-                Futures.joinUnwrapped(
-                    connection.getConfiguration(cluster.getClusterId(), cluster.getEpoch())));
-    return assessor.assessCommand(command);
   }
 }

@@ -1,11 +1,14 @@
 package io.kestrel.client.admin;
 
+import io.kestrel.client.AgreedMembership;
+import io.kestrel.client.Verified;
 import io.kestrel.client.admin.ChangeProgress.State;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
-import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.api.MemberStatus.MemberRole;
 import io.kestrel.protocol.api.RequestedChange;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.MemberOperation.AddMember;
 import io.kestrel.protocol.command.MemberOperation.RemoveMember;
 import io.kestrel.protocol.command.MemberOperation.ReplaceMember;
@@ -16,34 +19,53 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
- * Reads the progress of a recorded command from one replica's view. That replica may lie, so only a
- * verified configuration shows that a member has joined or left.
+ * Reads the progress of a recorded command from the state on which f + 1 voters agree.
+ *
+ * <p>A removal completes, and so releases a disk, only if f + 1 current voters of its region
+ * confirm in the same read that they store the whole history. What the removed replica has
+ * reported, and whether it responds, tell only whether it may still hold keys.
  */
-final class ChangeAssessor {
-  private final Membership membership;
-  private final Function<ClusterMembership, Configuration> configurationVerifier;
+public final class ChangeAssessor {
+  private final AgreedMembership membership;
 
-  /**
-   * {@code configurationVerifier} returns a verified configuration as new as the cluster's view.
-   */
-  ChangeAssessor(
-      Membership membership, Function<ClusterMembership, Configuration> configurationVerifier) {
+  private ChangeAssessor(AgreedMembership membership) {
     this.membership = membership;
-    this.configurationVerifier = configurationVerifier;
   }
 
-  ChangeProgress assessCommand(Command command) {
+  /**
+   * Returns the progress of {@code command}, whose entry is among the first {@code minLedgerSize}.
+   */
+  public static ChangeProgress assessProgress(
+      Command command, long minLedgerSize, Verified<AgreedMembership> answer) {
+    if (answer.freshness().isStale() || answer.value().view().getLedgerSize() < minLedgerSize) {
+      return new ChangeProgress(
+          State.WAITING, "Waiting for the region to confirm its current members.");
+    }
+    return new ChangeAssessor(answer.value()).assessCommand(command);
+  }
+
+  /** Returns whether all of {@code command} takes effect with its entry. */
+  static boolean isImmediate(Command command) {
+    return command.operations().stream()
+        .noneMatch(
+            operation ->
+                operation instanceof AddRegion
+                    || (operation instanceof MemberOperation
+                        && !(operation instanceof MemberOperation.CancelChange)));
+  }
+
+  private ChangeProgress assessCommand(Command command) {
     ChangeProgress progress = ChangeProgress.IMMEDIATE;
     for (Operation operation : command.operations()) {
       if (command.scope() instanceof Scope.RegionScope scope) {
         progress =
             progress.combine(
-                MembershipViews.findCluster(membership, scope.clusterId())
+                MembershipViews.findCluster(membership.view(), scope.clusterId())
+                    .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
                     .map(cluster -> assessMemberOperation(cluster, operation))
-                    .orElse(new ChangeProgress(State.WAITING, "The region is not listed.")));
+                    .orElse(new ChangeProgress(State.CANCELLED, "The region is retired.")));
       } else if (operation instanceof AddRegion addition) {
         progress = progress.combine(assessRegionAddition(addition.name()));
       }
@@ -53,13 +75,13 @@ final class ChangeAssessor {
 
   private ChangeProgress assessMemberOperation(ClusterMembership cluster, Operation operation) {
     if (operation instanceof AddMember addition) {
-      return assessAddition(cluster, addition.member().name());
+      return assessAddition(cluster, addition.member());
     } else if (operation instanceof RemoveMember removal) {
       return assessRemoval(cluster, removal.name());
     } else if (operation instanceof SetMemberAddresses change) {
       return assessAddresses(cluster, change.member());
     } else if (operation instanceof ReplaceMember replacement) {
-      ChangeProgress addition = assessAddition(cluster, replacement.replacement().name());
+      ChangeProgress addition = assessAddition(cluster, replacement.replacement());
       return addition.state() == State.COMPLETED
           ? addition.combine(assessRemoval(cluster, replacement.name()))
           : addition;
@@ -67,18 +89,24 @@ final class ChangeAssessor {
     return ChangeProgress.IMMEDIATE;
   }
 
-  private ChangeProgress assessAddition(ClusterMembership cluster, String name) {
-    if (isVoter(cluster, name)) {
-      return new ChangeProgress(State.COMPLETED, name + " is a voter.");
+  private static ChangeProgress assessAddition(ClusterMembership cluster, Member member) {
+    String name = member.name();
+    if (findMember(cluster, name)
+        .filter(listed -> listed.identityKey().equals(member.identityKey()))
+        .isEmpty()) {
+      return new ChangeProgress(
+          State.CANCELLED, "The admission of " + name + " was cancelled, or it has left since.");
     }
-    return MembershipViews.findMember(cluster, name).isPresent()
+    return hasRole(cluster, name, MemberRole.MEMBER_ROLE_LEARNER)
         ? describeWait(cluster, name)
-        : new ChangeProgress(State.CANCELLED, "The admission of " + name + " was cancelled.");
+        : hasRole(cluster, name, MemberRole.MEMBER_ROLE_VOTER)
+            ? new ChangeProgress(State.COMPLETED, name + " is a voter.")
+            : new ChangeProgress(State.COMPLETED, name + " became a voter, and has left since.");
   }
 
-  private ChangeProgress assessAddresses(ClusterMembership cluster, Member member) {
+  private static ChangeProgress assessAddresses(ClusterMembership cluster, Member member) {
     String name = member.name();
-    if (!isVoter(cluster, name) || configurationVerifier.apply(cluster).hasMember(member)) {
+    if (findMember(cluster, name).filter(member::equals).isPresent()) {
       return new ChangeProgress(State.COMPLETED, name + " has its new addresses.");
     }
     return findRequest(cluster, name).isPresent()
@@ -87,21 +115,36 @@ final class ChangeAssessor {
   }
 
   private ChangeProgress assessRemoval(ClusterMembership cluster, String name) {
-    if (isVoter(cluster, name)) {
+    if (hasRole(cluster, name, MemberRole.MEMBER_ROLE_VOTER)) {
       return findRequest(cluster, name).isPresent() || cluster.getHasDecidedConfiguration()
           ? describeWait(cluster, name)
-          : new ChangeProgress(State.CANCELLED, "The removal of " + name + " was cancelled.");
+          : new ChangeProgress(
+              State.CANCELLED, "The removal of " + name + " was cancelled or reversed.");
+    }
+    if (hasRole(cluster, name, MemberRole.MEMBER_ROLE_LEARNER)) {
+      return new ChangeProgress(State.CANCELLED, name + " has been admitted again.");
+    }
+    Configuration source = membership.source();
+    if (source.clusterId() != cluster.getClusterId()) {
+      return new ChangeProgress(
+          State.WAITING,
+          "%s no longer votes. Keep its disk: only the voters of %s can confirm that they store its history."
+              .formatted(name, cluster.getName()));
+    }
+    if (!membership.view().getStoresHistory()) {
+      return new ChangeProgress(
+          State.WAITING,
+          "%s no longer votes. Keep it running, and keep its disk: %d voter(s) confirm that they store the whole history, expected %d."
+              .formatted(name, membership.storingVoterCount(), source.getWeakQuorumSize()));
     }
     Optional<MemberStatus> retiring = MembershipViews.findMember(cluster, name);
     if (retiring.isEmpty()) {
-      // The handover of a later member shortens the list, and covers a dropped member's history.
-      return countRetiringMembers(cluster) < Configuration.MAX_RETIRING_COUNT
-          ? new ChangeProgress(State.COMPLETED, name + " has left and can be switched off.")
-          : new ChangeProgress(
-              State.WAITING,
-              name
-                  + " has left, but its history may be needed until one of the retiring members has"
-                  + " handed over its own.");
+      // A full list drops its oldest member without a report.
+      return new ChangeProgress(
+          State.COMPLETED,
+          countRetiringMembers(cluster) < Configuration.MAX_RETIRING_COUNT
+              ? name + " has left and can be switched off."
+              : name + " has left, but may still hold keys: wipe its disk.");
     }
     return retiring.get().getResponsive()
         ? new ChangeProgress(
@@ -114,13 +157,13 @@ final class ChangeAssessor {
 
   private static long countRetiringMembers(ClusterMembership cluster) {
     return cluster.getMembersList().stream()
-        .filter(member -> member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING)
+        .filter(member -> member.getRole() == MemberRole.MEMBER_ROLE_RETIRING)
         .count();
   }
 
   private ChangeProgress assessRegionAddition(String name) {
     ClusterMembership cluster =
-        MembershipViews.findCluster(membership, name)
+        MembershipViews.findCluster(membership.view(), name)
             .orElse(ClusterMembership.getDefaultInstance());
     if (cluster.getState() == ClusterMembership.State.STATE_PENDING) {
       long syncedCount =
@@ -138,9 +181,14 @@ final class ChangeAssessor {
         : new ChangeProgress(State.CANCELLED, "The addition of region " + name + " was cancelled.");
   }
 
-  private boolean isVoter(ClusterMembership cluster, String name) {
-    return configurationVerifier.apply(cluster).voters().stream()
-        .anyMatch(voter -> voter.member().name().equals(name));
+  private static Optional<Member> findMember(ClusterMembership cluster, String name) {
+    return MembershipViews.findMember(cluster, name).map(MembershipViews::decodeMember);
+  }
+
+  private static boolean hasRole(ClusterMembership cluster, String name, MemberRole role) {
+    return MembershipViews.findMember(cluster, name)
+        .filter(member -> member.getRole() == role)
+        .isPresent();
   }
 
   private static ChangeProgress describeWait(ClusterMembership cluster, String name) {

@@ -7,6 +7,8 @@ import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,6 +26,13 @@ public final class FailoverCall<T> {
 
     /** Returns the verified result, or throws as a {@link CallListener} may. */
     T verifyReply(ClusterSession session, ServerFrame reply);
+
+    /**
+     * With false, a reply is a voter's bare consent, and the call ends once f + 1 have given it.
+     */
+    default boolean isReplyProved() {
+      return true;
+    }
   }
 
   /** A read is answered within the region, unless the replica waits to reach a minimum size. */
@@ -47,6 +56,7 @@ public final class FailoverCall<T> {
   private final Exchange<T> exchange;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final FailureTally failures = new FailureTally();
+  private final Set<ReplicaLink> consentingLinks = new HashSet<>();
   private final Deque<CallAttempt> attempts = new ArrayDeque<>();
   private int attemptCount;
   private int failureCount;
@@ -134,10 +144,25 @@ public final class FailoverCall<T> {
       }
       T value = exchange.verifyReply(session, frame);
       close();
+      if (!exchange.isReplyProved() && !countConsent()) {
+        // Like a failure, this attempt has ended without a timeout.
+        failureCount++;
+        scheduleAttempt(
+            MIN_BACKOFF_NANOS
+                << Math.min(failureCount - consentingLinks.size(), MAX_BACKOFF_DOUBLINGS));
+        return;
+      }
       timer.cancel();
       closeOthers(attempts);
       callContext.returnRetryTokens(attemptCount - 1);
       result.complete(value);
+    }
+
+    /** Returns whether a correct voter has now consented. */
+    private boolean countConsent() {
+      consentingLinks.add(getLink());
+      consentingLinks.retainAll(session.getLinks());
+      return consentingLinks.size() >= session.getConfiguration().getWeakQuorumSize();
     }
 
     @Override
@@ -151,7 +176,7 @@ public final class FailoverCall<T> {
         callContext.returnRetryTokens(attemptCount - 1);
         timer.cancel();
         attempts.forEach(Attempt::close);
-        result.completeExceptionally(new CallFailedException(failure));
+        result.completeExceptionally(new CallFailedException(failures.mergeMessages(failure)));
       } else if (equals(attempts.peekLast())) {
         scheduleAttempt(MIN_BACKOFF_NANOS << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS));
       }

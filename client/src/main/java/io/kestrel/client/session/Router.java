@@ -113,6 +113,16 @@ public final class Router {
     return home == null || topologyFollower.isBehind(home) ? null : home;
   }
 
+  /** Returns why the home session is not with the configured region, or null if it is. */
+  public @Nullable Failure findRetirement() {
+    ClusterRecord cluster = findHomeCluster();
+    return cluster == null || cluster.name().equals(regionName)
+        ? null
+        : Failures.create(
+            ErrorCode.WRONG_REGION,
+            "region=%s is retired; its successor is %s".formatted(regionName, cluster.name()));
+  }
+
   /** Returns the session that should serve a read now. */
   public @Nullable ClusterSession findReadSession() {
     if (home == null || fallback == null) {

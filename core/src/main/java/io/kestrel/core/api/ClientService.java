@@ -26,6 +26,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Serves the client protocol from one replica's executed state. Used on the replica thread. */
@@ -47,6 +48,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
       IndexCoverage coverage,
+      BooleanSupplier storesHistory,
       RulesReport rulesReport) {}
 
   private final Scheduler scheduler;
@@ -116,6 +118,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 directory,
                 backend.evidence(),
                 backend.epochChanges(),
+                backend.storesHistory(),
                 backend.rulesReport(),
                 steps));
     this.sessions =

@@ -20,6 +20,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.FrameBytes;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** This replica's unsigned view of itself and of the membership state. */
@@ -29,6 +30,7 @@ final class OperatorReads {
   private final PeerDirectory directory;
   private final EvidenceRecorder evidence;
   private final EpochChangeRules epochChanges;
+  private final BooleanSupplier storesHistory;
   private final RulesReport rulesReport;
   private final ReadSteps steps;
   private Supplier<Supplier<String>> statusDetails = () -> () -> "{}";
@@ -39,6 +41,7 @@ final class OperatorReads {
       PeerDirectory directory,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
+      BooleanSupplier storesHistory,
       RulesReport rulesReport,
       ReadSteps steps) {
     this.state = state;
@@ -46,6 +49,7 @@ final class OperatorReads {
     this.directory = directory;
     this.evidence = evidence;
     this.epochChanges = epochChanges;
+    this.storesHistory = storesHistory;
     this.rulesReport = rulesReport;
     this.steps = steps;
   }
@@ -89,6 +93,7 @@ final class OperatorReads {
             .setLedgerSize(state.getSize())
             .setNetworkEpoch(ledger.getTopology().networkEpoch())
             .setRulesVersion(ledger.getRulesVersion())
+            .setStoresHistory(storesHistory.getAsBoolean())
             .setNetworkOperators(describeOperators(networkOperators));
     ledger.getClusters().forEach(cluster -> membership.addClusters(describeCluster(cluster)));
     call.reply(ServerFrame.newBuilder().setMembership(membership));

@@ -1,10 +1,12 @@
 package io.kestrel.core.membership;
 
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EpochKeyStore;
+import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
@@ -14,6 +16,7 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.RulesVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -67,16 +70,17 @@ final class MemberReporter {
 
   /** Reports for a learner or a voter. {@code onKeysStored} asks for another call. */
   void reportProgress(
-      MemberState member, boolean historyComplete, boolean readyToVote, Runnable onKeysStored) {
+      MemberState member, SyncStatus history, boolean readyToVote, Runnable onKeysStored) {
     List<Operation> operations = new ArrayList<>();
-    boolean keysLost = hasLostKeys(member);
-    if (keysLost || member.getEpochKeys().size() < MIN_REGISTERED_KEY_COUNT) {
+    boolean historyComplete = history.historyComplete();
+    boolean replacesKeys = hasLostKeys(member) || mustRetractCompleteness(member, history);
+    if (replacesKeys || member.getEpochKeys().size() < MIN_REGISTERED_KEY_COUNT) {
       if (newKeys == null || newKeys.sequence() != member.getNextSequence()) {
         generateKeys(member.getNextSequence(), onKeysStored);
         return;
       }
       operations.add(
-          keysLost
+          replacesKeys
               ? new ReplicaOperation.ReplaceEpochKeys(newKeys.keys(), historyComplete)
               : new ReplicaOperation.RegisterEpochKeys(newKeys.keys()));
     } else if (!member.isReady() && readyToVote) {
@@ -98,6 +102,17 @@ final class MemberReporter {
   private boolean hasLostKeys(MemberState member) {
     return ledger.getClusters().get(scope.clusterId()).listRequiredKeys(member).stream()
         .anyMatch(key -> keyStore.findPrivateKey(key) == null);
+  }
+
+  /**
+   * Only a replacement of keys clears a member's flag, and withdraws the decisions that rest on it.
+   * Under rules version 1 a decision is final, so its learner just waits for its backfill.
+   */
+  private boolean mustRetractCompleteness(MemberState member, SyncStatus history) {
+    return member.getRole() == MemberRole.LEARNER
+        && member.isComplete()
+        && history.missingEntryCount() + history.unindexedEntryCount() > 0
+        && ledger.getRulesVersion() > RulesVersions.V1;
   }
 
   private void generateKeys(long sequence, Runnable onStored) {

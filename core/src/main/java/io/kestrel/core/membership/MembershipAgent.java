@@ -9,6 +9,7 @@ import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Scope;
@@ -18,6 +19,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +42,8 @@ public final class MembershipAgent implements ExecutionListener {
   private final Scope.ReplicaScope scope;
   private final Ledger ledger;
   private final ChainStore chains;
-  private final BooleanSupplier isHandoverPending;
-  private final BooleanSupplier isHistoryComplete;
+  private final BooleanSupplier isHandoverComplete;
+  private final Supplier<SyncStatus> syncStatus;
   private final BooleanSupplier isReadyToVote;
   private final Scheduler scheduler;
   private final EpochKeyEraser eraser;
@@ -50,14 +52,13 @@ public final class MembershipAgent implements ExecutionListener {
   private long membershipVersion = -1;
   private long reportingEndNanos = Long.MIN_VALUE;
   private boolean started;
-  private boolean wasMember;
 
   /**
    * Creates the agent, which the caller adds to the executor's listeners.
    *
    * @param submitter offers a command for ordering, once
-   * @param isHandoverPending whether it has left, and its successors do not store its history yet
-   * @param isHistoryComplete whether this replica holds and has indexed the whole history
+   * @param isHandoverComplete whether it has left, and its successors have confirmed its history
+   * @param syncStatus how much of the history this replica holds and has indexed
    * @param isReadyToVote whether its restart protocol allows it to vote once it is promoted
    */
   public MembershipAgent(
@@ -66,8 +67,8 @@ public final class MembershipAgent implements ExecutionListener {
       Ledger ledger,
       ChainStore chains,
       Consumer<EncodedCommand> submitter,
-      BooleanSupplier isHandoverPending,
-      BooleanSupplier isHistoryComplete,
+      BooleanSupplier isHandoverComplete,
+      Supplier<SyncStatus> syncStatus,
       BooleanSupplier isReadyToVote,
       ReadinessProver prover,
       ReplicaStorage storage,
@@ -76,9 +77,9 @@ public final class MembershipAgent implements ExecutionListener {
         new Scope.ReplicaScope(
             chains.getOwnClusterId(), signing.scheme().derivePublicKey(identityKey));
     this.ledger = ledger;
-    this.isHandoverPending = isHandoverPending;
+    this.isHandoverComplete = isHandoverComplete;
     this.chains = chains;
-    this.isHistoryComplete = isHistoryComplete;
+    this.syncStatus = syncStatus;
     this.isReadyToVote = isReadyToVote;
     this.prover = prover;
     this.scheduler = environment.scheduler();
@@ -103,18 +104,15 @@ public final class MembershipAgent implements ExecutionListener {
 
   public MembershipStatus getStatus() {
     MemberState member = findOwnState();
-    boolean hasLeft =
-        member == null
-            ? wasMember
-            : member.getRole() == MemberRole.RETIRING && hasExecutedEpochBegun();
     return new MembershipStatus(
         member == null ? null : member.getRole(),
         member == null ? 0 : member.getEpochKeys().size(),
-        hasLeft && eraser.areEndedKeysErased() && !isHandoverPending.getAsBoolean());
+        canBeSwitchedOff(member));
   }
 
   @Override
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
+    prover.recordCut(cut);
     boolean wasReporting = isReporting();
     if (started) {
       reportingEndNanos = scheduler.getMonotonicNanos() + MAX_CUT_AGE_NANOS;
@@ -131,7 +129,6 @@ public final class MembershipAgent implements ExecutionListener {
 
   private void onStateChanged() {
     membershipVersion = ledger.getMembershipVersion();
-    wasMember |= findOwnState() != null;
     eraser.recordListedKeys();
     if (started) {
       scheduler.schedule(0, this::reconcileState);
@@ -146,24 +143,33 @@ public final class MembershipAgent implements ExecutionListener {
     }
     ClusterState cluster = ledger.getClusters().get(scope.clusterId());
     boolean mayVote = isReadyToVote.getAsBoolean();
+    SyncStatus history = syncStatus.get();
     prover.proveReadiness(
-        cluster, member, mayVote && eraser.areEndedKeysErased(), this::reconcileState);
+        cluster,
+        member,
+        mayVote && eraser.areEndedKeysErased(),
+        history.historyComplete(),
+        this::reconcileState);
     if (!isReporting()) {
       return;
     }
     if (member.getRole() != MemberRole.RETIRING) {
       reporter.reportProgress(
           member,
-          isHistoryComplete.getAsBoolean(),
+          history,
           mayVote
               && (cluster.getStatus() != ClusterStatus.PENDING
                   || prover.areFirstVotersReady(cluster)),
           this::reconcileState);
-    } else if (eraser.areEndedKeysErased()
-        && hasExecutedEpochBegun()
-        && !isHandoverPending.getAsBoolean()) {
+    } else if (canBeSwitchedOff(member)) {
       reporter.reportKeysErased(member);
     }
+  }
+
+  private boolean canBeSwitchedOff(@Nullable MemberState member) {
+    return isHandoverComplete.getAsBoolean()
+        && eraser.areEndedKeysErased()
+        && (member == null || hasExecutedEpochBegun());
   }
 
   private boolean isReporting() {

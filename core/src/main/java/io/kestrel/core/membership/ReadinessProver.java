@@ -4,12 +4,14 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Decision;
+import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.pool.ReadinessPool;
 import io.kestrel.core.pool.ReadinessPool.Claim;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.EpochKeyStore;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadinessProver {
   private static final long REPEAT_INTERVAL_NANOS = ReadinessPool.PROOF_LIFETIME_NANOS / 4;
+  private static final long MAX_FIRST_VOTER_LAG_MILLIS = 5_000;
 
   private final SigningContext signing;
   private final ChainStore chains;
@@ -43,6 +46,9 @@ public final class ReadinessProver {
   private List<Member> reachedMembers = List.of();
   private Set<Claim> publishedClaims = Set.of();
   private long repeatAtNanos;
+
+  /** The time of the last executed cut. A pending cluster has no chain time of its own. */
+  private long cutTimeMillis;
 
   public ReadinessProver(
       SigningContext signing,
@@ -59,23 +65,36 @@ public final class ReadinessProver {
     this.scheduler = environment.scheduler();
   }
 
+  void recordCut(BatchHeader cut) {
+    cutTimeMillis = cut.timestampMillis();
+  }
+
   /**
    * Publishes the proofs that are new or due again. {@code onProgress} asks for another call.
    *
    * @param mayVote whether this replica could vote in a next epoch that began now
+   * @param historyComplete whether it holds the whole history now, whatever the ledger lists
    */
   void proveReadiness(
-      ClusterState cluster, MemberState self, boolean mayVote, Runnable onProgress) {
+      ClusterState cluster,
+      MemberState self,
+      boolean mayVote,
+      boolean historyComplete,
+      Runnable onProgress) {
     List<Member> addedMembers = new ArrayList<>();
     Set<Claim> claims = new LinkedHashSet<>();
     if (isAwaitingFirstEpoch(cluster)) {
       cluster.getMembers().forEach(member -> addedMembers.add(member.getMember()));
-      claims.add(createFirstKeyClaim(self));
+      if (historyComplete) {
+        claims.add(createFirstKeyClaim(self));
+      }
     }
     for (Decision decision : cluster.getDecisions()) {
       addedMembers.addAll(decision.configuration().listMembersNotIn(cluster.getConfiguration()));
       Voter listed = decision.configuration().findVoter(self.getIdentityKey());
-      if (listed != null) {
+      // The limit of f incomplete voters does not count a learner that is listed as complete.
+      if (listed != null
+          && (historyComplete || !listed.complete() || self.getRole() != MemberRole.LEARNER)) {
         addClaim(claims, decision.configuration(), self, listed.member());
       }
     }
@@ -96,8 +115,13 @@ public final class ReadinessProver {
   boolean areFirstVotersReady(ClusterState cluster) {
     return isAwaitingFirstEpoch(cluster)
         && reachedMembers.size() == cluster.getMembers().size() - 1
-        && cluster.getMembers().stream()
-            .allMatch(member -> pool.findProof(createFirstKeyClaim(member)) != null);
+        && cluster.getMembers().stream().allMatch(this::hasRecentFirstKeyProof);
+  }
+
+  /** A member that is far behind may yet jump to a snapshot, and then lacks history. */
+  private boolean hasRecentFirstKeyProof(MemberState member) {
+    ReadinessProof proof = pool.findProof(createFirstKeyClaim(member));
+    return proof != null && proof.timestampMillis() >= cutTimeMillis - MAX_FIRST_VOTER_LAG_MILLIS;
   }
 
   private static boolean isAwaitingFirstEpoch(ClusterState cluster) {
@@ -129,7 +153,8 @@ public final class ReadinessProver {
     }
     publishedClaims = claims;
     repeatAtNanos = nowNanos + REPEAT_INTERVAL_NANOS;
-    long timestampMillis = chains.getChainTimeMillis();
+    long timestampMillis =
+        chains.findOwnChain() == null ? cutTimeMillis : chains.getChainTimeMillis();
     List<ReadinessProof> proofs = new ArrayList<>();
     for (Claim claim : claims) {
       PrivateKey key = keyStore.findPrivateKey(claim.signingKey());

@@ -64,7 +64,7 @@ final class Activation {
       return "the new configuration is being ordered";
     }
     if (!unprovenRequiredVoters.isEmpty()) {
-      return "%s does not prove that it holds its epoch key; check that it runs"
+      return "%s does not prove that it holds its epoch key; check that it runs, and its backfill"
           .formatted(unprovenRequiredVoters.getFirst().name());
     }
     if (!unreachedVoters.isEmpty()) {

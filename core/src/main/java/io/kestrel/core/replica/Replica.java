@@ -123,8 +123,8 @@ public final class Replica {
             state.ledger,
             state.chains,
             this::submitCommand,
-            sync::isHandoverPending,
-            () -> sync.getStatus().historyComplete(),
+            sync::isHandoverComplete,
+            sync::getStatus,
             this::isReadyToVote,
             new ReadinessProver(
                 signing, state.chains, storage.epochKeys(), readiness, addressProber, environment),
@@ -298,6 +298,7 @@ public final class Replica {
         ordering.evidence,
         ordering.epochChanges,
         sync.getIndexCoverage(),
+        sync::confirmStoredHistory,
         RulesReport.create(signing, clusterId, identityKey, RulesVersions.LATEST));
   }
 

@@ -22,6 +22,9 @@ public interface ConfigurationProofStore {
   /** Returns the first epoch, from {@code firstEpoch} on, whose proof is not stored. */
   long findFirstMissingEpoch(int clusterId, long firstEpoch);
 
+  /** Returns how many reads have found a damaged proof, which counts as missing from then on. */
+  long getDamageCount();
+
   /** Makes all earlier additions durable. Blocks; called by a worker. */
   void flush();
 }

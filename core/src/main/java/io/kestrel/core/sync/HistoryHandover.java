@@ -6,10 +6,15 @@ import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -18,73 +23,117 @@ import java.util.stream.Stream;
  * Finds out when a replica that has left is no longer needed for its history. Its successors may
  * have jumped over entries of which it holds the last copies. Used on the replica thread.
  *
- * <p>A cluster stores a history once f + 1 of its voters confirm it. A removed voter needs that of
- * its own cluster, and a replica of a retired cluster needs it of a majority of the others.
+ * <p>A cluster stores a history once f + 1 of its current voters confirm it at the same time. A
+ * removed member needs that of its own cluster, and a replica of a retired cluster needs it of a
+ * majority of the others. Each departure needs its own handover.
  */
 final class HistoryHandover {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A voter that confirmed earlier may have lost its disk since. */
+  private static final long MAX_CONFIRMATION_AGE_NANOS = RENEWAL_NANOS + REQUEST_TIMEOUT_NANOS;
+
+  /**
+   * Peers stop serving a member that is not listed, so its ledger ends soon after its last epoch.
+   */
+  private static final int RECENT_PROOF_COUNT = 64;
 
   private final int ownClusterId;
   private final PublicKey identityKey;
   private final Ledger ledger;
+  private final ConfigurationProofStore proofs;
   private final SyncClient client;
+  private final Scheduler scheduler;
   private final Set<PublicKey> pendingVoters = new HashSet<>();
-  private final Set<PublicKey> confirmedVoters = new HashSet<>();
+  private final Map<PublicKey, Long> requestNanosByConfirmedVoter = new HashMap<>();
 
   /** The ledger size that must be confirmed; 0 until this replica has left. */
   private long requiredSize;
 
-  private boolean wasVoter;
+  private boolean wasMember;
   private boolean complete;
 
-  HistoryHandover(int ownClusterId, PublicKey identityKey, Ledger ledger, SyncClient client) {
+  HistoryHandover(
+      int ownClusterId,
+      PublicKey identityKey,
+      Ledger ledger,
+      ConfigurationProofStore proofs,
+      SyncClient client,
+      Scheduler scheduler) {
     this.ownClusterId = ownClusterId;
     this.identityKey = identityKey;
     this.ledger = ledger;
+    this.proofs = proofs;
     this.client = client;
+    this.scheduler = scheduler;
   }
 
-  /** Returns whether this replica has left, and its successors have yet to confirm its history. */
-  boolean isPending() {
-    return !complete && !listSuccessorIds().isEmpty();
+  /** Returns whether this replica has left, and its successors have confirmed its history since. */
+  boolean isComplete() {
+    return hasLeft() && (complete || getOwnCluster().getStatus() == ClusterStatus.CANCELLED);
   }
 
-  /** Called after each change of the ledger, which may drop this replica before its handover. */
+  /** Called after each cut, which may drop this replica before its handover, or admit it again. */
   void recordRole() {
-    if (!wasVoter) {
-      MemberState member = ledger.findMember(ownClusterId, identityKey);
-      wasVoter = member != null && member.getRole() != MemberRole.LEARNER;
+    MemberState member = ledger.findMember(ownClusterId, identityKey);
+    wasMember |= member != null;
+    if (member != null && member.getRole() != MemberRole.RETIRING) {
+      complete = false;
+      requiredSize = 0;
+      requestNanosByConfirmedVoter.clear();
     }
+  }
+
+  /** A snapshot may be from after this replica's departure, which only configurations then show. */
+  void onRestored() {
+    recordRole();
+    ClusterState own = ledger.findCluster(ownClusterId);
+    if (wasMember || own == null || own.findConfiguration() == null) {
+      return;
+    }
+    long firstEpoch = Math.max(0, own.getConfiguration().epoch() - RECENT_PROOF_COUNT);
+    int proofCount = (int) (own.getConfiguration().epoch() - firstEpoch);
+    wasMember =
+        Stream.concat(
+                Stream.ofNullable(own.findFirstConfiguration()),
+                proofs.read(ownClusterId, firstEpoch, proofCount).stream()
+                    .map(ConfigurationProof::nextConfiguration))
+            .anyMatch(configuration -> configuration.findVoter(identityKey) != null);
   }
 
   void requestConfirmations() {
-    if (!isPending()) {
+    if (!hasLeft() || isComplete()) {
       return;
     }
     if (requiredSize == 0) {
-      ClusterState own = ledger.getClusters().get(ownClusterId);
+      ClusterState own = getOwnCluster();
       requiredSize = own.isListed() ? ledger.getSize() : own.getRetirementPosition() + 1;
     }
     listSuccessorIds().stream()
         .flatMap(this::streamVoters)
-        .filter(voter -> !confirmedVoters.contains(voter) && !pendingVoters.contains(voter))
+        .filter(
+            voter -> !pendingVoters.contains(voter) && !hasConfirmedWithin(voter, RENEWAL_NANOS))
         .forEach(this::requestConfirmation);
   }
 
   private void requestConfirmation(PublicKey voter) {
+    long requestNanos = scheduler.getMonotonicNanos();
+    long requestedSize = requiredSize;
     pendingVoters.add(voter);
     client.sendRequest(
         voter,
         Topic.SYNC,
         isDropped()
             ? new SyncRequest.ConfirmEpochStored(ledger.getConfiguration(ownClusterId).epoch())
-            : new SyncRequest.ConfirmStored(requiredSize),
+            : new SyncRequest.ConfirmStored(requestedSize),
         REQUEST_TIMEOUT_NANOS,
         response -> response.requireType(SyncResponse.Stored.class),
         outcome -> {
           pendingVoters.remove(voter);
-          if (outcome instanceof RequestOutcome.Verified) {
-            confirmedVoters.add(voter);
+          requestNanosByConfirmedVoter.remove(voter);
+          if (outcome instanceof RequestOutcome.Verified && requestedSize == requiredSize) {
+            requestNanosByConfirmedVoter.put(voter, requestNanos);
             List<Integer> successorIds = listSuccessorIds();
             complete |=
                 successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2;
@@ -92,30 +141,34 @@ final class HistoryHandover {
         });
   }
 
-  /** A former voter that its cluster no longer lists is an unknown peer to its successors. */
+  private boolean hasLeft() {
+    MemberState member = ledger.findMember(ownClusterId, identityKey);
+    return member == null ? wasMember : member.getRole() == MemberRole.RETIRING;
+  }
+
+  /** A former member that its cluster no longer lists is an unknown peer to its successors. */
   private boolean isDropped() {
-    return wasVoter
-        && ledger.findMember(ownClusterId, identityKey) == null
-        && ledger.getClusters().get(ownClusterId).isListed();
+    return ledger.findMember(ownClusterId, identityKey) == null && getOwnCluster().isListed();
   }
 
   private List<Integer> listSuccessorIds() {
-    if (isDropped()) {
-      return List.of(ownClusterId);
-    }
-    MemberState member = ledger.findMember(ownClusterId, identityKey);
-    if (member != null) {
-      return member.getRole() == MemberRole.RETIRING ? List.of(ownClusterId) : List.of();
-    }
-    ClusterState own = ledger.findCluster(ownClusterId);
-    return own != null && own.getStatus() == ClusterStatus.RETIRED
-        ? ledger.getTopology().clusterIds()
-        : List.of();
+    return getOwnCluster().isListed() ? List.of(ownClusterId) : ledger.getTopology().clusterIds();
   }
 
   private boolean hasConfirmed(int clusterId) {
-    return streamVoters(clusterId).filter(confirmedVoters::contains).count()
+    return streamVoters(clusterId)
+            .filter(voter -> hasConfirmedWithin(voter, MAX_CONFIRMATION_AGE_NANOS))
+            .count()
         >= ledger.getConfiguration(clusterId).getWeakQuorumSize();
+  }
+
+  private boolean hasConfirmedWithin(PublicKey voter, long maxAgeNanos) {
+    Long requestNanos = requestNanosByConfirmedVoter.get(voter);
+    return requestNanos != null && scheduler.getMonotonicNanos() - requestNanos <= maxAgeNanos;
+  }
+
+  private ClusterState getOwnCluster() {
+    return ledger.getClusters().get(ownClusterId);
   }
 
   private Stream<PublicKey> streamVoters(int clusterId) {

@@ -5,13 +5,14 @@ import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Fetches the configuration proofs that a snapshot skipped, of every cluster that ever existed.
- * Used on the replica thread.
+ * Fetches the configuration proofs that a snapshot skipped or that are damaged, of every cluster
+ * that ever existed. Used on the replica thread.
  */
 final class ProofBackfill {
   private final Ledger ledger;
@@ -19,6 +20,7 @@ final class ProofBackfill {
   private final BackfillSources sources;
   private final PeerSelector peers;
   private final Workers workers;
+  private final Diagnostics diagnostics;
 
   /** For each cluster with a gap, the configuration whose proof is the first that is missing. */
   private final ArrayDeque<Configuration> gaps = new ArrayDeque<>();
@@ -26,17 +28,22 @@ final class ProofBackfill {
   private boolean scanPending = true;
   private boolean busy;
 
+  /** How many damaged proofs the store had found when the last scan began. */
+  private long scannedDamageCount;
+
   ProofBackfill(
       Ledger ledger,
       ProofImporter importer,
       BackfillSources sources,
       PeerSelector peers,
-      Workers workers) {
+      Workers workers,
+      Diagnostics diagnostics) {
     this.ledger = ledger;
     this.importer = importer;
     this.sources = sources;
     this.peers = peers;
     this.workers = workers;
+    this.diagnostics = diagnostics;
   }
 
   void onRestored() {
@@ -44,7 +51,7 @@ final class ProofBackfill {
   }
 
   boolean isComplete() {
-    return !scanPending && !busy && gaps.isEmpty();
+    return !isScanDue() && !busy && gaps.isEmpty();
   }
 
   /** Starts the next step, unless one is running. */
@@ -52,7 +59,7 @@ final class ProofBackfill {
     if (busy) {
       return;
     }
-    if (scanPending) {
+    if (isScanDue()) {
       scanStore();
     } else if (!gaps.isEmpty()) {
       PublicKey peer = sources.selectPeer(peers);
@@ -62,7 +69,19 @@ final class ProofBackfill {
     }
   }
 
+  private boolean isScanDue() {
+    return scanPending || importer.store().getDamageCount() != scannedDamageCount;
+  }
+
   private void scanStore() {
+    long damageCount = importer.store().getDamageCount();
+    if (damageCount != scannedDamageCount) {
+      diagnostics.recordRejection(
+          "stored_proofs_damaged",
+          "proofCount=%d configuration proofs are unreadable, and are fetched again",
+          damageCount - scannedDamageCount);
+    }
+    scannedDamageCount = damageCount;
     scanPending = false;
     busy = true;
     List<ClusterState> clusters = ledger.getClusters();

@@ -63,12 +63,14 @@ public final class StateSync implements ExecutionListener {
   private final ProofBackfill proofBackfill;
   private final HistoryIndexer indexer;
   private final EntryScrubber scrubber;
+  private final ProofScrubber proofScrubber;
   private final StoredHistory storedHistory;
   private final HistoryHandover handover;
   private final SnapshotFetcher fetcher;
   private final PendingRegionConnector pendingRegionConnector;
 
   private long previousCutLedgerSize;
+  private boolean diverged;
 
   /** The caller adds the new instance to the listeners of {@code executor}. */
   public StateSync(
@@ -115,7 +117,9 @@ public final class StateSync implements ExecutionListener {
 
     client = new SyncClient(environment);
     pendingRegionConnector = new PendingRegionConnector(ledger, directory, client);
-    handover = new HistoryHandover(settings.clusterId(), identityKey, ledger, client);
+    handover =
+        new HistoryHandover(
+            settings.clusterId(), identityKey, ledger, storage.proofs(), client, scheduler);
     // One for each kind of data: a peer may lack one kind, and their rates are not comparable.
     Supplier<PeerSelector> selectorFactory =
         () -> new PeerSelector(scheduler, environment.random(), client);
@@ -157,7 +161,10 @@ public final class StateSync implements ExecutionListener {
             storage.entries(), indexer, sources, selectorFactory, environment.diagnostics());
     scrubber =
         new EntryScrubber(storage.entries(), entryBackfill.getMissingPositions(), environment);
-    proofBackfill = new ProofBackfill(ledger, importer, sources, selectorFactory.get(), workers);
+    proofBackfill =
+        new ProofBackfill(
+            ledger, importer, sources, selectorFactory.get(), workers, environment.diagnostics());
+    proofScrubber = new ProofScrubber(ledger, storage.proofs(), environment);
   }
 
   /** Restores the ledger and the executor from the data directory, before the log is replayed. */
@@ -171,6 +178,7 @@ public final class StateSync implements ExecutionListener {
     locator.loadStoredProofs();
     entryBackfill.compareReplayedEntries();
     scrubber.start();
+    proofScrubber.start();
     scheduler.schedule(0, this::runTick);
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
@@ -186,6 +194,7 @@ public final class StateSync implements ExecutionListener {
 
   /** Stops making claims about its own state. Peers verify all else that this replica serves. */
   public void serveOnlyVerifiableData() {
+    diverged = true;
     server.serveOnlyVerifiableData();
   }
 
@@ -198,9 +207,17 @@ public final class StateSync implements ExecutionListener {
     return indexer;
   }
 
-  /** Returns whether this replica has left, and may still hold the last copies of some entries. */
-  public boolean isHandoverPending() {
-    return handover.isPending();
+  /** Returns whether this replica has left, and its successors have confirmed its history. */
+  public boolean isHandoverComplete() {
+    return handover.isComplete();
+  }
+
+  /**
+   * Returns whether this replica is a voter that lacks no entry and no proof, and has flushed all
+   * that a removed voter or a retired region had to keep. Otherwise it may start that flush.
+   */
+  public boolean confirmStoredHistory() {
+    return storedHistory.confirmDepartures();
   }
 
   public SyncStatus getStatus() {
@@ -212,7 +229,7 @@ public final class StateSync implements ExecutionListener {
         missingEntryCount,
         unindexedEntryCount,
         entryBackfill.getFetchedBytes(),
-        entryBackfill.isComplete() && unindexedEntryCount == 0 && proofBackfill.isComplete());
+        holdsWholeHistory() && unindexedEntryCount == 0);
   }
 
   /** Handles a message of either sync topic. {@code sender} need not be a known peer. */
@@ -262,7 +279,7 @@ public final class StateSync implements ExecutionListener {
   @Override
   public void onRestored() {
     catchUp.onProgress();
-    handover.recordRole();
+    handover.onRestored();
     throttle.restart();
     entryBackfill.onRestored(/* isRegionWide= */ indexer.hasCoveredGaps());
     proofBackfill.onRestored();
@@ -281,7 +298,13 @@ public final class StateSync implements ExecutionListener {
   private boolean isCompleteVoter(@Nullable MemberState member) {
     return member != null
         && member.getRole() == MemberRole.VOTER
-        && entryBackfill.isComplete()
+        && !diverged
+        && holdsWholeHistory();
+  }
+
+  private boolean holdsWholeHistory() {
+    return entryBackfill.isComplete()
+        && proofScrubber.hasReadAllProofs()
         && proofBackfill.isComplete();
   }
 

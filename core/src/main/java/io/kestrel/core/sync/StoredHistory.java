@@ -1,5 +1,6 @@
 package io.kestrel.core.sync;
 
+import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Workers;
@@ -57,6 +58,18 @@ final class StoredHistory {
         : new SyncResponse.Unavailable();
   }
 
+  /** Confirms the history up to the own cluster's latest epoch, and up to every retirement. */
+  boolean confirmDepartures() {
+    if (!isCompleteVoter.getAsBoolean()) {
+      return false;
+    }
+    long lastPosition =
+        ledger.getClusters().stream()
+            .mapToLong(ClusterState::getRetirementPosition)
+            .reduce(ledger.getClusters().get(ownClusterId).getEpochStartPosition(), Math::max);
+    return confirmSize(lastPosition + 1) instanceof SyncResponse.Stored;
+  }
+
   SyncResponse confirmSize(long ledgerSize) {
     if (ledgerSize > ledger.getSize() || !isCompleteVoter.getAsBoolean()) {
       return new SyncResponse.Unavailable();
@@ -67,7 +80,12 @@ final class StoredHistory {
 
   /** Starts at most one flush, however many requests have arrived. */
   void onTick() {
-    if (!flushRequested || flushing || !isCompleteVoter.getAsBoolean()) {
+    if (!isCompleteVoter.getAsBoolean()) {
+      // What a repair fetches is not durable before the next flush.
+      durableSize = 0;
+      flushRequested = false;
+    }
+    if (!flushRequested || flushing) {
       return;
     }
     flushing = true;

@@ -210,19 +210,8 @@ public final class RotationScenario implements Scenario {
         result == ResultCode.OK, "P5", "cancelling %s has result=%s", learner.getName(), result);
   }
 
-  /** A replica checks a command against its own state, and refuses one that it is too old for. */
-  private void waitUntilVotersAreCurrent() {
-    long size = simulation.getNewestLedger().getSize();
-    waitUntil(
-        "every running voter has ledgerSize=" + size,
-        () ->
-            simulation.getReplicas().stream()
-                .filter(replica -> replica.isRunning() && isVoter(replica))
-                .allMatch(replica -> replica.getReplica().getLedger().getSize() >= size));
-  }
-
   private ResultCode cancelChange(SimulatedReplica learner) {
-    waitUntilVotersAreCurrent();
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
     var operations = List.of(new MemberOperation.CancelChange(learner.getName()));
     return simulation.await(
         "the cancellation",
@@ -231,7 +220,7 @@ public final class RotationScenario implements Scenario {
   }
 
   private SimulatedReplica requestReplacement(SimulatedReplica voter) {
-    waitUntilVotersAreCurrent();
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
     return simulation.getOperator().replaceMember(voter);
   }
 

@@ -1,7 +1,10 @@
 package io.kestrel.testkit.network;
 
-import com.google.protobuf.ByteString;
+import io.kestrel.client.admin.ChangeAssessor;
+import io.kestrel.client.admin.ChangeProgress;
+import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ClusterMembership;
+import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
@@ -45,14 +48,24 @@ public final class Operators {
         learner, new MemberOperation.ReplaceMember(voter.getName(), learner.member()), true);
   }
 
-  /** Returns once a removed voter has erased its keys, and its cluster has stopped serving it. */
+  /**
+   * Returns once a removed voter has erased its keys, and f + 1 voters of its cluster confirm that
+   * they store the history.
+   */
   public void awaitRelease(ReplicaPlan removed) throws InterruptedException {
-    ByteString member = ByteString.copyFrom(removed.member().toBytes());
-    awaitCluster(
-        removed.region(),
-        removed.clusterId(),
-        cluster ->
-            cluster.getMembersList().stream().noneMatch(other -> other.getMember().equals(member)));
+    Command removal =
+        new Command(
+            new Scope.RegionScope(removed.clusterId()),
+            0,
+            List.of(new MemberOperation.RemoveMember(removed.getName(), true)));
+    ClientPool.retryUntil(
+        () -> clients.getOperator(removed.region()).readMembership(),
+        answer ->
+            ChangeAssessor.assessProgress(removal, 0, answer).state()
+                    == ChangeProgress.State.COMPLETED
+                && MembershipViews.findCluster(answer.value().view(), removed.clusterId())
+                    .flatMap(cluster -> MembershipViews.findMember(cluster, removed.getName()))
+                    .isEmpty());
   }
 
   public void addRegion(List<ReplicaPlan> voters, String viaRegion) throws InterruptedException {

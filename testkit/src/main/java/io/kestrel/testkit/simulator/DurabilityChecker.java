@@ -3,21 +3,26 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.sync.Snapshot;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.command.MemberOperation;
+import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * P1: from its first execution on, each entry is durable on f + 1 replicas in each of a majority of
  * the regions that ordered it. So it survives f faulty replicas per region and the destruction of
  * any minority of regions. Those count cumulatively: a destroyed or retired region keeps the count
- * that it had. A replica stops counting when it reports that it can be switched off.
+ * that it had. A replica does not count from its release until it is admitted again.
  *
  * <p>An entry is checked when it is first executed, and whenever a replica drops it.
  */
@@ -52,6 +57,7 @@ final class DurabilityChecker {
   /** By cluster ID, the lowest f of any of its configurations. */
   private final Map<Integer, Integer> faultTolerances = new HashMap<>();
 
+  private final Set<PublicKey> releasedKeys = new HashSet<>();
   private int checkedSize;
 
   DurabilityChecker(OrderChecker orderChecker) {
@@ -130,13 +136,26 @@ final class DurabilityChecker {
         });
   }
 
+  /** Checks every cut without the copies of a replica whose disk may be wiped. */
+  void recordRelease(PublicKey identityKey) {
+    releasedKeys.add(identityKey);
+    checkAllCuts();
+  }
+
   private void checkRelease(Entry entry) {
-    if (entry instanceof CommandEntry command
-        && command.getCommand().scope() instanceof Scope.ReplicaScope scope
-        && command.getCommand().operations().stream()
-            .anyMatch(ReplicaOperation.ReportKeysErased.class::isInstance)) {
-      getStates(scope.clusterId()).remove(scope.identityKey());
-      checkAllCuts();
+    if (!(entry instanceof CommandEntry command) || command.result() != ResultCode.OK) {
+      return;
+    }
+    for (Operation operation : command.getCommand().operations()) {
+      switch (operation) {
+        case ReplicaOperation.ReportKeysErased _ ->
+            recordRelease(((Scope.ReplicaScope) command.getCommand().scope()).identityKey());
+        case MemberOperation.AddMember addition ->
+            releasedKeys.remove(addition.member().identityKey());
+        case MemberOperation.ReplaceMember change ->
+            releasedKeys.remove(change.replacement().identityKey());
+        default -> {}
+      }
     }
   }
 
@@ -146,7 +165,9 @@ final class DurabilityChecker {
 
   private boolean isHeldBy(int clusterId, int position) {
     long holderCount =
-        getStates(clusterId).values().stream()
+        getStates(clusterId).entrySet().stream()
+            .filter(replica -> !releasedKeys.contains(replica.getKey()))
+            .map(Map.Entry::getValue)
             .filter(twins -> twins.stream().anyMatch(state -> state.holdsPosition(position)))
             .count();
     return holderCount > Objects.requireNonNull(faultTolerances.get(clusterId));

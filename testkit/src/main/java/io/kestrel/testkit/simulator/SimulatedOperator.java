@@ -3,6 +3,8 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.Signer;
+import io.kestrel.client.admin.ChangeAssessor;
+import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
@@ -66,6 +68,21 @@ public final class SimulatedOperator {
                 diagnostics.recordEvent(
                     "command_finished", "%s: %s", operations.getFirst().getType(), code));
     return result;
+  }
+
+  /**
+   * Returns what {@code kestrel member} would report for a recorded change, through the region
+   * {@code viaClusterId}.
+   */
+  public CompletableFuture<ChangeProgress> readProgress(
+      int clusterId, MemberOperation change, int viaClusterId) {
+    Command command = new Command(new Scope.RegionScope(clusterId), 0, List.of(change));
+    return clientByClusterId
+        .computeIfAbsent(viaClusterId, this::openClient)
+        .readMembership()
+        .thenApply(answer -> ChangeAssessor.assessProgress(command, 0, answer))
+        .exceptionally(
+            failure -> new ChangeProgress(ChangeProgress.State.WAITING, failure.toString()));
   }
 
   /** Returns whether every submitted command has an entry. */

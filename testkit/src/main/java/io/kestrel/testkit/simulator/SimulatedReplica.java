@@ -286,6 +286,14 @@ public final class SimulatedReplica {
     destroyed = true;
   }
 
+  /**
+   * Destroys a replica that a command has released. That is no fault, so enough copies must remain.
+   */
+  public void wipeDisk() {
+    simulation.getDurabilityChecker().recordRelease(member.identityKey());
+    destroy();
+  }
+
   /** Stores the epoch keys, and for a cluster's first voter also its first vote state. */
   void format(List<PrivateKey> epochKeys, boolean firstVoter) {
     Deque<Runnable> tasks = new ArrayDeque<>();

@@ -147,6 +147,17 @@ public final class Simulation {
     return elapsed;
   }
 
+  /** A replica checks a command against its own state, and refuses one that it is too old for. */
+  public void runUntilVotersAreCurrent(Duration timeout) {
+    long size = getNewestLedger().getSize();
+    runUntil(
+        "every running voter has ledgerSize=" + size,
+        () ->
+            listRunningVoters().stream()
+                .allMatch(replica -> replica.getReplica().getLedger().getSize() >= size),
+        timeout);
+  }
+
   /** Runs until {@code future} completes, and returns its value. */
   public <T> T await(String description, CompletableFuture<T> future, Duration timeout) {
     runUntil(description, future::isDone, timeout);

@@ -48,6 +48,29 @@ class CampaignTest {
             "region_destroyed");
   }
 
+  @Test
+  void savedDataSurvivesEveryReleaseOfADisk() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.HANDOVER, 1, 24, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario handover --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys(
+            "voter_readmitted",
+            "learner_falls_behind",
+            "leaver_fault_pause",
+            "leaver_fault_second_removal")
+        .containsEntry("member_destroyed", 24L);
+  }
+
+  /** A detector of {@code MutationTest}, which stops at the first failure. */
+  void runHandoverSeeds(int seedCount) {
+    for (long seed = 1; seed <= seedCount; seed++) {
+      new HandoverScenario(seed).run();
+    }
+  }
+
   /** A detector of {@code MutationTest}, which stops at the first failure. */
   void runOutageSeeds(int seedCount) {
     for (long seed = 1; seed <= seedCount; seed++) {

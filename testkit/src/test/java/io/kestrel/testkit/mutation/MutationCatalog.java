@@ -29,6 +29,7 @@ final class MutationCatalog {
             listNetworkEpochMutations(),
             AcceptanceMutations.listMutations(),
             MembershipMutations.listMutations(),
+            HandoverMutations.listMutations(),
             CommandMutations.listMutations(),
             JumpMutations.listMutations(),
             listSavedDataMutations(),
@@ -328,9 +329,9 @@ long getAcceptedHeight(int clusterId, CutId term) {
             TOO_FEW_COPIES),
         new Mutation(
             "removed voter leaves without a handover",
-            "core.sync.StateSync",
-            "return handover.isPending();",
-            "return false;",
+            "core.sync.HistoryHandover",
+            "hasLeft() && (complete ||",
+            "hasLeft() && (true ||",
             Detector.create(
                 "simulator.SavedDataTest", "removedVoterStaysUntilItsSuccessorsStoreTheHistory"),
             "canBeSwitchedOff"));

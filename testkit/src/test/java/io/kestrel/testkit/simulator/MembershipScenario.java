@@ -128,6 +128,23 @@ abstract class MembershipScenario {
     replica.losePower();
   }
 
+  /** Makes {@code replicas} jump to a snapshot, and leaves every backfill blocked. */
+  void createGaps(List<SimulatedReplica> replicas) {
+    replicas.forEach(SimulatedReplica::kill);
+    simulation.runFor(LONG_OUTAGE);
+    simulation.getBanks().stopTraffic();
+    interceptor.blockBackfill();
+    replicas.forEach(SimulatedReplica::start);
+    runUntil(
+        "the replicas have gaps",
+        () ->
+            replicas.stream()
+                .allMatch(
+                    replica ->
+                        isVoting(replica) && getSyncStatus(replica).missingEntryCount() > 0));
+    simulation.runFor(TIME_TO_VOTE);
+  }
+
   Duration measureTimeToReceipt(int clusterId) {
     return simulation.getBanks().awaitReceipts(List.of(clusterId), TIMEOUT);
   }

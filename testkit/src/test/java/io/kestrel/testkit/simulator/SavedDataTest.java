@@ -262,23 +262,6 @@ class SavedDataTest extends MembershipScenario {
     simulation.finish(TIMEOUT);
   }
 
-  /** Makes {@code replicas} jump to a snapshot, and leaves every backfill blocked. */
-  private void createGaps(List<SimulatedReplica> replicas) {
-    replicas.forEach(SimulatedReplica::kill);
-    simulation.runFor(LONG_OUTAGE);
-    simulation.getBanks().stopTraffic();
-    interceptor.blockBackfill();
-    replicas.forEach(SimulatedReplica::start);
-    runUntil(
-        "the replicas have gaps",
-        () ->
-            replicas.stream()
-                .allMatch(
-                    replica ->
-                        isVoting(replica) && getSyncStatus(replica).missingEntryCount() > 0));
-    simulation.runFor(TIME_TO_VOTE);
-  }
-
   private void startWithSaoPauloBehindThePrunedLog() {
     createNetwork(settings -> settings.withSnapshotInterval(EVERY_ENTRY), 4, 4, 4);
     simulation.start();

@@ -1,0 +1,16 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.membership.Configuration;
+
+/**
+ * The membership state on which f + 1 voters of one region agree, so that a correct one has
+ * executed it.
+ *
+ * @param view its {@code responsive} and {@code stores_history} are true only if f + 1 voters say
+ *     so
+ * @param source the voters that were asked
+ * @param storingVoterCount how many of them confirmed in this call that they store the whole
+ *     history
+ */
+public record AgreedMembership(Membership view, Configuration source, int storingVoterCount) {}

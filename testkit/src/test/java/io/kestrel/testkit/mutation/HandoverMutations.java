@@ -1,0 +1,116 @@
+package io.kestrel.testkit.mutation;
+
+import java.util.List;
+
+/** The injected bugs in the release of a disk, and in what operators take from a single replica. */
+final class HandoverMutations {
+  private static final Detector CAMPAIGN =
+      Detector.create("campaign.CampaignTest", "runHandoverSeeds", 60);
+  private static final String TOO_FEW_COPIES = "P1: .* is durable only in";
+
+  private HandoverMutations() {}
+
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "silence releases a disk",
+            "client.admin.ChangeAssessor",
+            "!membership.view().getStoresHistory()",
+            "false",
+            CAMPAIGN,
+            TOO_FEW_COPIES),
+        new Mutation(
+            "another region releases a disk",
+            "client.admin.ChangeAssessor",
+            "source.clusterId() != cluster.getClusterId()",
+            "false",
+            createDetector("anotherRegionDoesNotReleaseAVoter"),
+            "progress"),
+        new Mutation(
+            "an earlier handover releases a disk",
+            "core.sync.HistoryHandover",
+            "complete = false;",
+            "",
+            CAMPAIGN,
+            TOO_FEW_COPIES),
+        new Mutation(
+            "old confirmations release a disk",
+            "core.sync.HistoryHandover",
+            "&& scheduler.getMonotonicNanos() - requestNanos <= maxAgeNanos",
+            "",
+            createDetector("confirmationsAtDifferentTimesAreNoHandover"),
+            "canBeSwitchedOff"),
+        new Mutation(
+            "a restart forgets the departure",
+            "core.sync.StateSync",
+            "handover.onRestored();",
+            "handover.recordRole();",
+            createDetector("replicaOfARetiredRegionRepeatsItsHandoverAfterARestart"),
+            "can be switched off"),
+        new Mutation(
+            "a learner relies on its old flag",
+            "core.membership.MembershipAgent",
+            "history = syncStatus.get();",
+            "history = member.isComplete() ? new SyncStatus(0, false, 0, 0, 0, true) :"
+                + " syncStatus.get();",
+            CAMPAIGN,
+            "promoted as complete"),
+        new Mutation(
+            "a learner proves a final decision during its backfill",
+            "core.membership.ReadinessProver",
+            "(historyComplete ||",
+            "(true ||",
+            createDetector("atMostOneOfTheLearnersThatFellBehindIsPromoted", 1),
+            "promoted learners"),
+        new Mutation(
+            "a first voter that is far behind counts as ready",
+            "core.membership.ReadinessProver",
+            ">= cutTimeMillis - MAX_FIRST_VOTER_LAG_MILLIS",
+            ">= 0",
+            createDetector("pendingRegionWaitsForAReadyReplicaThatHasYetToJump"),
+            "PENDING"),
+        new Mutation(
+            "a damaged proof starts no backfill",
+            "core.sync.ProofBackfill",
+            "|| importer.store().getDamageCount() != scannedDamageCount",
+            "",
+            createDetector("damagedProofEndsCompletenessUntilItIsFetchedAgain", false),
+            "historyComplete"),
+        new Mutation(
+            "one voter's view counts",
+            "client.MembershipPoll",
+            "return views.size() >= source.getQuorumSize()",
+            "views.add(reply.getMembership()); return views.size() > 0",
+            createLiarDetector("falseViewDecidesNothing"),
+            "view"),
+        new Mutation(
+            "one voter chooses the result code",
+            "client.session.FailureTally",
+            "failure.getResultCode(),",
+            "0,",
+            createLiarDetector("falseResultCodeDoesNotReplaceTheRejection"),
+            "rejection"),
+        new Mutation(
+            "one voter passes a dry run",
+            "client.OperatorClient",
+            "return isProved;",
+            "return true;",
+            createLiarDetector("falseAcknowledgementDoesNotPassADryRun"),
+            "rejection"),
+        new Mutation(
+            "one voter shortens the history of epochs",
+            "client.OperatorClient",
+            "|| entries.size() >= maxCount",
+            "|| true",
+            createLiarDetector("shortPageDoesNotTruncateTheHistory"),
+            "history"));
+  }
+
+  private static Detector createDetector(String methodName, Object... arguments) {
+    return Detector.create("simulator.HandoverTest", methodName, arguments);
+  }
+
+  private static Detector createLiarDetector(String methodName) {
+    return Detector.create("simulator.LyingVoterOperatorTest", methodName, 1);
+  }
+}

@@ -1,0 +1,255 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.admin.ChangeProgress;
+import io.kestrel.client.admin.ChangeProgress.State;
+import io.kestrel.core.ledger.ClusterStatus;
+import io.kestrel.core.ledger.MemberState;
+import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.protocol.command.MemberOperation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.runtime.Cancellable;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What releases the disk of a replica that has left, and what counts as a complete history. */
+class HandoverTest extends MembershipScenario {
+  private Cancellable blockedBackfill;
+
+  @Test
+  void silentVoterIsReleasedOnlyOnceItsSuccessorsStoreTheHistory() {
+    startQuietNetwork(4, 4, 4);
+    SimulatedReplica leaving = getLeader(SAO_PAULO);
+    createGaps(listFollowers(SAO_PAULO));
+    waitUntilVoting(replaceMember(leaving));
+    leaving.setPaused(true);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(readRemoval(leaving, SAO_PAULO).description())
+        .as("progress")
+        .contains("keep its disk");
+    interceptor.clearRule();
+    runUntil("the release", () -> readRemoval(leaving, SAO_PAULO).state() == State.COMPLETED);
+    assertThat(readRemoval(leaving, SAO_PAULO).description()).contains("wipe its disk");
+    leaving.wipeDisk();
+  }
+
+  @Test
+  void anotherRegionDoesNotReleaseAVoter() {
+    startQuietNetwork(4, 4, 4);
+    SimulatedReplica leaving = getLeader(SAO_PAULO);
+    createGaps(listFollowers(SAO_PAULO));
+    waitUntilVoting(replaceMember(leaving));
+
+    for (int count = 0; count < 5; count++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(readRemoval(leaving, FRANKFURT).state()).as("progress").isEqualTo(State.WAITING);
+    }
+  }
+
+  @Test
+  void voterThatWasAdmittedAgainHandsOverAgain() {
+    startQuietNetwork(4, 4, 5);
+    SimulatedReplica leaving = listFollowers(SAO_PAULO).getFirst();
+    removeVoter(leaving);
+    var _ =
+        simulation
+            .getOperator()
+            .submit(
+                new Scope.RegionScope(SAO_PAULO),
+                List.of(new MemberOperation.AddMember(leaving.getMember())));
+    waitUntilVoting(leaving);
+    waitUntilListedAsComplete(leaving);
+    createGaps(simulation.getVoters(SAO_PAULO).stream().filter(voter -> voter != leaving).toList());
+
+    waitUntilVoting(replaceMember(leaving));
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(canBeSwitchedOff(leaving)).as("canBeSwitchedOff").isFalse();
+    interceptor.clearRule();
+    switchOff(leaving);
+  }
+
+  @Test
+  void confirmationsAtDifferentTimesAreNoHandover() {
+    startQuietNetwork(5);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    SimulatedReplica leaving = followers.getLast();
+    var _ = simulation.getOperator().removeMember(leaving, false);
+
+    for (SimulatedReplica confirming : followers.subList(0, 2)) {
+      allowConfirmations(confirming::equals);
+      allowConfirmations(_ -> false);
+    }
+
+    assertThat(canBeSwitchedOff(leaving)).as("canBeSwitchedOff").isFalse();
+    interceptor.clearRule();
+    switchOff(leaving);
+  }
+
+  @Test
+  void replicaOfARetiredRegionRepeatsItsHandoverAfterARestart() {
+    startQuietNetwork(4, 4, 4);
+    SimulatedReplica leaving = getLeader(SINGAPORE);
+    var _ = simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
+    runUntil("the handover", () -> canBeSwitchedOff(leaving));
+    simulation.runFor(LONG_OUTAGE);
+
+    restartReplica(leaving);
+    allowConfirmations(_ -> false);
+
+    assertThat(canBeSwitchedOff(leaving)).isFalse();
+    interceptor.clearRule();
+    switchOff(leaving);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {RulesVersions.V1, RulesVersions.V2})
+  void atMostOneOfTheLearnersThatFellBehindIsPromoted(int rulesVersion) {
+    genesisRulesVersion = rulesVersion;
+    startQuietNetwork(4);
+    List<SimulatedReplica> learners =
+        simulation.getVoters(FRANKFURT).stream().map(this::replaceMember).toList();
+    learners.forEach(learner -> learner.setApiReachable(false));
+    learners.forEach(this::waitUntilListedAsComplete);
+
+    restartWithGaps(learners);
+    learners.forEach(learner -> learner.setApiReachable(true));
+    simulation.runFor(LONG_OUTAGE);
+
+    assertThat(simulation.getVoters(FRANKFURT).stream().filter(learners::contains).count())
+        .as("promoted learners")
+        .isLessThanOrEqualTo(1);
+    saveTransfer(FRANKFURT);
+    blockedBackfill.cancel();
+    learners.forEach(this::waitUntilVoting);
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void pendingRegionWaitsForReplicasThatFellBehind() {
+    startQuietNetwork(4);
+    var addition = simulation.getOperator().addRegion("nairobi", 4);
+    List<SimulatedReplica> members = simulation.getReplicas(1);
+    members.getFirst().setApiReachable(false);
+    simulation.await("the addition", addition, TIMEOUT);
+    members.forEach(this::waitUntilListedAsComplete);
+
+    restartWithGaps(members.subList(0, 3));
+    members.getFirst().setApiReachable(true);
+    simulation.runFor(LONG_OUTAGE);
+
+    assertThat(simulation.getNewestLedger().getClusters().get(1).getStatus())
+        .as("status")
+        .isEqualTo(ClusterStatus.PENDING);
+    assertThat(isListedAsComplete(members.getFirst())).as("listed as complete").isFalse();
+    blockedBackfill.cancel();
+    members.forEach(this::waitUntilVoting);
+  }
+
+  @Test
+  void pendingRegionWaitsForAReadyReplicaThatHasYetToJump() {
+    startQuietNetwork(4);
+    var addition = simulation.getOperator().addRegion("nairobi", 4);
+    SimulatedReplica member = simulation.getReplicas(1).getFirst();
+    member.setApiReachable(false);
+    simulation.await("the addition", addition, TIMEOUT);
+    simulation.runFor(LONG_OUTAGE);
+
+    restartWithGaps(List.of(member));
+    var _ =
+        simulation
+            .getLinks()
+            .cutLinks(
+                (from, to) -> to.equals(member.getHost()) && !from.region().equals("nairobi"));
+    member.setApiReachable(true);
+    simulation.runFor(LONG_OUTAGE);
+
+    assertThat(simulation.getNewestLedger().getClusters().get(1).getStatus())
+        .as("status")
+        .isEqualTo(ClusterStatus.PENDING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedProofEndsCompletenessUntilItIsFetchedAgain(boolean restarts) {
+    startQuietNetwork(4);
+    for (int count = 0; count < 2; count++) {
+      waitUntilVoting(addMember(FRANKFURT));
+    }
+    simulation.runFor(LONG_OUTAGE);
+    SimulatedReplica voter = simulation.getReplicas(FRANKFURT).getFirst();
+    blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
+
+    voter.getDisk().flipBit("configurations/proofs", 100, 0);
+    if (restarts) {
+      restartReplica(voter);
+    }
+    simulation.runFor(restarts ? Duration.ofSeconds(1) : TIME_TO_VOTE);
+
+    assertThat(getSyncStatus(voter).historyComplete()).as("historyComplete").isFalse();
+    blockedBackfill.cancel();
+    waitUntilComplete(voter);
+    assertThat(voter.getStorage().proofs().read(FRANKFURT, 0, 2)).hasSize(2);
+  }
+
+  private void startQuietNetwork(int... voterCounts) {
+    startNetwork(voterCounts);
+    simulation.getBanks().startTraffic(2);
+  }
+
+  private void removeVoter(SimulatedReplica voter) {
+    var _ = simulation.getOperator().removeMember(voter, false);
+    runUntil("the handover", () -> canBeSwitchedOff(voter));
+    simulation.runFor(TIME_TO_VOTE);
+  }
+
+  /** Runs for a while in which only the confirmations of some senders arrive. */
+  private void allowConfirmations(Predicate<SimulatedReplica> isAllowed) {
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncResponse.Stored)
+              || isAllowed.test(transmission.sender())) {
+            transmission.deliver();
+          }
+        });
+    simulation.runFor(TIME_TO_VOTE);
+  }
+
+  private void restartWithGaps(List<SimulatedReplica> replicas) {
+    replicas.forEach(SimulatedReplica::kill);
+    simulation.runFor(LONG_OUTAGE);
+    blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
+    replicas.forEach(SimulatedReplica::start);
+  }
+
+  private void waitUntilListedAsComplete(SimulatedReplica replica) {
+    runUntil(replica.getName() + " is listed as complete", () -> isListedAsComplete(replica));
+  }
+
+  private boolean isListedAsComplete(SimulatedReplica replica) {
+    MemberState member =
+        simulation
+            .getNewestLedger()
+            .findMember(replica.getClusterId(), replica.getMember().identityKey());
+    return member != null && member.isComplete();
+  }
+
+  private ChangeProgress readRemoval(SimulatedReplica voter, int viaClusterId) {
+    MemberOperation removal = new MemberOperation.RemoveMember(voter.getName(), false);
+    return simulation.await(
+        "the progress",
+        simulation.getOperator().readProgress(voter.getClusterId(), removal, viaClusterId),
+        TIMEOUT);
+  }
+
+  private static boolean canBeSwitchedOff(SimulatedReplica replica) {
+    return replica.getReplica().getStatus().membership().canBeSwitchedOff();
+  }
+}
