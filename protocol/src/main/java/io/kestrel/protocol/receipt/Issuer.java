@@ -50,6 +50,11 @@ public record Issuer(String regionName, Configuration configuration, @Nullable I
       @Nullable ReceiptFile addition,
       Function<ReceiptFile, Issuer> additionVerifier) {
     if (clusterId < genesis.getClusters().size()) {
+      if (addition != null) {
+        throw new VerificationException(
+            "another receipt follows in the file, expected none, since clusterId=%d is in the genesis"
+                .formatted(clusterId));
+      }
       return new Issuer(
           genesis.getClusters().get(clusterId).name(),
           genesis.getConfigurations().get(clusterId),
