@@ -51,6 +51,10 @@ public final class Amounts {
     return BigDecimal.valueOf(minorUnits, getDecimalCount(currency)).toPlainString();
   }
 
+  public static boolean isKnownCurrency(String currency) {
+    return findDecimalCount(currency) != null;
+  }
+
   public static int getDecimalCount(String currency) {
     return requireNonNullElse(findDecimalCount(currency), 0);
   }

@@ -1,11 +1,13 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.Table;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.RegisteredAccount;
 import java.util.List;
 import picocli.CommandLine.Command;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** {@code kestrel bank accounts}. */
 @Command(
@@ -13,7 +15,11 @@ import picocli.CommandLine.Command;
     description = "List accounts with their currencies and credit limits.",
     footer = "%nExample:%n  kestrel bank accounts 7 --profile operator.toml")
 final class AccountListCommand extends RegistryListing {
-  private record AccountRow(long account, int bankId, String currency, String creditLimit) {}
+  private record AccountRow(
+      @JsonSerialize(using = AccountNumberSerializer.class) long account,
+      int bankId,
+      String currency,
+      String creditLimit) {}
 
   @Override
   void printListing(OperatorSession session, ListRegistry.Builder query, OutputOptions output) {

@@ -1,6 +1,8 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.cli.common.Amounts;
 import io.kestrel.cli.common.PublicKeyConverter;
+import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -113,11 +115,23 @@ public final class BankCommand {
 
     @Override
     Operation createOperation(OperatorSession session) {
+      if (!Amounts.isKnownCurrency(currency) && !isCurrencyInUse(session)) {
+        Amounts.requireDecimalCount(currency);
+      }
       return new RegistryOperation.LimitBank(
           bankId,
           currency,
           Limits.parseLimit(maxTransferAmount, currency),
           Limits.parseLimit(maxDailyAmount, currency));
+    }
+
+    /** The ledger accepts any code, and operators must be able to stop a bank's use of each. */
+    private boolean isCurrencyInUse(OperatorSession session) {
+      return session
+          .readRegistry(ListRegistry.newBuilder().setBankId(bankId).setAccounts(true))
+          .getAccountsList()
+          .stream()
+          .anyMatch(account -> account.getCurrency().equals(currency));
     }
   }
 

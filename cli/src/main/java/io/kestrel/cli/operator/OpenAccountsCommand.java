@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.cli.common.Amounts;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import picocli.CommandLine.Command;
@@ -47,6 +48,7 @@ final class OpenAccountsCommand extends BankChange {
 
   @Override
   Operation createOperation(OperatorSession session) {
+    Amounts.requireDecimalCount(currency);
     return new RegistryOperation.OpenAccounts(
         bankId, firstAccount, accountCount, currency, Limits.parseLimit(creditLimit, currency));
   }

@@ -32,6 +32,31 @@ class BankAdministrationTest extends OperatorTestBase {
   }
 
   @Test
+  void rejectsUnknownCurrencyWithAnyLimit() throws IOException {
+    admitBank("lagos");
+
+    assertFailure(
+        2,
+        "currency=EUT",
+        network.addProfile(
+            "bank", "limit", 7, "--currency=EUT", "--per-transfer=0", "--per-day=unlimited"));
+    assertFailure(
+        2,
+        "currency=EUT",
+        network.addProfile("bank", "open-account", 7, "--account=3", "--currency=EUT"));
+  }
+
+  @Test
+  void listsLargeAccountNumberAsString() throws IOException {
+    admitBank("lagos");
+    network.runApprovedCommand(
+        "bank", "open-account", 7, "--account=9007199254740993", "--currency=EUR");
+
+    assertThat(runCommand(network.addProfile("bank", "accounts", 7, "--json")))
+        .contains("\"account\":1,", "\"account\":\"9007199254740993\"");
+  }
+
+  @Test
   void listsBanksKeysLimitsAndAccounts() throws IOException {
     admitBank("lagos");
     String key = network.createKey("second");
