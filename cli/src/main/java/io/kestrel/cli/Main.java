@@ -9,6 +9,8 @@ import io.kestrel.cli.client.FeedCommand;
 import io.kestrel.cli.client.LibraryPreloader;
 import io.kestrel.cli.client.ReceiptCommand;
 import io.kestrel.cli.client.TransferCommand;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.dashboard.DashboardCommand;
 import io.kestrel.cli.gateway.GatewayCommand;
 import io.kestrel.cli.genesis.GenesisCommand;
@@ -129,7 +131,20 @@ public final class Main {
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
         .setParameterExceptionHandler(errorReporter)
-        .setExecutionExceptionHandler(errorReporter);
+        .setExecutionExceptionHandler(errorReporter)
+        .setExecutionStrategy(Main::executeCommand);
+  }
+
+  /** Runs the named command, and fails it if its output was lost. */
+  private static int executeCommand(CommandLine.ParseResult arguments) {
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    CommandLine command = arguments.asCommandLineList().getLast();
+    try {
+      OutputOptions.requireNoWriteError(command);
+    } catch (CommandFailure failure) {
+      throw new CommandLine.ExecutionException(command, failure.getMessage(), failure);
+    }
+    return exitCode;
   }
 
   /** Returns only the named subcommand, if any: reflection on all would dominate the start time. */

@@ -106,7 +106,11 @@ final class TransferSubmitCommand implements Callable<Integer> {
         return ExitCode.OK;
       }
       try (ProfileConnection connection = connectionOptions.openConnection()) {
-        return file.submit(connection.getBank(), receiptFile.isSelfContained(), output)
+        return file.submit(
+                connection.getBank(),
+                connection.getProfile().stateFile(),
+                receiptFile.isSelfContained(),
+                output)
             ? ExitCode.OK
             : ExitCode.SOFTWARE;
       }
@@ -132,7 +136,7 @@ final class TransferSubmitCommand implements Callable<Integer> {
         output.printProgress("Submitting with --id " + transfer.id());
       }
       Outcome outcome = connection.await(bank.submit(transfer));
-      output.print(
+      output.printOutcome(
           OutcomeView.create(transfer.id(), outcome), formatOutcome(transfer.id(), outcome));
       if (outcome instanceof Outcome.Saved(TransferReceipt receipt)) {
         writeReceipt(connection, receipt);

@@ -3,8 +3,10 @@ package io.kestrel.cli.common;
 import io.kestrel.server.monitoring.Json;
 import java.io.Console;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.Optional;
 import java.util.function.Supplier;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -31,9 +33,27 @@ public final class OutputOptions {
     output.flush();
   }
 
+  /**
+   * Like {@link #print}, for the outcome of a submission. The ledger has it, so a write error sends
+   * it to standard error, and leaves the exit code alone.
+   */
+  public void printOutcome(Object jsonValue, String text) {
+    print(jsonValue, text);
+    if (command.commandLine().getOut().checkError()) {
+      printProgress(
+          "warning: cannot write to standard output; the outcome is: " + text.stripTrailing());
+      command.commandLine().setOut(new PrintWriter(Writer.nullWriter()));
+    }
+  }
+
   /** Fails the command if a result was lost, as on a full disk or a closed pipe. */
   public void requireNoWriteError() {
-    if (command.commandLine().getOut().checkError()) {
+    requireNoWriteError(command.commandLine());
+  }
+
+  /** Does the same for a command that may lack this option. */
+  public static void requireNoWriteError(CommandLine commandLine) {
+    if (commandLine.getOut().checkError()) {
       throw new CommandFailure("cannot write to standard output; check its disk or its reader");
     }
   }

@@ -116,14 +116,18 @@ public final class PaymentFile implements Closeable {
   /**
    * Submits every transfer, writes the result file, and returns whether this file paid every row.
    */
-  public boolean submit(BankClient bank, boolean hasSelfContainedReceipts, OutputOptions output)
+  public boolean submit(
+      BankClient bank, Path stateFile, boolean hasSelfContainedReceipts, OutputOptions output)
       throws IOException, InterruptedException {
     validateResultFile();
     ReceiptDirectory receipts =
         options.receiptDirectory == null
             ? null
             : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
-    return submit(new SdkLedgerClient(bank, output), receipts, output);
+    try (RunLock lock = new RunLock(stateFile, spool.getFileHash())) {
+      lock.waitForOtherRun(bank.getTimeout(), output);
+      return submit(new SdkLedgerClient(bank, output), receipts, output);
+    }
   }
 
   boolean submit(LedgerClient bank, @Nullable ReceiptDirectory receipts, OutputOptions output)
@@ -154,7 +158,7 @@ public final class PaymentFile implements Closeable {
           "warning: this run has pending rows, so %s keeps the results of an earlier run"
               .formatted(resultFile));
     }
-    output.print(summary.getCounts(writtenFile), summary.formatText(writtenFile));
+    output.printOutcome(summary.getCounts(writtenFile), summary.formatText(writtenFile));
     if (receipts != null && receipts.findFailure() != null) {
       output.printProgress(
           "warning: the results are complete, but receipts are missing: %s; run the same command again to write them"

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.Main;
 import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Collections;
@@ -18,6 +23,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A bank's commands against one region of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -105,6 +112,44 @@ class BankCommandsTest {
             directory.resolve("link.receipt"), directory.resolve("missing/file"));
     CommandResult result = submit(5, 400, "1", "--receipt-file", link);
     assertError(result, 0, "the transfer is saved, but its receipt file is not");
+  }
+
+  @Test
+  void rejectsReceiptWithAppendedFile() throws IOException {
+    Path receipt = directory.resolve("extended.receipt");
+    assertThat(submit(5, 400, "1", "--receipt-file", receipt).exitCode()).isZero();
+    Files.write(
+        receipt, network.forgeReceipt(0, 7, new byte[] {1}).toBytes(), StandardOpenOption.APPEND);
+
+    assertError(verifyReceipt(receipt), 1, "another receipt follows");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,account statement 500 --count=10",
+    "1,account balance 500 --json",
+    "1,account balance --help",
+    "0,transfer submit --from=500 --to=400 --amount=1 --currency=EUR"
+  })
+  void failsOnUnwritableOutputUnlessMoneyMoved(int expectedExitCode, String command) {
+    String[] arguments =
+        Stream.concat(
+                Stream.of(command.split(" ")), Stream.of("--profile=" + network.getProfileFile(5)))
+            .toArray(String[]::new);
+    PrintWriter output = new PrintWriter(Writer.nullWriter());
+    output.close();
+    StringWriter errorOutput = new StringWriter();
+
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setOut(output)
+            .setErr(new PrintWriter(errorOutput))
+            .execute(arguments);
+
+    assertError(
+        new CommandResult(exitCode, "", errorOutput.toString()),
+        expectedExitCode,
+        "cannot write to standard output");
   }
 
   @Test

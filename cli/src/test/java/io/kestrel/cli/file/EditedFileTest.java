@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
 class EditedFileTest {
@@ -239,6 +240,25 @@ class EditedFileTest {
     runBeforePayment(2, () -> submitRows("1,,", "2,,"));
 
     assertThat(submitRows("1,,", "2,,")).matches("0( (already_)?settled){2}");
+  }
+
+  @Test
+  @ExpectedToFail("The transfers of both runs are identical, and so are their receipts.")
+  void reportsRowAsSettledOnOnlyOneMachine() {
+    List<String> results = new ArrayList<>();
+    runBeforePayment(1, () -> results.add(submitRows("1,RENT,")));
+    results.add(submitRows("1,RENT,"));
+
+    assertThat(results).containsExactlyInAnyOrder("0 settled", "0 already_settled");
+  }
+
+  @Test
+  @ExpectedToFail("Version 0.1.0 reads no claim, and its transfer is valid under a new ID.")
+  void keepsTheFirstReleaseFromPayingAnEditedBatch() {
+    submitBatch(",Zoe");
+    recordFirstReleaseRow(5_50);
+
+    assertThat(ledger.listPayments()).hasSize(1);
   }
 
   @Test

@@ -341,6 +341,21 @@ class RepeatedFileTest {
   }
 
   @Test
+  void reportsEachRowAsSettledByOneOfTwoConcurrentRuns() throws Exception {
+    String file =
+        IntStream.range(0, 3000)
+            .mapToObj(index -> index + ",FROM,TO,0.01,EUR,\n")
+            .collect(Collectors.joining("", HEADER, ""));
+
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<String> other = executor.submit(() -> submitFile(file, "--timeout=5m"));
+      String statuses = submitFile(file, "--timeout=5m") + " " + other.get();
+
+      assertThat(Collections.frequency(List.of(statuses.split(" ")), "settled")).isEqualTo(3000);
+    }
+  }
+
+  @Test
   void comparesDetailsOfRowsWithLedgerReference() throws IOException {
     String january =
         HEADER.replace("note", "ledger_reference,note") + "1,FROM,TO,7.00,EUR,RENT,January\n";
