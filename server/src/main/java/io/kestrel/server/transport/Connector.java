@@ -5,7 +5,6 @@ import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.server.runtime.EventLoops;
 import io.kestrel.server.runtime.OpenFileLimit;
-import io.kestrel.server.runtime.WorkerPools;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -22,10 +21,8 @@ import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connector {
 
-  private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
   private static final int RECEIVE_BUFFER_BYTES = 32 << 10;
   private static final WriteBufferWaterMark WRITE_WATER_MARK =
@@ -44,8 +40,7 @@ final class Connector {
   private final EventLoop loop;
   private final TlsContexts tls;
   private final Diagnostics diagnostics;
-  private final Executor resolver =
-      WorkerPools.createExecutor("resolver", RESOLVER_THREAD_COUNT, Thread.NORM_PRIORITY);
+  private final HostResolver resolver = new HostResolver(InetAddress::getByName);
   private final int maxInboundHandshakeCount = OpenFileLimit.computePeerHandshakeLimit();
   private final SequencedSet<Channel> inboundHandshakes = new LinkedHashSet<>();
 
@@ -104,19 +99,27 @@ final class Connector {
     resolveAddress(address, resolved -> connect(resolved, result, addHandlers), result::tryFailure);
   }
 
-  /** Resolves {@code address} anew, then calls one of the callbacks on a resolver thread. */
+  /** Resolves {@code address} anew, then calls one of the callbacks on any thread. */
   void resolveAddress(
       String address, Consumer<InetSocketAddress> onResolved, Consumer<Exception> onFailed) {
-    resolver.execute(
-        () -> {
-          try {
-            HostPort hostPort = HostPort.parse(address);
-            onResolved.accept(
-                new InetSocketAddress(InetAddress.getByName(hostPort.host()), hostPort.port()));
-          } catch (UnknownHostException | IllegalArgumentException exception) {
-            onFailed.accept(exception);
-          }
-        });
+    HostPort hostPort;
+    try {
+      hostPort = HostPort.parse(address);
+    } catch (IllegalArgumentException exception) {
+      onFailed.accept(exception);
+      return;
+    }
+    var _ =
+        resolver
+            .resolveHost(hostPort.host())
+            .whenComplete(
+                (resolved, failure) -> {
+                  if (failure instanceof Exception exception) {
+                    onFailed.accept(exception);
+                  } else {
+                    onResolved.accept(new InetSocketAddress(resolved, hostPort.port()));
+                  }
+                });
   }
 
   private void connect(

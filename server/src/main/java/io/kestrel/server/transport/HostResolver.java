@@ -1,0 +1,50 @@
+package io.kestrel.server.transport;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/**
+ * Resolves each host on a thread of its own, so that a look-up that times out delays no other host.
+ * Concurrent calls for one host share a look-up, so the peers' count bounds the threads.
+ * Thread-safe.
+ */
+final class HostResolver {
+  /** A blocking look-up. */
+  interface Lookup {
+    InetAddress findAddress(String host) throws UnknownHostException;
+  }
+
+  private final Map<String, CompletableFuture<InetAddress>> runningLookups =
+      new ConcurrentHashMap<>();
+  private final Executor executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("resolver-", 1).factory());
+  private final Lookup lookup;
+
+  HostResolver(Lookup lookup) {
+    this.lookup = lookup;
+  }
+
+  CompletableFuture<InetAddress> resolveHost(String host) {
+    CompletableFuture<InetAddress> result = new CompletableFuture<>();
+    CompletableFuture<InetAddress> running = runningLookups.putIfAbsent(host, result);
+    if (running != null) {
+      return running;
+    }
+    executor.execute(
+        () -> {
+          try {
+            result.complete(lookup.findAddress(host));
+          } catch (UnknownHostException | RuntimeException exception) {
+            result.completeExceptionally(exception);
+          } finally {
+            var _ = runningLookups.remove(host);
+          }
+        });
+    return result;
+  }
+}
