@@ -3,9 +3,13 @@ package io.kestrel.cli.bootstrap;
 import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.cli.client.ProfileOptions;
 import io.kestrel.cli.common.AddressConverter;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.membership.Member;
@@ -14,18 +18,21 @@ import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -40,6 +47,10 @@ import picocli.CommandLine.Option;
         "%nExample:%n  kestrel bootstrap --region lagos --listen-host 0.0.0.0 --profile"
             + " operator.toml")
 public final class BootstrapCommand implements Callable<Integer> {
+  private static final Duration KEY_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Set<ErrorCode> KEY_ERROR_CODES =
+      Set.of(ErrorCode.UNKNOWN_KEY, ErrorCode.KEY_REVOKED, ErrorCode.UNAUTHENTICATED);
+
   @Option(
       names = "--region",
       paramLabel = "NAME",
@@ -79,7 +90,7 @@ public final class BootstrapCommand implements Callable<Integer> {
                   regionName == null ? "any region" : "--region=" + regionName));
     }
     try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
-      authenticate(connection, profile);
+      Supplier<CompletableFuture<?>> authenticatedCall = authenticate(connection, profile);
       for (BootstrapList.Region region : regions) {
         startForwarder(
             region.apiAddress(),
@@ -94,23 +105,44 @@ public final class BootstrapCommand implements Callable<Integer> {
       output.print(
           Map.of("regions", names),
           "Serving the bootstrap addresses of " + String.join(", ", names));
-      new CountDownLatch(1).await();
+      while (true) {
+        requireAcceptedKey(authenticatedCall.get());
+        Thread.sleep(KEY_CHECK_INTERVAL);
+      }
     } finally {
       for (TcpForwarder forwarder : forwarders.values()) {
         forwarder.close();
       }
     }
-    return ExitCode.OK;
   }
 
-  /** Any registered key may follow the membership, so a bank without accounts is enough. */
-  private static void authenticate(RegionConnection connection, ClientProfile profile)
-      throws IOException {
+  /** With a refused key, the targets would silently stay the voters of today. */
+  private static void requireAcceptedKey(CompletableFuture<?> call) throws InterruptedException {
+    try {
+      call.get();
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof KestrelException failure
+          && KEY_ERROR_CODES.contains(failure.getCode())) {
+        throw new CommandFailure(
+            "cannot follow the membership with the profile's key (%s); restart with a registered key"
+                .formatted(failure.getMessage()),
+            exception);
+      }
+    }
+  }
+
+  /**
+   * Any registered key may follow the membership, so a bank without accounts is enough. Returns a
+   * call that needs the key.
+   */
+  private static Supplier<CompletableFuture<?>> authenticate(
+      RegionConnection connection, ClientProfile profile) throws IOException {
     Integer bankId = profile.bankId();
-    var _ =
-        bankId == null
-            ? connection.openOperator(profile.readSigner())
-            : connection.openBank(bankId, profile.keyId(), profile.readSigner());
+    if (bankId == null) {
+      return connection.openOperator(profile.readSigner())::getMembership;
+    }
+    BankClient bank = connection.openBank(bankId, profile.keyId(), profile.readSigner());
+    return () -> bank.findTransfer(new UUID(0, 0));
   }
 
   private static List<String> listAddresses(

@@ -2,6 +2,7 @@ package io.kestrel.server.monitoring;
 
 import io.kestrel.core.health.Cause;
 import io.kestrel.core.health.HealthStatus;
+import io.kestrel.core.proposal.OrderingStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -21,6 +22,14 @@ final class HealthMetrics {
         "kestrel_event_loop_lag_seconds",
         "The longest delay of a timer in the last 10 s.",
         health.diagnosis().eventLoopLagMicros() / MILLION);
+  }
+
+  static void addVoterMetrics(PrometheusText text, OrderingStatus ordering, HealthStatus health) {
+    text.add("kestrel_voters", "The voters of this cluster.", ordering.voterCount());
+    text.add(
+        "kestrel_quorum_margin",
+        "The voters that vote, minus the quorum size.",
+        health.countVotingVoters() - ordering.quorumSize());
     text.add(
         "kestrel_voter_round_trip_seconds",
         "The round trip to a voter, with the queues of both event loops.",

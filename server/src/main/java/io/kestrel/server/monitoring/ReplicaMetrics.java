@@ -68,6 +68,10 @@ public final class ReplicaMetrics {
     addSyncMetrics(text, status.sync());
     addDivergenceMetrics(text, status.divergence());
     HealthMetrics.addMetrics(text, status.health());
+    // Voters report only to members, so any other replica would take them all for silent.
+    if (status.ordering() != null && status.membership().role() != null) {
+      HealthMetrics.addVoterMetrics(text, status.ordering(), status.health());
+    }
     Map<String, Long> queueDepths = new TreeMap<>(status.queueDepths());
     queueDepths.put("replica_thread", replicaThread.countQueuedEvents());
     text.add("kestrel_queue_depth", "The items that wait in a queue.", "queue", queueDepths);
@@ -127,11 +131,6 @@ public final class ReplicaMetrics {
         "kestrel_term", "The term, which rises with each change of coordinator.", ordering.term());
     text.addFlag("kestrel_leader", "Whether this replica leads its cluster.", ordering.leading());
     text.addFlag("kestrel_voting", "Whether this replica votes.", health.diagnosis().voting());
-    text.add("kestrel_voters", "The voters of this cluster.", ordering.voterCount());
-    text.add(
-        "kestrel_quorum_margin",
-        "The voters that vote, minus the quorum size.",
-        health.countVotingVoters() - ordering.quorumSize());
   }
 
   private static void addSyncMetrics(PrometheusText text, SyncStatus sync) {
