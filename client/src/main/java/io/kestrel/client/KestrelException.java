@@ -20,7 +20,7 @@ public final class KestrelException extends RuntimeException {
 
   /** Returns whether the replicas rejected a command, and gave {@code result} as the reason. */
   public boolean isRejectedWith(ResultCode result) {
-    // A refusal for lack of live replicas has no result code, which reads as the number of OK.
+    // A refusal that is not final has no result code, which reads as the number of OK.
     return result != ResultCode.OK
         && getCode() == ErrorCode.COMMAND_REJECTED
         && failure.getResultCode() == result.getNumber();

@@ -66,7 +66,7 @@ final class CommandSubmitter {
                   failure.getMessage(),
                   command.expiryMillis() == Command.NO_EXPIRY
                       ? "the next command of its scope"
-                      : "%s. To void it, run: kestrel proposal withdraw %s%s"
+                      : "%s, and later if a region that is cut off has accepted it by then. To void it, run: kestrel proposal withdraw %s%s"
                           .formatted(
                               Instant.ofEpochMilli(command.expiryMillis()),
                               command.computeHash(),

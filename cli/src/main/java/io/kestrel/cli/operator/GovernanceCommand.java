@@ -101,6 +101,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
             "the new operator keys=%s have not signed, expected their signatures as proof of possession; add --sign-with KEY_FILE, or --propose FILE"
                 .formatted(unprovenKeys));
       } else {
+        HistorySourceCheck.checkCommand(session, command, options);
         submitter.submitAndFollow(session, signed, options);
       }
     }

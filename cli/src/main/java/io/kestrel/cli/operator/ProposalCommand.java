@@ -73,8 +73,11 @@ public final class ProposalCommand {
     try (OperatorSession session = options.openSession()) {
       proposal.requireNetwork(session.getNetworkId());
       // Under rules version 1, a dry run does not recognize a command that has executed.
-      if (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2) {
-        session.getAdministrator().checkUnsigned(proposal.getCommand());
+      if (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
+          ? session.getAdministrator().checkUnsigned(proposal.getCommand())
+          : session.getAdministrator().getOperators(proposal.getCommand().scope()).getNextSequence()
+              <= proposal.getCommand().sequence()) {
+        HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);
       }
       submitter.submitAndFollow(session, proposal.signedCommand(), options);
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -91,6 +92,21 @@ class MemberCommandsTest extends OperatorTestBase {
         .containsExactly("lagos-2", "lagos-3", "lagos-4", "lagos-5");
     assertThat(PinnedConfiguration.parse(history.at("/0/pin").asString()).epoch())
         .isEqualTo(history.at("/0/epoch").asLong());
+  }
+
+  @Test
+  void retiringMemberStaysListedUntilTheVotersStoreTheHistory() throws Exception {
+    AtomicBoolean isBackfilling = restartAsBackfilling("lagos");
+    network.stopReplica("lagos-1");
+    network.runApprovedCommand(
+        "member", "replace", "lagos-1", startLearner("lagos-5"), "--no-wait");
+    waitUntil(() -> listMembers().contains("retiring"));
+
+    assertThatThrownBy(() -> network.runApprovedCommand("member", "remove", "lagos-1", "--no-wait"))
+        .hasMessageContaining("Keep its disk");
+    isBackfilling.set(false);
+    assertThat(network.runApprovedCommand("member", "remove", "lagos-1"))
+        .contains("can be switched off");
   }
 
   @Test

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.server.ServerHooks;
 import io.kestrel.server.local.Polling;
+import io.kestrel.testkit.forwarding.ForwardingSink;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -12,7 +16,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +45,46 @@ abstract class OperatorTestBase {
 
   Path admitBank(String region) throws IOException {
     return network.admitBank(7, "bank", region, "--account=1", "--count=2", "--credit-limit=100");
+  }
+
+  /**
+   * Makes a region's first voters deny that they store the history, while the returned flag is set.
+   */
+  AtomicBoolean restartAsBackfilling(String region) throws IOException {
+    AtomicBoolean isBackfilling = new AtomicBoolean(true);
+    restartWithEditedReplies(
+        region,
+        frame -> {
+          if (frame.hasMembership() && isBackfilling.get()) {
+            frame.getMembershipBuilder().clearStoresHistory();
+          }
+        });
+    EmbeddedNetwork.runCommand(network.addProfile("status", "--wait=2m"));
+    return isBackfilling;
+  }
+
+  void restartWithEditedReplies(String region, Consumer<ServerFrame.Builder> edit)
+      throws IOException {
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public SessionAcceptor decorateApi(SessionAcceptor api) {
+            return sink ->
+                api.openSession(
+                    new ForwardingSink(sink) {
+                      @Override
+                      public void send(ServerFrame frame) {
+                        ServerFrame.Builder edited = frame.toBuilder();
+                        edit.accept(edited);
+                        super.send(edited.build());
+                      }
+                    });
+          }
+        };
+    for (int number = 1; number <= 4; number++) {
+      network.stopReplica(region + "-" + number);
+      network.startReplica(region + "-" + number, hooks);
+    }
   }
 
   static String submitTransfer(Path profile, String amount) {

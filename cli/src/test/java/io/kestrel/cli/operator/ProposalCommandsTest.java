@@ -60,6 +60,9 @@ class ProposalCommandsTest extends OperatorTestBase {
                 .allMatch(
                     voter ->
                         voter.at("/details/ordering/chain_time_millis").asLong(0) > expiryMillis));
+    // Its batch is later than the expiry, so every voter that has executed it knows that the expiry
+    // is final.
+    network.runApprovedCommand("auditor", "add", network.createKey("later"));
     assertFailure(1, "command_expired", network.addProfile("proposal", "submit", expired));
   }
 

@@ -2,17 +2,14 @@ package io.kestrel.cli.operator;
 
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.CommandResult;
-import io.kestrel.core.api.SessionAcceptor;
-import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
-import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.testkit.byzantine.Liar;
-import io.kestrel.testkit.forwarding.ForwardingSink;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -71,10 +69,13 @@ class RegionCommandsTest extends OperatorTestBase {
   @Test
   void statusWaitsForARegionThatIsBehindTheOthers() throws Exception {
     addNairobi();
-    for (int number = 1; number <= 4; number++) {
-      network.stopReplica("nairobi-" + number);
-      network.startReplica("nairobi-" + number, createLaggingHooks());
-    }
+    restartWithEditedReplies(
+        "nairobi",
+        frame -> {
+          if (frame.hasOperatorStatus()) {
+            frame.getOperatorStatusBuilder().getStateBuilder().setLedgerSize(1);
+          }
+        });
 
     waitUntil(
         () -> {
@@ -94,6 +95,23 @@ class RegionCommandsTest extends OperatorTestBase {
     }
 
     assertFailure(1, "may be stale", network.addProfile("member", "history", "--region=nairobi"));
+  }
+
+  @Test
+  void onlyRegionWithTheWholeHistoryIsNotRetired() throws Exception {
+    addNairobi();
+    AtomicBoolean isBackfilling = restartAsBackfilling("nairobi");
+
+    assertThatThrownBy(
+            () ->
+                network.runApprovedCommand(
+                    "region", "retire", "lagos", "--successor=nairobi", "--region=nairobi"))
+        .hasMessageContaining("only region lagos confirms");
+    isBackfilling.set(false);
+    assertThat(
+            network.runApprovedCommand(
+                "region", "retire", "lagos", "--successor=nairobi", "--region=nairobi"))
+        .contains("Recorded");
   }
 
   @Test
@@ -210,27 +228,6 @@ class RegionCommandsTest extends OperatorTestBase {
     network.startReplica("nairobi-5");
 
     assertThat(addNairobiVoter(memberFile)).contains("nairobi-5 is a voter");
-  }
-
-  /** Makes a replica's status show a ledger of one entry, as after a pause. */
-  private static ServerHooks createLaggingHooks() {
-    return new ServerHooks() {
-      @Override
-      public SessionAcceptor decorateApi(SessionAcceptor api) {
-        return sink ->
-            api.openSession(
-                new ForwardingSink(sink) {
-                  @Override
-                  public void send(ServerFrame frame) {
-                    ServerFrame.Builder edited = frame.toBuilder();
-                    if (frame.hasOperatorStatus()) {
-                      edited.getOperatorStatusBuilder().getStateBuilder().setLedgerSize(1);
-                    }
-                    super.send(edited.build());
-                  }
-                });
-      }
-    };
   }
 
   private void replaceLagosWithNairobi() throws IOException {

@@ -108,18 +108,22 @@ public final class Administrator {
    * Has the voters reject {@code command} before any of them holds its signatures, so that the
    * rejection is final. A command that has executed passes, and so does one that is too large for
    * the check.
+   *
+   * @return false if the voters report that it has executed
    */
-  public void checkUnsigned(Command command) {
+  public boolean checkUnsigned(Command command) {
     SignedCommand unsigned = SignedCommand.createUnsigned(command);
     if (unsigned.toBytes().length > SignedCommand.MAX_UNSIGNED_CHECK_BYTES) {
-      return;
+      return true;
     }
     try {
       var unused = Futures.joinUnwrapped(operator.checkCommand(unsigned));
+      return true;
     } catch (KestrelException exception) {
       if (!exception.isRejectedWith(ResultCode.SEQUENCE_USED)) {
         throw exception;
       }
+      return false;
     }
   }
 

@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +95,20 @@ final class ExecutedState {
     return executor.getExecutedHeight(getClusterId());
   }
 
-  private long getExecutedTimeMillis() {
-    Chain chain = chains.findOwnChain();
-    long height = getExecutedHeight();
+  /**
+   * Returns the active regions whose unexecuted batches may have a timestamp up to {@code
+   * timeMillis}.
+   */
+  List<String> listRegionsNotExecutedBeyond(long timeMillis) {
+    return ledger.getTopology().clusterIds().stream()
+        .filter(clusterId -> getExecutedTimeMillis(clusterId) <= timeMillis)
+        .map(clusterId -> ledger.getClusters().get(clusterId).getName())
+        .toList();
+  }
+
+  private long getExecutedTimeMillis(int clusterId) {
+    Chain chain = chains.findChain(clusterId);
+    long height = executor.getExecutedHeight(clusterId);
     return chain != null && chain.holdsHeight(height)
         ? chain.getHeader(height).timestampMillis()
         : 0;
@@ -118,7 +130,7 @@ final class ExecutedState {
             .setEpoch(getEpoch())
             .setDraining(draining)
             .setLedgerSize(getSize())
-            .setExecutedTimeMillis(getExecutedTimeMillis())
+            .setExecutedTimeMillis(getExecutedTimeMillis(getClusterId()))
             .setNetworkEpoch(ledger.getTopology().networkEpoch());
     for (ClusterState cluster : ledger.getClusters()) {
       Configuration configuration = cluster.findConfiguration();

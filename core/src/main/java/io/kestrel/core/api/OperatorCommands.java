@@ -144,6 +144,7 @@ final class OperatorCommands {
     }
     long chainTimeMillis = state.describeReplica().getChainTimeMillis();
     if (checkSignatures && chainTimeMillis > signed.command().expiryMillis()) {
+      requireExpiredInEveryChain(signed.command());
       throw createRejection(
           new CommandError(
               ResultCode.COMMAND_EXPIRED,
@@ -156,6 +157,20 @@ final class OperatorCommands {
     String refusal = pool.getLivenessCheck().findRefusal(signed.command());
     if (refusal != null) {
       throw new CallException(ErrorCode.COMMAND_REJECTED, refusal);
+    }
+  }
+
+  /**
+   * A region that is cut off may hold the command in a batch from before its expiry, which executes
+   * whenever it is ordered.
+   */
+  private void requireExpiredInEveryChain(Command command) {
+    List<String> regions = state.listRegionsNotExecutedBeyond(command.expiryMillis());
+    if (!regions.isEmpty()) {
+      throw new CallException(
+          ErrorCode.COMMAND_REJECTED,
+          "expiry=%s has passed, but the command may still execute from an earlier batch of regions=%s; withdraw it before you propose it again"
+              .formatted(Instant.ofEpochMilli(command.expiryMillis()), regions));
     }
   }
 

@@ -98,6 +98,13 @@ final class HandoverMutations {
             createLiarDetector("falseAcknowledgementDoesNotPassADryRun"),
             "rejection"),
         new Mutation(
+            "one chain's time makes an expiry final",
+            "core.api.OperatorCommands",
+            "requireExpiredInEveryChain(signed.command());",
+            "",
+            Detector.create("simulator.CommandExpiryTest", "expiryIsNotFinalWhileARegionIsAway"),
+            "final rejection"),
+        new Mutation(
             "one voter shortens the history of epochs",
             "client.OperatorClient",
             "|| entries.size() >= maxCount",

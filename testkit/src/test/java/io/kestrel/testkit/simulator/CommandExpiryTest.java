@@ -1,0 +1,63 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.OperatorClient;
+import io.kestrel.client.Signer;
+import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.command.WithdrawCommand;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.entry.ResultCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** A command's expiry is final only once no region can hold it in an earlier batch. */
+class CommandExpiryTest extends MembershipScenario {
+  @Test
+  void expiryIsNotFinalWhileARegionIsAway() {
+    createNetwork(UnaryOperator.identity(), 4, 4, 4);
+    simulation.start().runFor(Duration.ofSeconds(2));
+    long expiryMillis =
+        getLeader(FRANKFURT).getReplica().getStatus().ordering().chainTimeMillis() + 3_000;
+    SignedCommand command =
+        simulation
+            .getKeys()
+            .createCommandSigner(simulation.getGenesis())
+            .signCommand(
+                new Command(
+                    Scope.NETWORK, 1, 1, expiryMillis, List.of(new WithdrawCommand(Hash.ZERO))));
+    OperatorClient operator =
+        simulation
+            .openConnection("operator", FRANKFURT)
+            .openOperator(
+                Signer.create(
+                    FastSignatureScheme.INSTANCE,
+                    simulation.getKeys().getOperatorKeys(Scope.NETWORK).getFirst()));
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
+    simulation.runFor(TIME_TO_VOTE);
+
+    KestrelException rejection = awaitRejection(operator, command);
+
+    assertThat(rejection.isRejectedWith(ResultCode.COMMAND_EXPIRED))
+        .as("final rejection")
+        .isFalse();
+    assertThat(rejection).hasMessageContainingAll("may still execute", "sao-paulo");
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::start);
+    simulation.runFor(TIME_TO_VOTE);
+    assertThat(awaitRejection(operator, command).isRejectedWith(ResultCode.COMMAND_EXPIRED))
+        .isTrue();
+  }
+
+  private KestrelException awaitRejection(OperatorClient operator, SignedCommand command) {
+    return (KestrelException)
+        simulation.await(
+            "the rejection",
+            operator.submitCommand(command).handle((_, failure) -> failure),
+            TIMEOUT);
+  }
+}
