@@ -103,8 +103,8 @@ public final class ClusterClock {
 
   /**
    * Returns whether the child of the tip may have the timestamp now: it is near this replica's
-   * clock, or it is not behind the agreed time and chain time has reached it at the rate of the
-   * monotonic clock.
+   * clock or the agreed time, or it is not behind the agreed time and chain time has reached it at
+   * the rate of the monotonic clock.
    *
    * @throws VerificationException if waiting does not make it acceptable
    */
@@ -112,14 +112,16 @@ public final class ClusterClock {
     long parentMillis = chain.getTip().header().timestampMillis();
     long stepMillis = timestampMillis - parentMillis;
     boolean nearClock = isWithin(timestampMillis, scheduler.getWallClockMillis(), TOLERANCE_MILLIS);
+    OptionalLong agreed =
+        nearClock ? OptionalLong.empty() : findAgreedMillis(chain.getConfiguration());
+    nearClock |=
+        agreed.isPresent() && isWithin(timestampMillis, agreed.getAsLong(), TOLERANCE_MILLIS / 2);
     if (stepMillis < 0 || (stepMillis > MAX_SLEW_MILLIS && !nearClock)) {
       throw new VerificationException(
-          "timestampMillis=%d, expected at least the parent's %d, and near that or this replica's clock"
+          "timestampMillis=%d, expected at least the parent's %d, and near that, this replica's clock or the voters' time"
               .formatted(timestampMillis, parentMillis));
     }
-    requireTimely(
-        timestampMillis,
-        nearClock ? OptionalLong.empty() : findAgreedMillis(chain.getConfiguration()));
+    requireTimely(timestampMillis, agreed);
     return nearClock || timestampMillis <= extrapolateChainTime(chain, 1);
   }
 

@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,27 @@ class ClockStepTest extends MembershipScenario {
       voters.forEach(SimulatedReplica::start);
       assertThat(measureTimeToReceipt(FRANKFURT)).isLessThan(Duration.ofSeconds(10));
     }
+    simulation.finish(TIMEOUT);
+  }
+
+  /** The voter with the wrong clock is incomplete, so it never leads. */
+  @ParameterizedTest
+  @ValueSource(longs = {-30_000, HOUR_MILLIS})
+  void voterWithAWrongClockCompletesTheQuorumWhileAnotherHasLostItsDisk(long offsetMillis) {
+    startNetworkWithHistory(4);
+    var backfillFault = simulation.getBackfillFaults().dropResponses(_ -> true);
+    SimulatedReplica joiner = replaceMember(listFollowers(FRANKFURT).getLast());
+    joiner.setClockOffsetMillis(offsetMillis);
+    waitUntilVoting(joiner);
+    backfillFault.cancel();
+    waitUntilComplete(joiner);
+    List<SimulatedReplica> followers = new ArrayList<>(listFollowers(FRANKFURT));
+    followers.remove(joiner);
+
+    followers.getFirst().restartOnDisk(new SimulatedDisk());
+    restartReplica(followers.getLast());
+
+    assertThat(measureTimeToReceipt(FRANKFURT)).isLessThan(Duration.ofSeconds(10));
     simulation.finish(TIMEOUT);
   }
 
