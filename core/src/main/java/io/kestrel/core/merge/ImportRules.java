@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The rule that makes a cut self-contained: a header imports, of each chain, at least what its
@@ -19,6 +20,9 @@ import java.util.TreeMap;
  * batch that the cut covers.
  */
 public final class ImportRules {
+  /** Covers both clusters' heartbeats and a round trip. */
+  private static final long MAX_IMPORT_AGE_MILLIS = 5_000;
+
   private final ChainStore chains;
 
   public ImportRules(ChainStore chains) {
@@ -83,6 +87,33 @@ public final class ImportRules {
       }
     }
     return hashes;
+  }
+
+  /**
+   * Returns whether a batch of {@code clusterId} may hold requests. A cut's day is that of a
+   * majority of its chains, so a majority of the batch's imports must have reached the batch's day.
+   * An import of an earlier day counts if it was made after a recent batch of that day, since the
+   * clocks then differ.
+   */
+  public boolean importsCurrentDay(int clusterId, long timestampMillis, ChainHeights imports) {
+    long dayStartMillis = TimeUnit.DAYS.toMillis(TimeUnit.MILLISECONDS.toDays(timestampMillis));
+    long recentMillis = Math.max(dayStartMillis, timestampMillis - MAX_IMPORT_AGE_MILLIS);
+    int currentCount = 1;
+    for (int index = 0; index < imports.getCount(); index++) {
+      BatchHeader imported =
+          getHeldHeader(imports.getClusterIdAt(index), imports.getHeightAt(index));
+      if (imported.timestampMillis() >= dayStartMillis
+          || getHeldHeader(clusterId, imported.imports().getHeight(clusterId)).timestampMillis()
+              >= recentMillis) {
+        currentCount++;
+      }
+    }
+    return 2 * currentCount > imports.getCount() + 1;
+  }
+
+  private BatchHeader getHeldHeader(int clusterId, long height) {
+    Chain chain = chains.getChain(clusterId);
+    return chain.getHeader(Math.clamp(height, chain.getBaseHeight(), chain.getHeight()));
   }
 
   /**

@@ -26,6 +26,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,12 @@ public final class BatchBuilder {
   private long lastBuildNanos;
   private long lastFullImportNanos;
   private boolean followingCuts;
+
+  /** Whether the last batch could hold no request; see {@link ImportRules#importsCurrentDay}. */
+  private boolean requestsDeferred;
+
+  /** Since when batches may hold requests; {@link Long#MAX_VALUE} while they may not. */
+  private long requestReleaseNanos = Long.MIN_VALUE;
 
   public BatchBuilder(
       ChainStore chains,
@@ -150,7 +157,7 @@ public final class BatchBuilder {
         protocol.createPlan(
             parent,
             ComplaintTally.findComplainedTerm(control.complaints(), configuration),
-            nowNanos - lastFullImportNanos >= getFullImportIntervalNanos());
+            nowNanos - lastFullImportNanos >= getFullImportIntervalNanos() || requestsDeferred);
     if (plan == null) {
       return null;
     }
@@ -162,6 +169,7 @@ public final class BatchBuilder {
       recordImportWaits(parent, plan, nowNanos);
     }
     long timestampMillis = clock.selectTimestamp(chain);
+    requestsDeferred = !importsCurrentDay(chain, timestampMillis, plan);
     EpochChangeRules.EpochEnd epochEnd =
         epochChanges.selectEpochEnd(chain, timestampMillis, control.commands());
     Configuration next = epochEnd.nextConfiguration();
@@ -169,7 +177,9 @@ public final class BatchBuilder {
     boolean relayedOnly = protocol.hasCoordinator() && !isAcceptingCuts(chain, plan);
     Payload payload =
         new Payload(
-            requests.selectRequests(timestampMillis, MAX_REQUEST_BYTES, relayedOnly),
+            requestsDeferred
+                ? List.of()
+                : requests.selectRequests(timestampMillis, MAX_REQUEST_BYTES, relayedOnly),
             control.commands().stream()
                 .filter(command -> controlRecords.meetsPreconditions(command, timestampMillis))
                 .toList(),
@@ -219,7 +229,7 @@ public final class BatchBuilder {
    * Returns when the oldest waiting request or control record arrived, or {@link Long#MAX_VALUE}.
    */
   long getOldestRecordNanos(Chain chain) {
-    return Math.min(requests.getOldestArrivalNanos(), controlRecords.getOldestArrivalNanos(chain));
+    return Math.min(getOldestRequestNanos(chain), controlRecords.getOldestArrivalNanos(chain));
   }
 
   /** Returns whether a leader with this replica's state would propose ahead of its heartbeat. */
@@ -227,7 +237,7 @@ public final class BatchBuilder {
     MergePlan plan = protocol.createPlan(chain.getTip().header(), 0, false);
     return plan != null
         && !isBlocked(chain)
-        && (plan.urgent() || requests.getOldestArrivalNanos() != Long.MAX_VALUE);
+        && (plan.urgent() || getOldestRequestNanos(chain) != Long.MAX_VALUE);
   }
 
   /** Returns the longest time for which a correct leader delays work after its previous batch. */
@@ -281,5 +291,34 @@ public final class BatchBuilder {
     return protocol.hasCoordinator()
         && MergeRules.getCoordinatorId(ledger.getTopology(), plan.merge().term())
             != chain.getClusterId();
+  }
+
+  /** Counts no time in which the requests waited for other clusters to reach the tip's day. */
+  private long getOldestRequestNanos(Chain chain) {
+    long arrivalNanos = requests.getOldestArrivalNanos();
+    if (arrivalNanos == Long.MAX_VALUE) {
+      return arrivalNanos;
+    }
+    BatchHeader tip = chain.getTip().header();
+    MergePlan plan = isDayOfEveryTip(tip.timestampMillis()) ? null : createFullPlan(chain);
+    requestReleaseNanos =
+        plan == null || importsCurrentDay(chain, tip.timestampMillis(), plan)
+            ? Math.min(requestReleaseNanos, scheduler.getMonotonicNanos())
+            : Long.MAX_VALUE;
+    return Math.max(arrivalNanos, requestReleaseNanos);
+  }
+
+  private boolean isDayOfEveryTip(long timestampMillis) {
+    long epochDay = TimeUnit.MILLISECONDS.toDays(timestampMillis);
+    return chains.getChains().stream()
+        .allMatch(
+            chain ->
+                TimeUnit.MILLISECONDS.toDays(chain.getTip().header().timestampMillis())
+                    == epochDay);
+  }
+
+  private boolean importsCurrentDay(Chain chain, long timestampMillis, MergePlan plan) {
+    return !protocol.hasCoordinator()
+        || importRules.importsCurrentDay(chain.getClusterId(), timestampMillis, plan.imports());
   }
 }

@@ -18,7 +18,6 @@ import io.kestrel.protocol.batch.Complaint;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.DecodeException;
-import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Topology;
@@ -131,7 +130,7 @@ public final class ProposalValidator {
                     command ->
                         controlRecords.meetsPreconditions(command, header.timestampMillis())),
         () -> payload.startsTermHistory() || executor.hasTermHistory(),
-        () -> verifyMergeFields(header, parent, complainedTerm, payload.importHashes()),
+        () -> verifyMergeFields(header, parent, complainedTerm, payload),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
         rateLimit::tryAcquire,
         () -> verifyVotedCutImported(header, payload));
@@ -188,7 +187,7 @@ public final class ProposalValidator {
   }
 
   private boolean verifyMergeFields(
-      BatchHeader header, BatchHeader parent, long complainedTerm, List<Hash> importHashes) {
+      BatchHeader header, BatchHeader parent, long complainedTerm, Payload payload) {
     int networkEpoch = header.merge().networkEpoch();
     int executedNetworkEpoch = ledger.getTopology().networkEpoch();
     if (networkEpoch > executedNetworkEpoch) {
@@ -206,9 +205,20 @@ public final class ProposalValidator {
         networkEpoch);
     executor.getProtocol().verifyHeader(header, parent, topology, complainedTerm);
     require(
-        importHashes.equals(importRules.listImportHashes(parent, header.imports(), header.merge())),
+        payload
+            .importHashes()
+            .equals(importRules.listImportHashes(parent, header.imports(), header.merge())),
         "importHashes do not match the headers at imports=%s",
         header.imports());
+    require(
+        payload.requests().isEmpty()
+            || !executor.getProtocol().hasCoordinator()
+            || importRules.importsCurrentDay(
+                header.clusterId(), header.timestampMillis(), header.imports()),
+        "it holds requests, but no majority of imports=%s has reached the day of"
+            + " timestampMillis=%d",
+        header.imports(),
+        header.timestampMillis());
     return true;
   }
 

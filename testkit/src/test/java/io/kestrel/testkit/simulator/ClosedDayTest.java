@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.DayStatement;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.Outcome;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetClosedDay;
@@ -13,11 +14,13 @@ import io.kestrel.protocol.api.ScanStatement;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.receipt.ClosedDay;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +78,41 @@ class ClosedDayTest extends ReviewScenario {
     partition.cancel();
     measureTimeToReceipt(SAO_PAULO);
     assertThat(reconcileDay(SAO_PAULO, FIRST_DATE).endPosition()).isEqualTo(endPosition);
+    simulation.finish(TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "5, 0", "5, 1"})
+  void transferOfAMinorityThatReturnsFirstAfterMidnightBelongsToTheNewDay(
+      int regionCount, int clusterId) {
+    startNetwork(IntStream.generate(() -> 4).limit(regionCount).toArray());
+    simulation.getBanks().stopTraffic();
+    int bankId = SimulatedBanks.getFirstBankId(clusterId);
+    saveTransfer(clusterId);
+    simulation.getReplicas().forEach(SimulatedReplica::kill);
+    setClockOffset(DAY_MILLIS);
+
+    for (int returningId = 0; returningId < regionCount / 2; returningId++) {
+      simulation.getReplicas(returningId).forEach(SimulatedReplica::start);
+    }
+    SimulatedReplica voter = simulation.getReplicas(clusterId).getLast();
+    runUntil(
+        "a batch of the new day",
+        () ->
+            voter.getReplica().getStatus().ordering().chainTimeMillis()
+                > SimulatedProcess.START_MILLIS + DAY_MILLIS);
+    Transfer transfer = simulation.getBanks().createTransfer(bankId);
+    FrameClient client = new FrameClient(simulation, voter).authenticateBank(bankId);
+    client.startCall(
+        client.createSubmit(bankId, client.getChainTimeMillis() + 60_000, List.of(transfer)));
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getReplicas().forEach(SimulatedReplica::start);
+    measureTimeToReceipt(clusterId);
+
+    Outcome outcome =
+        simulation.await("a receipt", simulation.getBanks().submit(bankId, transfer), TIMEOUT);
+    assertThat(((Outcome.Saved) outcome).receipt().getPosition())
+        .isGreaterThanOrEqualTo(reconcileDay(clusterId, FIRST_DATE).endPosition());
     simulation.finish(TIMEOUT);
   }
 
