@@ -15,6 +15,7 @@ import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.pool.ControlRecordPool;
+import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
@@ -79,6 +80,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private long proposalDueNanos = Long.MAX_VALUE;
   private long nextHandoverNanos = Long.MIN_VALUE;
   private boolean draining;
+  private boolean requestUnproposable;
   private boolean started;
   private boolean tipChanged;
   private boolean stepScheduled;
@@ -154,6 +156,16 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   public void setDraining(boolean isDraining) {
     draining = isDraining;
     scheduleStep();
+  }
+
+  /**
+   * A leader hands over if a gap in its ID index keeps it from proposing one of {@code checked}.
+   */
+  public void onRequestsChecked(List<PendingRequest> checked) {
+    if (!checked.stream().allMatch(PendingRequest::isLookupComplete)) {
+      requestUnproposable = true;
+      scheduleStep();
+    }
   }
 
   /** Returns whether this replica could vote if it were promoted, or its cluster started, now. */
@@ -387,9 +399,12 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       leaderMonitor.onLeaderChanged();
       requests.onLeaderChanged();
     }
+    boolean wasRequestUnproposable = requestUnproposable;
+    requestUnproposable = false;
     if (!leader.equals(directory.getIdentityKey())) {
       expectProposal(chain);
-    } else if (draining && scheduler.getMonotonicNanos() >= nextHandoverNanos) {
+    } else if ((draining || wasRequestUnproposable)
+        && scheduler.getMonotonicNanos() >= nextHandoverNanos) {
       nextHandoverNanos = scheduler.getMonotonicNanos() + MIN_HANDOVER_INTERVAL_NANOS;
       engine.handOverLeadership();
     } else if (!tipChanged && isBatchDue(chain)) {

@@ -26,6 +26,7 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   private final PublicKey leader;
   private final @Nullable PendingRequest[] pending;
   private boolean complete = true;
+  private boolean abstaining;
 
   /** Until this request is checked, another pass over a large proposal would be wasted. */
   private @Nullable PendingRequest lastUnchecked;
@@ -47,6 +48,11 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   @Override
   public boolean isComplete() {
     return complete;
+  }
+
+  @Override
+  public boolean isAbstaining() {
+    return abstaining;
   }
 
   @Override
@@ -91,6 +97,7 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       BitSet expected = pool.markDuplicates(entry, batchKeys);
       if (!entry.isLookupComplete()) {
         if (!coverage.maySkipDuplicateCheck()) {
+          abstaining = true;
           return false;
         }
         complete = false;
@@ -105,8 +112,10 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   }
 
   private @Nullable PendingRequest findEntry(Request request) {
-    return coverage.isComplete(request.getHeader().bankId()) || coverage.maySkipDuplicateCheck()
-        ? pool.findOrAdd(request, leader)
-        : null;
+    if (coverage.isComplete(request.getHeader().bankId()) || coverage.maySkipDuplicateCheck()) {
+      return pool.findOrAdd(request, leader);
+    }
+    abstaining = true;
+    return null;
   }
 }

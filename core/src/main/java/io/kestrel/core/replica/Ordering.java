@@ -129,6 +129,7 @@ final class Ordering {
             signing, chains, state.executor, ledger, directory, this::findLeader, environment);
     acceptanceVoter = createAcceptanceVoter(exchange);
     readiness.setChangeListener(agreement::scheduleStep);
+    sharedVerification.getChecker().addListener(agreement::onRequestsChecked);
     coordinatorMonitor =
         new CoordinatorMonitor(
             signing,

@@ -12,6 +12,9 @@ import io.kestrel.protocol.crypto.Hash;
 public record Attestation(Hash headerHash) implements Encodable {
   public static final int VERSION = 1;
 
+  /** Attests to no proposal, and asks for the receiver's attestations. */
+  static final Attestation QUERY = new Attestation(Hash.ZERO);
+
   public static Attestation decode(ByteReader reader) {
     reader.expectVersion("attestation", VERSION);
     return new Attestation(Hash.decode(reader));

@@ -43,6 +43,7 @@ public final class RequestAttestations {
   private static final long SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final CheckerSelection selection;
+  private final AttestationQueries queries;
   private final PeerDirectory directory;
   private final Network network;
   private final Scheduler scheduler;
@@ -66,6 +67,9 @@ public final class RequestAttestations {
     /** Returns whether no duplicate check was skipped, so that others may rely on the result. */
     boolean isComplete();
 
+    /** Returns whether {@link #resume} has met a gap in the ID index. */
+    boolean isAbstaining();
+
     /** Returns the cost of the requests whose checks {@link #resume} would have to start. */
     long estimateUnstartedMicros();
   }
@@ -73,6 +77,7 @@ public final class RequestAttestations {
   public RequestAttestations(
       CheckerSelection selection, PeerDirectory directory, Environment environment) {
     this.selection = selection;
+    this.queries = new AttestationQueries(directory.getIdentityKey(), environment);
     this.directory = directory;
     this.network = environment.network();
     this.scheduler = environment.scheduler();
@@ -80,8 +85,12 @@ public final class RequestAttestations {
   }
 
   public void onMessage(PublicKey sender, byte[] message) {
-    if (latestByPeer.put(sender, ByteReader.decode(message, Attestation::decode).headerHash())
-        == null) {
+    Attestation attestation = ByteReader.decode(message, Attestation::decode);
+    if (attestation.equals(Attestation.QUERY)) {
+      queries.onQuery(sender);
+      return;
+    }
+    if (latestByPeer.put(sender, attestation.headerHash()) == null) {
       latestByPeer.keySet().removeIf(peer -> !directory.isLocalPeer(peer));
     }
     selection.recordAttester(sender, scheduler.getMonotonicNanos());
@@ -105,15 +114,35 @@ public final class RequestAttestations {
       Configuration configuration,
       PublicKey leader,
       OwnCheck ownCheck) {
-    long checkMicros = CheckCost.estimateMicros(requests);
+    BooleanSupplier check =
+        createCheckForRole(
+            headerHash, CheckCost.estimateMicros(requests), configuration, leader, ownCheck);
+    return () -> {
+      if (check.getAsBoolean()) {
+        return true;
+      }
+      if (!ownCheck.isAbstaining()) {
+        return false;
+      }
+      queries.queryVoters(configuration);
+      return isAttested(headerHash, configuration, leader);
+    };
+  }
+
+  private BooleanSupplier createCheckForRole(
+      Hash headerHash,
+      long checkMicros,
+      Configuration configuration,
+      PublicKey leader,
+      OwnCheck ownCheck) {
     if (!selection.isWorthAttesting(checkMicros)) {
-      return ownCheck::resume;
+      return () -> resumeOwnCheck(ownCheck, headerHash);
     }
     CheckerSelection.Checkers checkers = selection.selectCheckers(leader);
     BooleanSupplier attestingCheck =
         () -> {
           selection.recordCheckDuty(scheduler.getMonotonicNanos());
-          if (!ownCheck.resume()) {
+          if (!resumeOwnCheck(ownCheck, headerHash)) {
             return false;
           }
           if (ownCheck.isComplete()) {
@@ -138,9 +167,9 @@ public final class RequestAttestations {
     return () -> {
       if (!isAttested(headerHash, configuration, leader)) {
         if (!waiting) {
-          return isSpare ? attestingCheck.getAsBoolean() : ownCheck.resume();
+          return isSpare ? attestingCheck.getAsBoolean() : resumeOwnCheck(ownCheck, headerHash);
         }
-        if (!redundant || !ownCheck.resume()) {
+        if (!redundant || !resumeOwnCheck(ownCheck, headerHash)) {
           return false;
         }
       }
@@ -156,6 +185,14 @@ public final class RequestAttestations {
       timer.cancel();
       timer = null;
     }
+  }
+
+  private boolean resumeOwnCheck(OwnCheck ownCheck, Hash headerHash) {
+    boolean isValid = ownCheck.resume();
+    if (isValid && ownCheck.isComplete()) {
+      queries.onProposalChecked(headerHash);
+    }
+    return isValid;
   }
 
   private void sendAttestation(
