@@ -18,6 +18,7 @@ import io.kestrel.protocol.batch.Complaint;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Topology;
@@ -204,10 +205,9 @@ public final class ProposalValidator {
         "the cluster cannot enter networkEpoch=%d",
         networkEpoch);
     executor.getProtocol().verifyHeader(header, parent, topology, complainedTerm);
+    List<Hash> importHashes = payload.importHashes();
     require(
-        payload
-            .importHashes()
-            .equals(importRules.listImportHashes(parent, header.imports(), header.merge())),
+        importHashes.equals(importRules.listImportHashes(parent, header.imports(), header.merge())),
         "importHashes do not match the headers at imports=%s",
         header.imports());
     require(
