@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The reads of banks, which see their own accounts, and of auditors, which see all. */
 public abstract sealed class AccountReader extends PrincipalClient
@@ -85,11 +86,7 @@ public abstract sealed class AccountReader extends PrincipalClient
    */
   public final CompletableFuture<Verified<ClosedDay>> getClosedDay(LocalDate date) {
     requireDate(date);
-    return runRead(
-        (callContext, head) ->
-            new DayReader(core, callContext, head)
-                .readDay(date)
-                .thenApply(day -> new Verified<>(day, head)));
+    return runDayRead(date, reader -> reader.readDay(date));
   }
 
   /**
@@ -104,14 +101,20 @@ public abstract sealed class AccountReader extends PrincipalClient
     requireDate(date);
     requirePosition("firstPosition", firstPosition);
     requireStatementSize(maxCount);
-    return runRead(
-        (callContext, head) -> {
-          DayReader reader = new DayReader(core, callContext, head);
-          return reader
-              .readDay(date)
-              .thenCompose(day -> reader.readStatement(day, accountId, firstPosition, maxCount))
-              .thenApply(statement -> new Verified<>(statement, head));
-        });
+    return runDayRead(
+        date,
+        reader ->
+            reader
+                .readDay(date)
+                .thenCompose(day -> reader.readStatement(day, accountId, firstPosition, maxCount)));
+  }
+
+  private <T> CompletableFuture<Verified<T>> runDayRead(
+      LocalDate date, Function<DayReader, CompletableFuture<T>> read) {
+    return runCall(
+        callContext ->
+            DayReader.readLatest(core, callContext, date, read)
+                .thenCompose(answer -> core.saveStateBefore(callContext, answer)));
   }
 
   final CompletableFuture<Verified<Optional<TransferReceipt>>> findBankTransfer(

@@ -57,6 +57,7 @@ final class ConnectionCore {
   private final LedgerReads reads;
   private final TransferReads transferReads;
   private final ProofExporter exporter;
+  private final TopologyWait topologyWait;
 
   private final AtomicInteger principalCount = new AtomicInteger();
 
@@ -129,6 +130,7 @@ final class ConnectionCore {
             router,
             trustedState);
     transferReads = new TransferReads(reads, scheduler, router, trustedState);
+    topologyWait = new TopologyWait(scheduler, router, trustedState);
     exporter = new ProofExporter(scheduler, signing, genesis, router, trustedState);
   }
 
@@ -164,6 +166,10 @@ final class ConnectionCore {
 
   LedgerReads getReads() {
     return reads;
+  }
+
+  TopologyWait getTopologyWait() {
+    return topologyWait;
   }
 
   ProofExporter getExporter() {
@@ -230,6 +236,7 @@ final class ConnectionCore {
       }
       openCalls.put(callContext, result);
     }
+    callContext.setApplicationResult(result);
     execute(() -> startCall(callContext, timeout, body, timeoutValue, result));
     return result;
   }
@@ -251,6 +258,12 @@ final class ConnectionCore {
                     .ifPresentOrElse(
                         answer::complete,
                         () -> answer.completeExceptionally(createTimeout(callContext, timeout))));
+    result.whenComplete(
+        (value, failure) -> {
+          if (!answer.isDone()) {
+            execute(() -> answer.cancel(false));
+          }
+        });
     answer.whenComplete(
         (value, failure) -> {
           timer.cancel();
@@ -260,7 +273,9 @@ final class ConnectionCore {
           }
           Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
           if (cause == null) {
-            result.complete(value);
+            if (result.complete(value)) {
+              callContext.markDelivered();
+            }
           } else {
             result.completeExceptionally(
                 cause instanceof CallFailedException failed

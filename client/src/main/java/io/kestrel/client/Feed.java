@@ -9,6 +9,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A bank's debits and credits in ledger order, verified and without gaps. To resume after a
  * restart, store the position of the last processed entry, and open the feed at the next one.
+ *
+ * <p>An entry leaves the feed only in the result of a call. So {@code cancel} or {@code orTimeout}
+ * on a call's own future ends the call, and loses nothing. A timeout of {@code get}, or of a
+ * dependent stage, leaves the call open.
  */
 public final class Feed implements AutoCloseable {
   private final ConnectionCore core;
@@ -45,7 +49,11 @@ public final class Feed implements AutoCloseable {
    * in the answer's ledger, which may be stale.
    */
   public CompletableFuture<Verified<List<TransferReceipt>>> readAvailable() {
-    return client.runCall(reader::readAvailable);
+    return core.runCall(
+        new CallContext(client::getPrincipal),
+        client.getTimeout(),
+        reader::readAvailable,
+        Optional::empty);
   }
 
   @Override

@@ -57,7 +57,7 @@ final class FeedReader {
   private long probedPosition = Entry.NO_POSITION;
   private boolean isClosed;
 
-  /** Entries that have left the buffer, and wait for a save of the state or for the next call. */
+  /** Entries that have left the buffer, until a call has delivered them to the application. */
   private List<TransferReceipt> page = List.of();
 
   private boolean isSaving;
@@ -131,6 +131,9 @@ final class FeedReader {
     if (readContext != null && !readContext.isFinished()) {
       throw new IllegalStateException("the feed was read before the previous call completed");
     }
+    if (readContext != null && readContext.isDelivered()) {
+      page = List.of();
+    }
     readContext = callContext;
     readResult = new CompletableFuture<>();
     waitsForEntries = waits;
@@ -201,9 +204,7 @@ final class FeedReader {
               if (failure != null) {
                 readResult.completeExceptionally(failure);
               } else if (isReadReady()) {
-                List<TransferReceipt> entries = page;
-                page = List.of();
-                readResult.complete(entries);
+                readResult.complete(page);
               }
             });
   }
@@ -220,7 +221,7 @@ final class FeedReader {
     }
     long missingPosition = buffer.findMissingPosition();
     if (missingPosition == Entry.NO_POSITION && !waitsForEntries) {
-      readResult.complete(List.of());
+      deliverPage();
     }
     if (missingPosition == Entry.NO_POSITION
         || gapReader.isStepActive()

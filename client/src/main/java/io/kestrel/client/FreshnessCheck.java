@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Router;
@@ -13,9 +14,11 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,20 +48,52 @@ final class FreshnessCheck {
   private final Router router;
   private final TrustedState trustedState;
   private final SentIds sentIds;
+  private final LedgerAge ledgerAge = new LedgerAge();
+
+  /** The cluster that confirms the reads, or null for the connection's home. */
+  private final @Nullable Integer remoteClusterId;
+
   private List<Reader> waitingReaders = new ArrayList<>();
   private @Nullable Checkpoint lastHead;
   private long lastHeadNanos;
   private long nextRoundNanos;
   private int openRoundCount;
+  private boolean isLoadingState;
 
   FreshnessCheck(
       SessionEnvironment environment, Router router, TrustedState trustedState, SentIds sentIds) {
+    this(environment, router, trustedState, sentIds, null);
+  }
+
+  private FreshnessCheck(
+      SessionEnvironment environment,
+      Router router,
+      TrustedState trustedState,
+      SentIds sentIds,
+      @Nullable Integer remoteClusterId) {
+    this.remoteClusterId = remoteClusterId;
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.router = router;
     this.trustedState = trustedState;
     this.sentIds = sentIds;
     this.nextRoundNanos = scheduler.getMonotonicNanos();
+  }
+
+  /** Returns a check for the banks whose home is another cluster than the connection's. */
+  FreshnessCheck createRemoteCheck(int clusterId) {
+    return new FreshnessCheck(environment, router, trustedState, sentIds, clusterId);
+  }
+
+  void onTick() {
+    // Bounds the list while the store hangs.
+    if (isLoadingState) {
+      waitingReaders.removeIf(reader -> reader.callContext().isFinished());
+    }
+    ClusterSession session = router.findReadSession();
+    if (session != null) {
+      ledgerAge.recordClaims(session);
+    }
   }
 
   /** Completes once {@link TrustedState#getVerifiedSize} has reached the returned checkpoint. */
@@ -71,8 +106,7 @@ final class FreshnessCheck {
   /** Like {@link #readHead}, in a round of its own that waits for the home's certified batches. */
   CompletableFuture<Verified<Checkpoint>> readDrainedHead(CallContext callContext) {
     Reader reader = new Reader(callContext, new CompletableFuture<>());
-    openRoundCount++;
-    new Round(List.of(reader), /* requiresDrained= */ true).runStep();
+    runRound(List.of(reader), /* requiresDrained= */ true, () -> {});
     return reader.result();
   }
 
@@ -81,41 +115,94 @@ final class FreshnessCheck {
    * queued since. Any larger checkpoint is as current for that read, so another read's round will
    * do.
    */
-  CompletableFuture<Verified<Checkpoint>> refreshHead(
-      CallContext callContext, Verified<Checkpoint> head, long headNanos) {
+  Optional<Verified<Checkpoint>> findRecentHead(Verified<Checkpoint> head, long headNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (nowNanos - headNanos <= MAX_HEAD_AGE_NANOS) {
-      return CompletableFuture.completedFuture(head);
+      return Optional.of(head);
     }
     if (lastHead != null
         && nowNanos - lastHeadNanos <= MAX_HEAD_AGE_NANOS
         && lastHead.size() >= head.value().size()) {
-      return CompletableFuture.completedFuture(
-          new Verified<>(lastHead, lastHead, head.freshness()));
+      return Optional.of(new Verified<>(lastHead, lastHead, head.freshness()));
     }
-    return readHead(callContext);
+    return Optional.empty();
   }
 
   private void addReader(Reader reader) {
-    if (waitingReaders.isEmpty()) {
-      scheduler.schedule(
-          Math.max(0, nextRoundNanos - scheduler.getMonotonicNanos()), this::startRound);
+    if (waitingReaders.isEmpty() && !isLoadingState) {
+      scheduleRound();
     }
     waitingReaders.add(reader);
   }
 
+  private void scheduleRound() {
+    scheduler.schedule(
+        Math.max(0, nextRoundNanos - scheduler.getMonotonicNanos()), this::startRound);
+  }
+
   private void startRound() {
-    Round round = new Round(waitingReaders, /* requiresDrained= */ false);
+    List<Reader> readers = waitingReaders;
     waitingReaders = new ArrayList<>();
     ClusterSession home = router.findHomeSession();
     int voterCount = home == null ? 1 : home.getLinks().size();
     // Slow rounds overlap. Their number grows with the square root of their duration.
-    nextRoundNanos = round.startNanos + INTERVAL_PER_VOTER_NANOS * voterCount * ++openRoundCount;
-    round.runStep();
+    nextRoundNanos =
+        scheduler.getMonotonicNanos()
+            + INTERVAL_PER_VOTER_NANOS * voterCount * (openRoundCount + 1);
+    isLoadingState = true;
+    runRound(
+        readers,
+        /* requiresDrained= */ false,
+        () -> {
+          isLoadingState = false;
+          if (!waitingReaders.isEmpty()) {
+            scheduleRound();
+          }
+        });
+  }
+
+  /** A round starts from the largest ledger that any process of the store has returned. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void runRound(List<Reader> readers, boolean requiresDrained, Runnable onLoaded) {
+    trustedState
+        .loadSharedHead()
+        .whenComplete(
+            (ignored, failure) -> {
+              onLoaded.run();
+              if (failure == null) {
+                openRoundCount++;
+                new Round(readers, requiresDrained).runStep();
+              } else {
+                CallFailedException cause = new CallFailedException(createLoadFailure(failure));
+                readers.forEach(reader -> reader.result().completeExceptionally(cause));
+              }
+            });
+  }
+
+  private static Failure createLoadFailure(Throwable cause) {
+    return Failures.create(
+        ErrorCode.STATE_NOT_SAVED,
+        "the client state could not be read: " + Failures.describeCause(cause));
+  }
+
+  /** A retired cluster would confirm a ledger that its successor has extended. */
+  private @Nullable ClusterSession findConfirmingSession() {
+    return remoteClusterId == null
+        ? router.findSettledHomeSession()
+        : router.findRemoteSession(remoteClusterId);
+  }
+
+  private boolean isQuorumLost() {
+    if (remoteClusterId == null) {
+      return router.isHomeQuorumLost();
+    }
+    ClusterSession session = findConfirmingSession();
+    return session != null && session.isUnavailable();
   }
 
   private final class Round {
-    final long startNanos = scheduler.getMonotonicNanos();
+    private final long startNanos = scheduler.getMonotonicNanos();
+    private final long startMillis = scheduler.getWallClockMillis();
     private final List<Reader> readers;
     private final boolean requiresDrained;
     private final ReadBasis basis = new ReadBasis(trustedState);
@@ -145,7 +232,7 @@ final class FreshnessCheck {
           scheduler.schedule(
               Math.min(MIN_STEP_NANOS + ageNanos / 2, MAX_STEP_NANOS), this::runStep);
       ClusterSession session = router.findReadSession();
-      if (ageNanos < CONFIRMATION_TIMEOUT_NANOS && !router.isHomeQuorumLost()) {
+      if (ageNanos < CONFIRMATION_TIMEOUT_NANOS && !isQuorumLost()) {
         pollProgress();
       } else if (session == null || !session.isReadable()) {
         // The home may return first, or explain that it does not know the principal.
@@ -161,7 +248,8 @@ final class FreshnessCheck {
                   if (cause != null) {
                     fail(cause);
                   } else {
-                    head.filter(this::coversUnsavedReceipts).ifPresent(this::complete);
+                    head.filter(this::coversUnsavedReceipts)
+                        .ifPresent(longest -> completeStale(session, longest));
                   }
                 });
       }
@@ -169,8 +257,7 @@ final class FreshnessCheck {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void pollProgress() {
-      // A retired cluster would confirm a ledger that its successor has extended.
-      ClusterSession home = router.findSettledHomeSession();
+      ClusterSession home = findConfirmingSession();
       if (home == null || (poll != null && !poll.isPolling(home))) {
         closePoll();
       }
@@ -199,25 +286,28 @@ final class FreshnessCheck {
       lastHeadNanos = scheduler.getMonotonicNanos();
       closePoll();
       if (!home.lacksLiveQuorum()) {
+        ledgerAge.recordCurrentRead(startMillis);
         complete(new Verified<>(head, head, Freshness.CURRENT));
       }
     }
 
     /** A current answer covers them anyway, so only a stale one reads the log of sent IDs. */
-    private boolean coversUnsavedReceipts(Verified<Checkpoint> head) {
+    private boolean coversUnsavedReceipts(Checkpoint head) {
       try {
         long minSize = sentIds.findUnsavedSize();
-        if (head.value().size() >= minSize) {
+        if (head.size() >= minSize) {
           return true;
         }
-        callContext.recordFailure(
-            LongestPrefixPoll.createBehindFailure(head.value().size(), minSize));
+        callContext.recordFailure(LongestPrefixPoll.createBehindFailure(head.size(), minSize));
       } catch (IOException exception) {
-        callContext.recordFailure(
-            Failures.create(
-                ErrorCode.STATE_NOT_SAVED, "the client state could not be read: " + exception));
+        callContext.recordFailure(createLoadFailure(exception));
       }
       return false;
+    }
+
+    private void completeStale(ClusterSession session, Checkpoint head) {
+      Duration age = ledgerAge.computeAge(session, head.size(), scheduler.getWallClockMillis());
+      complete(new Verified<>(head, head, Freshness.createStale(age)));
     }
 
     private void complete(Verified<Checkpoint> head) {

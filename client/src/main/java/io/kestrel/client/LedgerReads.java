@@ -48,6 +48,7 @@ final class LedgerReads {
   private final Router router;
   private final TrustedState trustedState;
   private final FreshnessCheck freshnessCheck;
+  private final BankHomeCheck homeCheck;
   private final RetryBudget retryBudget = new RetryBudget();
   private final BalanceReads balances;
   private final ReadWindow window;
@@ -64,6 +65,7 @@ final class LedgerReads {
     this.balances = new BalanceReads(scheduler, router, retryBudget);
     this.trustedState = trustedState;
     this.freshnessCheck = freshnessCheck;
+    this.homeCheck = new BankHomeCheck(scheduler, router, trustedState, freshnessCheck);
   }
 
   /**
@@ -72,8 +74,7 @@ final class LedgerReads {
    */
   <T> CompletableFuture<Verified<T>> readLatest(
       CallContext callContext, Function<Checkpoint, CompletableFuture<Verified<T>>> read) {
-    return freshnessCheck
-        .readHead(callContext)
+    return readHead(callContext)
         .thenCompose(
             head -> {
               long headNanos = scheduler.getMonotonicNanos();
@@ -81,13 +82,19 @@ final class LedgerReads {
                   callContext,
                   () ->
                       freshnessCheck
-                          .refreshHead(callContext, head, headNanos)
+                          .findRecentHead(head, headNanos)
+                          .map(CompletableFuture::completedFuture)
+                          .orElseGet(() -> readHead(callContext))
                           .thenCompose(recent -> readAtHead(recent, read)));
             });
   }
 
   CompletableFuture<Verified<Checkpoint>> readDrainedHead(CallContext callContext) {
-    return freshnessCheck.readDrainedHead(callContext);
+    return homeCheck.readHead(callContext, check -> check.readDrainedHead(callContext));
+  }
+
+  private CompletableFuture<Verified<Checkpoint>> readHead(CallContext callContext) {
+    return homeCheck.readHead(callContext, check -> check.readHead(callContext));
   }
 
   private static <T> CompletableFuture<Verified<T>> readAtHead(
@@ -132,6 +139,7 @@ final class LedgerReads {
 
   void onTick() {
     retryBudget.onTick();
+    freshnessCheck.onTick();
   }
 
   /**
@@ -319,11 +327,23 @@ final class LedgerReads {
         };
     return VoterPoll.start(
             scheduler, callContext, session, basis.addLimits(call, session), voterCount, counter)
-        .thenApply(
-            isDecided ->
-                isDecided
-                    ? pages.stream().max(Comparator.comparingLong(LedgerReads::getNewestPosition))
-                    : Optional.empty());
+        .thenApply(isDecided -> isDecided ? selectNewestPage(pages) : Optional.empty());
+  }
+
+  /**
+   * Returns none if the newest page is not also the longest, since its voter may have truncated it.
+   */
+  private static Optional<Verified<List<EntryReceipt>>> selectNewestPage(
+      List<Verified<List<EntryReceipt>>> pages) {
+    return pages.stream()
+        .filter(
+            page ->
+                pages.stream()
+                    .allMatch(
+                        other ->
+                            getNewestPosition(page) >= getNewestPosition(other)
+                                && page.value().size() >= other.value().size()))
+        .findFirst();
   }
 
   private static long getNewestPosition(Verified<List<EntryReceipt>> page) {

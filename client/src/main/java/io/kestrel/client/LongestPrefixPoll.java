@@ -13,7 +13,6 @@ import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the longest ledger that a reachable voter of one cluster proves, and its age. It serves
- * reads while no quorum of the home confirms that they are current.
+ * Finds the longest ledger that a reachable voter of one cluster proves. It serves reads while no
+ * quorum of the home confirms that they are current.
  */
 final class LongestPrefixPoll implements VoterPoll.Counter {
   private record Claim(ReplicaLink link, ReplicaState state) {
@@ -50,8 +49,7 @@ final class LongestPrefixPoll implements VoterPoll.Counter {
   }
 
   /** Completes with nothing if no voter proves a ledger that the client may accept. */
-  CompletableFuture<Optional<Verified<Checkpoint>>> start(
-      Scheduler scheduler, CallContext callContext) {
+  CompletableFuture<Optional<Checkpoint>> start(Scheduler scheduler, CallContext callContext) {
     List<ReplicaLink> voters =
         claims.stream()
             .filter(claim -> claim.getSize() >= basis.getMinSize())
@@ -65,10 +63,7 @@ final class LongestPrefixPoll implements VoterPoll.Counter {
     }
     return VoterPoll.start(
             scheduler, callContext, session, voters, basis.createCheckpointCall(session), 1, this)
-        .thenApply(
-            isDecided ->
-                Optional.ofNullable(head)
-                    .map(longest -> labelStale(longest, scheduler.getWallClockMillis())));
+        .thenApply(isDecided -> Optional.ofNullable(head));
   }
 
   static Failure createBehindFailure(long ledgerSize, long minSize) {
@@ -83,19 +78,5 @@ final class LongestPrefixPoll implements VoterPoll.Counter {
     Checkpoint checkpoint = basis.verifyEntries(session, reply.getEntries()).checkpoint();
     head = head == null || checkpoint.size() > head.size() ? checkpoint : head;
     return head.size() >= claims.get(0).getSize();
-  }
-
-  /** The age counts from the (f + 1)-th latest time at which a voter's ledger was no longer. */
-  private Verified<Checkpoint> labelStale(Checkpoint checkpoint, long nowMillis) {
-    long completeMillis =
-        claims.stream()
-            .filter(claim -> claim.getSize() <= checkpoint.size())
-            .map(claim -> Math.max(0, claim.state().getExecutedTimeMillis()))
-            .sorted(Comparator.reverseOrder())
-            .skip(session.getConfiguration().getFaultTolerance())
-            .findFirst()
-            .orElse(0L);
-    Duration age = Duration.ofMillis(Math.max(0, nowMillis - completeMillis));
-    return new Verified<>(checkpoint, checkpoint, Freshness.createStale(age));
   }
 }

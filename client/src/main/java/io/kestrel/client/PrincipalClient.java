@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -92,7 +93,21 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
   }
 
   final <T> CompletableFuture<T> runCall(Function<CallContext, CompletableFuture<T>> body) {
-    return core.runCall(new CallContext(this::getPrincipal), timeout, body, Optional::empty);
+    // An answer that still waits for the topology at the deadline is returned without it.
+    AtomicReference<Optional<T>> answer = new AtomicReference<>(Optional.empty());
+    return core.runCall(
+        new CallContext(this::getPrincipal),
+        timeout,
+        callContext ->
+            body.apply(callContext)
+                .thenCompose(
+                    value -> {
+                      answer.set(Optional.of(value));
+                      return core.getTopologyWait()
+                          .awaitSavedTopology(callContext)
+                          .thenApply(ignored -> value);
+                    }),
+        answer::get);
   }
 
   /**

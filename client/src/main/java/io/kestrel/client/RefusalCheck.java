@@ -38,7 +38,7 @@ final class RefusalCheck {
   private static final Set<ErrorCode> UNRECOVERABLE_CODES =
       EnumSet.of(ErrorCode.KEY_REVOKED, ErrorCode.INVALID_SIGNATURE, ErrorCode.WRONG_NETWORK);
 
-  /** A refusal waits no longer for its look-up. */
+  /** In an outage, a refusal waits no longer for its look-up. */
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** Limits a connection with many banks to 500 look-ups a second. */
@@ -91,7 +91,9 @@ final class RefusalCheck {
       scheduler.schedule(0, () -> startLookup(bank));
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    long timeoutNanos = Math.min(LOOKUP_TIMEOUT_NANOS, submission.getRemainingNanos(nowNanos));
+    long remainingNanos = submission.getRemainingNanos(nowNanos);
+    long timeoutNanos =
+        isSuspension(cause) ? remainingNanos : Math.min(LOOKUP_TIMEOUT_NANOS, remainingNanos);
     getLookups(bank).add(new Refusal(submission, cause, nowNanos + timeoutNanos));
   }
 
@@ -123,6 +125,11 @@ final class RefusalCheck {
 
   private Set<Refusal> getLookups(BankQueue bank) {
     return requireNonNull(lookupsByBank.get(bank));
+  }
+
+  /** The home of a suspended bank is healthy, so its look-ups are repeated until the deadline. */
+  private static boolean isSuspension(Failure cause) {
+    return cause.getCode() == ErrorCode.BANK_SUSPENDED;
   }
 
   private void recordWaiting(Submission submission) {
@@ -188,9 +195,22 @@ final class RefusalCheck {
                   sentIds.recordAbsence(submission, beforeMillis, networkEpoch);
                 }
               }
-              batch.forEach(this::refuseOrDefer);
+              for (Refusal refusal : batch) {
+                Submission submission = refusal.submission();
+                boolean isAnswered =
+                    failure != null
+                        || submission.isFinished()
+                        || index.isAbsent(submission.getId())
+                        || reporter.mayBeRecorded(submission);
+                if (isAnswered || !isSuspension(refusal.cause())) {
+                  refuseOrDefer(refusal);
+                }
+              }
+              long retryDelayNanos =
+                  batch.stream().anyMatch(getLookups(bank)::contains) ? Router.TICK_NANOS : 0;
               scheduler.schedule(
-                  INTERVAL_PER_BANK_NANOS * (lookupsByBank.size() - 1), () -> startLookup(bank));
+                  retryDelayNanos + INTERVAL_PER_BANK_NANOS * (lookupsByBank.size() - 1),
+                  () -> startLookup(bank));
             });
   }
 }

@@ -6,12 +6,15 @@ import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.receipt.ClosedDay;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +38,34 @@ class DayReadTest extends ScriptedTestBase {
 
     assertThat(await(bank.getClosedDay(DATE)).value().endPosition()).isEqualTo(5);
     assertThat(lies).isEmpty();
+  }
+
+  @Test
+  void doesNotCallADayOpenThatLaggingVotersAreAboutToClose() {
+    BankClient bank = openBankWithSixEntries();
+    denyClosedDays();
+
+    CompletableFuture<Verified<ClosedDay>> day = bank.getClosedDay(DATE);
+    scheduler.advance(Duration.ofMillis(100));
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+
+    assertThat(await(day).value().endPosition()).isEqualTo(5);
+  }
+
+  @Test
+  void reportsADayThatIsStillOpenAfterTheNextCut() {
+    BankClient bank = openBankWithSixEntries();
+    denyClosedDays();
+
+    assertFails(bank.getClosedDay(DATE), ErrorCode.DAY_NOT_CLOSED);
+    assertFails(bank.getDayStatement(PAYER, DATE.plusYears(1), 0, 0), ErrorCode.DAY_NOT_CLOSED);
+  }
+
+  private void denyClosedDays() {
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> call.hasGetClosedDay() ? createFailure(ErrorCode.DAY_NOT_CLOSED) : null);
+    }
   }
 
   @ParameterizedTest

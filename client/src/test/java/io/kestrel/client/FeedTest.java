@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
@@ -28,11 +29,31 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest extends ScriptedTestBase {
   private static final int PAYEE_BANK_ID = 2;
 
   private final BankClient payee = openBank(openConnection(createBuilder()), PAYEE_BANK_ID);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void keepsTheEntriesOfACallThatTheApplicationEnded(int pauseMillis) {
+    Feed feed = openActiveBank().openFeed(1);
+    CompletableFuture<List<TransferReceipt>> cancelled = feed.readNext();
+    scheduler.advance(Duration.ofSeconds(2));
+
+    cancelled.cancel(false);
+    network.recordTransfer(BANK_ID, createTransfer(2));
+    scheduler.advance(Duration.ofMillis(pauseMillis));
+    feed.readNext().completeExceptionally(new TimeoutException());
+    scheduler.advance(Duration.ofMillis(pauseMillis));
+    feed.readAvailable().cancel(false);
+    scheduler.advance(Duration.ofMillis(pauseMillis));
+
+    assertThat(await(feed.readNext())).extracting(TransferReceipt::getPosition).containsExactly(1L);
+    assertThat(await(feed.readAvailable()).value()).isEmpty();
+  }
 
   @Test
   void pushesCreditAsSoonAsItIsRecorded() {

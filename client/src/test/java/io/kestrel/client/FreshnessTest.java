@@ -7,8 +7,10 @@ import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.client.state.StateFile;
+import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -131,6 +134,74 @@ class FreshnessTest extends ScriptedTestBase {
     assertThat(freshness.isStale()).isTrue();
     assertThat(freshness.age()).isBetween(Duration.ofMinutes(10), Duration.ofSeconds(601));
     assertFails(bank.getBalance(-1), ErrorCode.BEHIND);
+  }
+
+  @Test
+  void givesTheAgeAlthoughOneOfTwoRemainingVotersClaimsNoTime() {
+    network = createNetwork(4);
+    BankClient bank = openActiveBank();
+    scheduler.advance(Duration.ofSeconds(1));
+    getHome().loseQuorum();
+    List<ScriptedReplica> voters = getHome().getVoters();
+    voters.subList(2, 4).forEach(ScriptedReplica::crash);
+    voters
+        .get(1)
+        .filterOutput(
+            frame ->
+                frame.hasState()
+                    ? frame.toBuilder()
+                        .setState(
+                            frame.getState().toBuilder()
+                                .clearExecutedTimeMillis()
+                                .clearLedgerSize())
+                        .build()
+                    : frame);
+    scheduler.advance(Duration.ofSeconds(10));
+
+    assertThat(await(bank.getLedgerHead()).freshness().age())
+        .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(11));
+  }
+
+  @Test
+  void needsTheHomeOfTheBankToConfirmAReadInAnotherRegion() {
+    ServerFrame wrongRegion =
+        ServerFrame.newBuilder()
+            .setAcknowledgement(
+                Acknowledgement.newBuilder()
+                    .setWriteRefusal(
+                        Failure.newBuilder().setCode(ErrorCode.WRONG_REGION).setHomeClusterId(0)))
+            .build();
+    for (ScriptedReplica voter : network.getCluster(1).getVoters()) {
+      voter.filterOutput(
+          frame ->
+              frame.hasAcknowledgement()
+                  ? frame.toBuilder().mergeFrom(wrongRegion).build()
+                  : frame);
+    }
+    BankClient bank = openBank(RegionConnection.builder(network.getGenesis(), "region-1"));
+    assertThat(await(bank.getBalance(PAYER)).freshness()).isEqualTo(Freshness.CURRENT);
+
+    getHome().getVoters().forEach(ScriptedReplica::hang);
+
+    assertThat(await(bank.getBalance(PAYER)).freshness().isStale()).isTrue();
+    assertThat(await(bank.getDrainedLedgerHead()).freshness().isStale()).isTrue();
+    assertThat(await(bank.openFeed(0).readAvailable()).freshness().isStale()).isTrue();
+  }
+
+  @Test
+  void readsWithARotatedKeyAfterTheOldOneIsRevoked() {
+    BankClient bank = openActiveBank();
+    bank.rotateKey(1, network.getBankSigner(BANK_ID, 1));
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      AtomicBoolean hasValidKey = new AtomicBoolean();
+      voter.overrideCalls(
+          call -> {
+            hasValidKey.compareAndSet(false, call.getAuthenticate().getKeyId() == 1);
+            return hasValidKey.get() ? null : createFailure(ErrorCode.UNAUTHENTICATED);
+          });
+    }
+
+    assertThat(await(bank.getBalance(PAYER)).freshness()).isEqualTo(Freshness.CURRENT);
   }
 
   @Test

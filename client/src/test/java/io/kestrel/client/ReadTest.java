@@ -27,8 +27,39 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest extends ScriptedTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void oneVoterDoesNotTruncateTheNewestEntriesOfAList(int liarIndex) {
+    BankClient bank = openActiveBank();
+    network.recordTransfer(BANK_ID, createTransfer(2));
+    getHome()
+        .getVoters()
+        .get(liarIndex)
+        .overrideCalls(
+            call ->
+                call.hasGetLinkedEntries()
+                    ? ServerFrame.newBuilder()
+                        .setEntries(
+                            network.proveEntries(
+                                getHome(), 2, 0, call.getConsistencySize(), List.of(1L)))
+                        .build()
+                    : null);
+
+    Verified<List<EntryReceipt>> page =
+        await(
+            bank.runRead(
+                (callContext, head) ->
+                    bank.core
+                        .getReads()
+                        .readNewestEntries(callContext, head, new EntryList.Bank(BANK_ID), 0, 10)));
+
+    assertThat(page.value()).extracting(EntryReceipt::getPosition).containsExactly(1L, 0L);
+  }
+
   @Test
   void readsBalanceDespiteFFalseAnswers() {
     BankClient bank = openActiveBank();

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.transfer.Transfer;
@@ -64,6 +65,32 @@ class ResubmissionTest extends ScriptedTestBase {
     assertUnknown(gateway.submit(transfer));
     assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
     assertRefused(gateway.submit(createTransfer(3)), ErrorCode.UNREACHABLE, Duration.ZERO);
+  }
+
+  @Test
+  void looksUpTheIdOfASuspendedBankHoweverSlowTheVotersAre() {
+    network.recordTransfer(BANK_ID, transfer);
+    Acknowledgement suspension =
+        Acknowledgement.newBuilder()
+            .setWriteRefusal(createFailure(ErrorCode.BANK_SUSPENDED).getFailure())
+            .build();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.filterOutput(
+          frame ->
+              frame.hasAcknowledgement()
+                  ? frame.toBuilder().setAcknowledgement(suspension).build()
+                  : frame);
+      voter.overrideCalls(
+          call -> call.hasFindTransfers() ? ServerFrame.getDefaultInstance() : null);
+    }
+    BankClient bank = openBank(createBuilder());
+
+    CompletableFuture<Outcome> outcome = bank.submit(transfer);
+    scheduler.advance(TIMEOUT);
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+
+    assertSaved(outcome, TIMEOUT);
+    assertRefused(bank.submit(createTransfer(3)), ErrorCode.BANK_SUSPENDED, Duration.ofMillis(100));
   }
 
   @Test

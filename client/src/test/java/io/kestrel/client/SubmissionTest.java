@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.scripted.ScriptedCluster;
@@ -26,6 +27,14 @@ import org.junit.jupiter.api.Test;
 
 class SubmissionTest extends ScriptedTestBase {
   private static final Duration ONE_COMMIT = ScriptedCluster.COMMIT_DELAY.plusMillis(20);
+
+  @Test
+  @SuppressWarnings("NullAway")
+  void rejectsATransferWithoutAnIdOnTheCallersThread() {
+    assertThatNullPointerException()
+        .isThrownBy(() -> new Transfer(null, PAYER, PAYEE, 1, "EUR", new byte[0]))
+        .withMessage("id");
+  }
 
   @Test
   void savesTransferWithVerifiedReceipt() {

@@ -5,6 +5,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -21,6 +22,8 @@ public final class CallContext {
   private Runnable finishListener = () -> {};
   private @Nullable Failure lastFailure;
   private boolean isFinished;
+  private boolean isDelivered;
+  private @Nullable Future<?> applicationResult;
   private @Nullable RetryBudget retryBudget;
 
   /** Creates a context. Its principal, which a key rotation changes, is null for any. */
@@ -109,8 +112,22 @@ public final class CallContext {
     lastFailure = failure;
   }
 
+  /** Sets the future that the application holds, and can cancel or complete on any thread. */
+  public void setApplicationResult(Future<?> result) {
+    applicationResult = result;
+  }
+
   public boolean isFinished() {
-    return isFinished;
+    return isFinished || (applicationResult != null && applicationResult.isDone());
+  }
+
+  /** Notes that the application's future has accepted the call's answer. */
+  public void markDelivered() {
+    isDelivered = true;
+  }
+
+  public boolean isDelivered() {
+    return isDelivered;
   }
 
   /** Stops all retries. The futures of its open calls never complete. */

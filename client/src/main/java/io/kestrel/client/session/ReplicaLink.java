@@ -47,7 +47,9 @@ public final class ReplicaLink implements FrameListener {
     Certified<Checkpoint> verifyCheckpoint(ByteString checkpoint);
   }
 
-  private record Call(Principal principal, boolean isAuthenticate, CallListener listener) {}
+  /** A borrowed principal is one that the stream had accepted, for a call that names none. */
+  private record Call(
+      Principal principal, boolean isBorrowed, boolean isAuthenticate, CallListener listener) {}
 
   private static final int PROTOCOL_VERSION = 1;
 
@@ -240,14 +242,15 @@ public final class ReplicaLink implements FrameListener {
       if (authenticator == null) {
         throw new CallFailedException(ErrorCode.UNREACHABLE, "not connected to " + address);
       }
+      boolean isBorrowed = principal == null && authenticator.hasAcceptedPrincipal();
       Principal caller = principal != null ? principal : authenticator.selectAnyPrincipal();
       if (frame.hasAuthenticate()) {
-        return sendCall(authenticator.announcePrincipal(caller), caller, listener);
+        return sendCall(authenticator.announcePrincipal(caller), caller, isBorrowed, listener);
       }
       if (!authenticator.isAnnounced(caller)) {
-        sendCall(authenticator.announcePrincipal(caller), caller, IGNORING_LISTENER);
+        sendCall(authenticator.announcePrincipal(caller), caller, isBorrowed, IGNORING_LISTENER);
       }
-      return sendCall(frame, caller, listener);
+      return sendCall(frame, caller, isBorrowed, listener);
     } catch (CallFailedException exception) {
       environment.scheduler().schedule(0, () -> listener.onFailure(exception.getFailure()));
       return 0;
@@ -269,9 +272,10 @@ public final class ReplicaLink implements FrameListener {
     cancelCall(startCall(principal, frame, IGNORING_LISTENER));
   }
 
-  private long sendCall(ClientFrame.Builder frame, Principal principal, CallListener listener) {
+  private long sendCall(
+      ClientFrame.Builder frame, Principal principal, boolean isBorrowed, CallListener listener) {
     long callId = ++lastCallId;
-    calls.put(callId, new Call(principal, frame.hasAuthenticate(), listener));
+    calls.put(callId, new Call(principal, isBorrowed, frame.hasAuthenticate(), listener));
     requireNonNull(stream).send(frame.setCallId(callId).build());
     return callId;
   }
@@ -373,6 +377,12 @@ public final class ReplicaLink implements FrameListener {
         principals.onRejected(call.principal, failure);
       } else {
         failure = principals.explainFailure(call.principal, failure);
+        if (call.isBorrowed && frame.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+          failure =
+              Failures.create(
+                  ErrorCode.UNREACHABLE,
+                  "replica " + address + " has dropped a revoked key of this connection");
+        }
       }
     } else {
       if (call.isAuthenticate) {

@@ -10,6 +10,8 @@ import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -43,6 +45,9 @@ public final class Router {
   /** A home that has not proved a change of topology by then has probably been retired by it. */
   private static final int MAX_UNSETTLED_TICK_COUNT = 3;
 
+  private static final Failure RETIRED =
+      Failures.create(ErrorCode.NOT_ORDERED, "the region is retired");
+
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
   private final String regionName;
@@ -50,6 +55,9 @@ public final class Router {
   private final TopologyFollower topologyFollower;
   private final SeedLinks seeds;
   private final List<Runnable> changeListeners = new ArrayList<>();
+
+  /** By cluster ID: the homes of the banks that read through this connection from other regions. */
+  private final Map<Integer, ClusterSession> remoteSessions = new TreeMap<>();
 
   /** Null while no verified cluster has the configured name. */
   private @Nullable ClusterSession home;
@@ -115,12 +123,28 @@ public final class Router {
 
   /** Returns why the home session is not with the configured region, or null if it is. */
   public @Nullable Failure findRetirement() {
+    for (ClusterSession remote : List.copyOf(remoteSessions.values())) {
+      if (getCluster(remote.getClusterId()).isRetired()) {
+        remoteSessions.remove(remote.getClusterId());
+        remote.close(RETIRED);
+      }
+    }
     ClusterRecord cluster = findHomeCluster();
     return cluster == null || cluster.name().equals(regionName)
         ? null
         : Failures.create(
             ErrorCode.WRONG_REGION,
             "region=%s is retired; its successor is %s".formatted(regionName, cluster.name()));
+  }
+
+  /**
+   * Returns a session to a verified cluster, which opens at the first call; null once it is
+   * retired.
+   */
+  public @Nullable ClusterSession findRemoteSession(int clusterId) {
+    return isClosed || getCluster(clusterId).isRetired()
+        ? null
+        : remoteSessions.computeIfAbsent(clusterId, this::openSession);
   }
 
   /** Returns the session that should serve a read now. */
@@ -348,7 +372,7 @@ public final class Router {
     }
     if (retired != null) {
       environment.diagnostics().recordEvent("home_moved", "new home region=%s", cluster.name());
-      retired.close(Failures.create(ErrorCode.NOT_ORDERED, "the region is retired"));
+      retired.close(RETIRED);
     }
     reportChange();
   }
@@ -379,7 +403,10 @@ public final class Router {
   }
 
   private List<ClusterSession> listSessions() {
-    return Stream.concat(Stream.ofNullable(home), Stream.ofNullable(fallback)).toList();
+    return Stream.of(
+            Stream.ofNullable(home), Stream.ofNullable(fallback), remoteSessions.values().stream())
+        .flatMap(sessions -> sessions)
+        .toList();
   }
 
   private ClusterSession openSession(int clusterId) {

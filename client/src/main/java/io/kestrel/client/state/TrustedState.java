@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,43 @@ public final class TrustedState {
     nextSave = result;
     startNextSave(store);
     return result;
+  }
+
+  /** Like {@link #save}, but waits for no other change than one of the set of clusters. */
+  public CompletableFuture<Void> saveTopology() {
+    return savedState != null && savedState.networkEpoch() == state.networkEpoch()
+        ? CompletableFuture.completedFuture(null)
+        : save();
+  }
+
+  /**
+   * Advances both heads to the one that any process has saved by now. Completes on the connection's
+   * thread.
+   */
+  public CompletableFuture<Void> loadSharedHead() {
+    ClientStateStore source = store;
+    if (source == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ClientState known = state;
+    return CompletableFuture.supplyAsync(() -> loadHead(source, known), workerExecutor)
+        .whenCompleteAsync((head, failure) -> {}, connectionExecutor)
+        .thenAccept(
+            head -> {
+              if (head.size() > getVerifiedSize()) {
+                advanceVerifiedHead(head);
+                advanceReadHead(head);
+              }
+            });
+  }
+
+  private static TreeHead loadHead(ClientStateStore source, ClientState known) {
+    try {
+      ClientState stored = source.load();
+      return (stored == null ? known : known.merge(stored)).readHead();
+    } catch (IOException exception) {
+      throw new CompletionException(exception);
+    }
   }
 
   public boolean hasStore() {

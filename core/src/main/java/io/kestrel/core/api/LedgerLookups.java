@@ -60,10 +60,11 @@ final class LedgerLookups {
 
   /** Returns why {@code clusterId} refuses every write of the bank, or null. */
   static @Nullable Failure findWriteRefusal(Ledger ledger, int bankId, int clusterId) {
-    return requireBank(ledger, bankId).suspended()
+    Failure wrongRegion = findWrongRegion(ledger, bankId, clusterId);
+    return wrongRegion == null && requireBank(ledger, bankId).suspended()
         ? Failures.create(
             ErrorCode.BANK_SUSPENDED,
             "bankId=%d is suspended; an operator must resume it".formatted(bankId))
-        : findWrongRegion(ledger, bankId, clusterId);
+        : wrongRegion;
   }
 }

@@ -8,9 +8,20 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.ProgressStatement;
+import java.util.concurrent.TimeUnit;
 
-/** Signs the {@link ProgressStatement}s from which a client learns that a read is current. */
+/**
+ * Signs the {@link ProgressStatement}s from which a client learns that a read is current.
+ *
+ * <p>The other clusters can retire this one without its knowledge. So a statement counts only under
+ * a lease: the global order includes a batch of the own chain for which this replica had not voted
+ * {@link #LEASE_NANOS} before the call. A quorum of leases shows that no retirement had committed
+ * by then, and {@link MovedBankDelay} keeps a successor waiting for longer.
+ */
 final class ProgressReads {
+  /** Covers two of the longest heartbeat intervals, and the time to order a batch. */
+  static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final ExecutedState state;
   private final ChainStore chains;
   private final LocalAgreement agreement;
@@ -50,6 +61,7 @@ final class ProgressReads {
     Hash nonce = Call.decodeField("nonce", request.getNonce(), Hash::decode);
     var _ = state.requireConfiguration();
     long height = getNewestHeader().height();
+    long callNanos = steps.getNowNanos();
     Runnable reply =
         () ->
             statements.replySigned(
@@ -59,16 +71,16 @@ final class ProgressReads {
                     state.getEpoch(),
                     nonce,
                     state.getSize(),
-                    isDrained(height),
-                    isMonotonic()));
+                    isDrained(height) && holdsLease(callNanos),
+                    isMonotonic(callNanos)));
     steps.awaitCondition(
         call,
-        () -> !request.getAwaitDrained() || isDrained(height),
+        () -> !request.getAwaitDrained() || (isDrained(height) && holdsLease(callNanos)),
         ReadSteps.WAIT_TIMEOUT_NANOS,
         () ->
             Failures.create(
                 ErrorCode.BEHIND,
-                "this replica has executed its cluster's height=%d, expected height=%d; ask again"
+                "this replica has executed its cluster's height=%d, expected a recent batch and at least height=%d; ask again"
                     .formatted(state.getExecutedHeight(), height)),
         reply);
   }
@@ -86,10 +98,20 @@ final class ProgressReads {
         >= (chain.holdsHeight(height) ? chain.getLink(height).getLastLedgerHeight() : height);
   }
 
-  private boolean isMonotonic() {
+  private boolean isMonotonic(long callNanos) {
     BatchHeader newest = getNewestHeader();
     long nextEpoch = newest.epoch() + (newest.nextConfigurationHash() == null ? 0 : 1);
-    return state.getExecutedHeight() >= restartHeight && nextEpoch == state.getEpoch();
+    return state.getExecutedHeight() >= restartHeight
+        && holdsLease(callNanos)
+        && nextEpoch == state.getEpoch();
+  }
+
+  /** A replica votes for a batch only after its parent has arrived. */
+  private boolean holdsLease(long callNanos) {
+    Chain chain = getOwnChain();
+    long parentHeight = state.getExecutedHeight() - 1;
+    return chain.holdsHeight(parentHeight)
+        && callNanos - chain.getLink(parentHeight).getArrivalNanos() <= LEASE_NANOS;
   }
 
   private Chain getOwnChain() {

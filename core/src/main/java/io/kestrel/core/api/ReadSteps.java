@@ -40,6 +40,10 @@ final class ReadSteps {
     this.scheduler = environment.scheduler();
   }
 
+  long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
   void onExecutionAdvanced() {
     if (!executionWaits.isEmpty()) {
       executionWaits.release(state);

@@ -20,13 +20,19 @@ public interface Scheduler {
   /** Runs {@code task} after {@code delayNanos}; with 0, after the events that are already due. */
   Cancellable schedule(long delayNanos, Runnable task);
 
-  /** Runs {@code task} every {@code periodNanos} for as long as the state machine lives. */
+  /**
+   * Runs {@code task} every {@code periodNanos} for as long as the state machine lives, also after
+   * it has thrown.
+   */
   default void schedulePeriodically(long periodNanos, Runnable task) {
     schedule(
         periodNanos,
         () -> {
-          task.run();
-          schedulePeriodically(periodNanos, task);
+          try {
+            task.run();
+          } finally {
+            schedulePeriodically(periodNanos, task);
+          }
         });
   }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.protocol.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -22,6 +24,7 @@ public record Transfer(
   public static final int MAX_REFERENCE_BYTES = 140;
 
   public Transfer {
+    requireNonNull(id, "id");
     CurrencyCodes.validate(currency);
     if (reference.length > MAX_REFERENCE_BYTES) {
       throw new IllegalArgumentException(

@@ -65,7 +65,7 @@ final class MutationCatalog {
         new Mutation(
             "read confirmed by a restarted voter's size",
             "core.api.ProgressReads",
-            "state.getExecutedHeight() >= restartHeight",
+            "state.getExecutedHeight() >= restartHeight && holdsLease(callNanos)",
             "true",
             Detector.create(
                 "simulator.ApiProgressTest", "isNotMonotonicAfterARestartUntilItHasCaughtUp"),

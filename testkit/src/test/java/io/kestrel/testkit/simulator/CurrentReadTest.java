@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Freshness;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -127,10 +128,7 @@ class CurrentReadTest {
   void labelsTheReadsOfARegionThatIsCutOff() {
     simulation.start();
     BankClient reader = openBank("reader", 1);
-    String region = simulation.getRegions().getFirst();
-    simulation
-        .getLinks()
-        .cutLinks((from, to) -> from.region().equals(region) != to.region().equals(region));
+    cutOffRegion(0);
     simulation.runFor(Duration.ofSeconds(20));
 
     Freshness freshness = await(reader.getBalance(1)).freshness();
@@ -139,10 +137,64 @@ class CurrentReadTest {
     assertThat(freshness.age()).isBetween(Duration.ofSeconds(20), Duration.ofSeconds(23));
   }
 
+  @Test
+  void callsNoReadCurrentAtARetiredHomeThatRestarts() {
+    simulation.start();
+    BankClient reader = openBank("reader", 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<SimulatedReplica> voters = simulation.getReplicas(0);
+    // The remaining voters execute every batch that was certified.
+    voters.subList(2, 4).forEach(SimulatedReplica::losePower);
+    simulation.runFor(Duration.ofSeconds(4));
+    cutOffRegion(0);
+    var _ = await(simulation.getOperator().retireRegion(0, 1));
+
+    voters.subList(2, 4).forEach(SimulatedReplica::start);
+
+    List<CompletableFuture<Verified<Checkpoint>>> reads = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      reads.add(reader.getLedgerHead());
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    assertThat(reads).map(this::await).allMatch(head -> head.freshness().isStale());
+  }
+
+  @Test
+  void givesAMovedBankNoReceiptWhileItsRetiredHomeConfirmsReads() {
+    simulation.start();
+    int bankId = SimulatedBanks.getFirstBankId(2);
+    BankClient reader = openBank("reader", bankId, 2);
+    BankClient payer = openBank("payer", bankId, 0);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(await(reader.getLedgerHead()).freshness()).isEqualTo(Freshness.CURRENT);
+    cutOffRegion(2);
+    var _ = await(simulation.getOperator().retireRegion(2, 0));
+
+    assertThat(
+            await(
+                simulation
+                    .getBanks()
+                    .submitThrough(payer, simulation.getBanks().createTransfer(bankId))))
+        .isInstanceOf(Outcome.Saved.class);
+
+    assertThat(await(reader.getLedgerHead()).freshness().isStale()).isTrue();
+  }
+
+  private void cutOffRegion(int clusterId) {
+    String region = simulation.getRegions().get(clusterId);
+    simulation
+        .getLinks()
+        .cutLinks((from, to) -> from.region().equals(region) != to.region().equals(region));
+  }
+
   private BankClient openBank(String name, int bankId) {
+    return openBank(name, bankId, 0);
+  }
+
+  private BankClient openBank(String name, int bankId, int clusterId) {
     Signer signer =
         Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId));
-    return simulation.openConnection(name, 0).openBank(bankId, 0, signer);
+    return simulation.openConnection(name, clusterId).openBank(bankId, 0, signer);
   }
 
   private <T> T await(CompletableFuture<T> future) {

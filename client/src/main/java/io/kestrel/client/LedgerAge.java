@@ -1,0 +1,58 @@
+package io.kestrel.client;
+
+import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.session.ReplicaLink;
+import io.kestrel.protocol.api.ReplicaState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Tracks when the ledger of a connection's reads was last known to be the whole ledger. */
+final class LedgerAge {
+  /** Each voter's claim with the latest time. It stays true when the voter fails. */
+  private final Map<ReplicaLink, ReplicaState> latestClaims = new HashMap<>();
+
+  /** A time that holds for one answer holds for all later ones, since reads never go backward. */
+  private long completeMillis;
+
+  void recordClaims(ClusterSession session) {
+    latestClaims.keySet().retainAll(session.getLinks());
+    for (ReplicaLink link : session.getLinks()) {
+      ReplicaState state = link.getState();
+      if (state != null) {
+        latestClaims.merge(
+            link,
+            state,
+            (known, pushed) ->
+                pushed.getExecutedTimeMillis() > known.getExecutedTimeMillis() ? pushed : known);
+      }
+    }
+  }
+
+  void recordCurrentRead(long startMillis) {
+    completeMillis = startMillis;
+  }
+
+  /** The age counts from the (f + 1)-th latest time at which a voter's ledger was no longer. */
+  Duration computeAge(ClusterSession session, long ledgerSize, long nowMillis) {
+    recordClaims(session);
+    session.getLinks().stream()
+        .map(link -> findClaimedMillis(link, ledgerSize))
+        .sorted(Comparator.reverseOrder())
+        .skip(session.getConfiguration().getFaultTolerance())
+        .findFirst()
+        .ifPresent(claimedMillis -> completeMillis = Math.max(completeMillis, claimedMillis));
+    return Duration.ofMillis(Math.max(0, nowMillis - completeMillis));
+  }
+
+  private long findClaimedMillis(ReplicaLink link, long ledgerSize) {
+    return Stream.concat(
+            Stream.ofNullable(latestClaims.get(link)), Stream.ofNullable(link.getState()))
+        .filter(state -> state.getLedgerSize() <= ledgerSize)
+        .mapToLong(ReplicaState::getExecutedTimeMillis)
+        .max()
+        .orElse(0);
+  }
+}
