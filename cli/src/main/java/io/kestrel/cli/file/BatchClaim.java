@@ -23,9 +23,9 @@ final class BatchClaim {
       "not sent: the --batch name has a row that this file lacks, so this row may be an edited"
           + " copy";
   private static final String AMBIGUOUS_ROW =
-      "not sent: the --batch name has a payment that may be any of several rows with its accounts"
-          + " and amount, so this row may be paid; restore the earlier rows, or submit only the new"
-          + " ones under a new name";
+      "not sent: the --batch name has a payment that no single row of this file matches, so this"
+          + " row may be that payment; restore the earlier rows, or submit only the new ones under"
+          + " a new name";
 
   private final BankLedger ledger;
   private final HistorySearch history;
@@ -68,16 +68,19 @@ final class BatchClaim {
       throws InterruptedException {
     boolean hasOtherOrder =
         restriction == null
-            && !new OrderClaim(ledger, spool.getFileHash(), assignment.getGroups()).claimOrder();
+            && spool.getInstructionCount() - assignment.getRecordedCount() > 1
+            && !new OrderClaim(ledger, spool.getFileHash(), assignment.getGroups())
+                .claimOrder(assignment.getRowsHash());
     spool.replaceIds(assignment::getAssignedId);
     return hasOtherOrder ? createPending(assignment) : restriction;
   }
 
   private @Nullable Restriction findRestriction(
       OccurrenceAssignment assignment, @Nullable Transfer lastClaim) {
-    boolean isAmbiguous = !assignment.getAmbiguousIds().isEmpty();
+    boolean isAmbiguous =
+        assignment.getGroups().stream().anyMatch(ContentGroup::hasUnidentifiedPayment);
     if (hasIds(lastClaim, spool.getFileHash())) {
-      return isAmbiguous ? createPending(assignment) : null;
+      return isAmbiguous && hasUnpaidRow(assignment) ? createPending(assignment) : null;
     }
     if (!hasUnpaidRow(assignment)
         && (lastClaim == null

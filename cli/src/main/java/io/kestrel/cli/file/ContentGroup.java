@@ -44,6 +44,7 @@ final class ContentGroup {
   private final BitSet assignedOccurrences = new BitSet();
   private final BitSet ambiguousRows = new BitSet();
   private boolean hasUnmatchedPayment;
+  private boolean hasUnidentifiedPayment;
 
   ContentGroup(Transfer content, int rowCount) {
     this.content = content;
@@ -70,8 +71,8 @@ final class ContentGroup {
             .map(Map.Entry::getValue)
             .toList();
     hasUnmatchedPayment = !unmatchedPayments.isEmpty();
-    if (unassignedRows.cardinality() > unmatchedPayments.size()
-        && !canAssignByReference(unmatchedPayments)) {
+    hasUnidentifiedPayment = !canAssignByReference(unmatchedPayments);
+    if (hasUnidentifiedPayment && unassignedRows.cardinality() > unmatchedPayments.size()) {
       ambiguousRows.or(unassignedRows);
     }
     assignEntries(payments, RowKey::reference);
@@ -179,6 +180,14 @@ final class ContentGroup {
     return hasUnmatchedPayment;
   }
 
+  /**
+   * Returns whether a payment is no row's for certain, so that any unpaid row may be its edited
+   * copy.
+   */
+  boolean hasUnidentifiedPayment() {
+    return hasUnidentifiedPayment;
+  }
+
   /** Returns the occurrences of the rows of which the ledger cannot tell which ones are paid. */
   IntStream listAmbiguousOccurrences() {
     return ambiguousRows.stream().map(row -> occurrences[row]);
@@ -186,13 +195,6 @@ final class ContentGroup {
 
   boolean hasDifferentRows() {
     return hasDifferentKeys(rows.stream());
-  }
-
-  boolean hasDifferentUnpaidRows() {
-    return hasDifferentKeys(
-        IntStream.range(0, rows.size())
-            .filter(row -> !payments.containsKey(occurrences[row]))
-            .mapToObj(rows::get));
   }
 
   private static boolean hasDifferentKeys(Stream<RowKey> keys) {

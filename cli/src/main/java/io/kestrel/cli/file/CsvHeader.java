@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -132,10 +133,14 @@ record CsvHeader(
   }
 
   /** Returns the cells that are not part of the transfer. */
-  List<FileTag.Detail> listDetails(List<String> cells) {
+  List<FileTag.Detail> listDetails(List<String> cells, UnaryOperator<String> converter) {
     return IntStream.range(0, cells.size())
         .filter(index -> !indexes.containsValue(index))
-        .mapToObj(index -> new FileTag.Detail(names.get(index), stripSpace(cells.get(index))))
+        .mapToObj(
+            index ->
+                new FileTag.Detail(
+                    converter.apply(names.get(index)),
+                    stripSpace(converter.apply(cells.get(index)))))
         .toList();
   }
 

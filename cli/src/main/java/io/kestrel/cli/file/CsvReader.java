@@ -14,11 +14,11 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.nio.charset.CodingErrorAction;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -56,6 +56,7 @@ final class CsvReader {
     }
   }
 
+  private final FallbackDecoder decoder = new FallbackDecoder();
   private final @Nullable NamedBatch batch;
   private final SpreadsheetAmounts.@Nullable Separator decimalSeparator;
   private final boolean hasControlTotal;
@@ -123,7 +124,7 @@ final class CsvReader {
   }
 
   /** Every column that is read is ASCII, so a legacy code page only garbles those that are not. */
-  private static Reader decodeText(InputStream input) throws IOException {
+  private Reader decodeText(InputStream input) throws IOException {
     BOMInputStream bytes =
         BOMInputStream.builder()
             .setInputStream(input)
@@ -131,8 +132,7 @@ final class CsvReader {
             .get();
     return bytes.hasBOM() && !bytes.hasBOM(ByteOrderMark.UTF_8)
         ? new InputStreamReader(bytes, Charset.forName(bytes.getBOMCharsetName()))
-        : new InputStreamReader(
-            bytes, new FallbackDecoder().onMalformedInput(CodingErrorAction.REPLACE));
+        : new InputStreamReader(bytes, decoder);
   }
 
   private CsvHeader readHeader(Reader text) throws IOException {
@@ -180,8 +180,14 @@ final class CsvReader {
     Transfer content =
         new Transfer(
             NO_ID, payerAccount, payeeAccount, amount, currency, reference.getBytes(US_ASCII));
+    Function<UUID, RowDetails> detailsHasher =
+        salt ->
+            RowDetails.createForCsv(
+                salt,
+                header.listDetails(cells, decoder::normalizeText),
+                header.listDetails(cells, FallbackDecoder::toLegacyText));
     if (batch != null) {
-      return batch.addRow(line, content, header.listDetails(cells));
+      return batch.addRow(line, content, detailsHasher);
     }
     UUID id = TransferIds.deriveFromColumn(idText);
     UUID aliasId = TransferIds.findAlias(idText);
@@ -189,7 +195,7 @@ final class CsvReader {
         line,
         TransferIds.replaceId(content, id),
         List.of(idText),
-        RowDetails.createForCsv(selectSalt(id, aliasId), header.listDetails(cells)),
+        detailsHasher.apply(selectSalt(id, aliasId)),
         0,
         aliasId == null ? null : TransferIds.replaceId(content, aliasId));
   }

@@ -74,7 +74,7 @@ record Instruction(
         line,
         transfer,
         identifiers,
-        new RowDetails(details.hash(), details.fractionsHash(), ""),
+        new RowDetails(details.hash(), details.legacyHash(), details.fractionsHash(), ""),
         earliestMillis,
         alias);
   }

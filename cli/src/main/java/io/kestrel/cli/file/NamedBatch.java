@@ -3,6 +3,7 @@ package io.kestrel.cli.file;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** Derives the IDs of a CSV file that has {@code --batch} instead of an id column. */
 final class NamedBatch {
@@ -23,7 +24,7 @@ final class NamedBatch {
   }
 
   /** Numbers identical rows, so each is paid once and their order in the file does not matter. */
-  Instruction addRow(int line, Transfer content, List<FileTag.Detail> details) {
+  Instruction addRow(int line, Transfer content, Function<UUID, RowDetails> detailsHasher) {
     if (Math.max(content.amount(), Math.max(content.payerAccount(), content.payeeAccount()))
         >= SPREADSHEET_NUMBER_LIMIT) {
       throw new IllegalArgumentException(
@@ -38,7 +39,7 @@ final class NamedBatch {
         line,
         TransferIds.replaceId(content, id),
         List.of(""),
-        RowDetails.createForCsv(firstId, details),
+        detailsHasher.apply(firstId),
         0,
         null);
   }

@@ -37,6 +37,11 @@ final class OccurrenceAssignment {
   private final TransferIdMap fileOccurrences = new TransferIdMap();
 
   private final Set<UUID> ambiguousIds = new HashSet<>();
+
+  /** The rows' details hashes, by the legacy ones that differ from them. */
+  private final Map<Long, Long> detailsHashes = new HashMap<>();
+
+  private long rowsHash;
   private int recordedCount;
   private long recordedIdsHash;
 
@@ -44,6 +49,13 @@ final class OccurrenceAssignment {
       throws IOException {
     this.batch = batch;
     this.ledger = ledger;
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      RowDetails details = spool.readInstruction().details();
+      if (details.legacyHash() != details.hash()) {
+        detailsHashes.put(details.legacyHash(), details.hash());
+      }
+    }
     TransferIdMap contentCounts = new TransferIdMap();
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
@@ -76,6 +88,11 @@ final class OccurrenceAssignment {
       Occurrence occurrence = occurrences.get(index);
       ContentGroup.RowKey key =
           ContentGroup.RowKey.create(occurrence.content, rows.get(index).details().hash());
+      if (key.detailsHash() != FileTag.NO_DETAILS || !key.reference().isEmpty()) {
+        String text =
+            batch.deriveId(occurrence.content, 1) + "," + key.detailsHash() + "," + key.reference();
+        rowsHash = FileTag.addHashes(rowsHash, FileTag.computeHash("key", text));
+      }
       RecordedRow entry = entries.get(occurrence.id);
       if (entry != null && entry.isPayment) {
         recordedCount++;
@@ -118,7 +135,7 @@ final class OccurrenceAssignment {
       } else {
         entries.put(
             occurrence.id,
-            new RecordedRow(occurrence, new ContentGroup.RowKey("", tag.detailsHash()), true));
+            new RecordedRow(occurrence, new ContentGroup.RowKey("", getDetailsHash(tag)), true));
       }
     }
     Map<UUID, TransferReceipt> claims =
@@ -135,7 +152,7 @@ final class OccurrenceAssignment {
             payment == null
                 ? FileTag.parseTag(entry.getTransfer())
                 : PaymentMatcher.findClaimedTag(payment, claim);
-        long detailsHash = tag == null ? ContentGroup.RowKey.UNKNOWN_DETAILS : tag.detailsHash();
+        long detailsHash = tag == null ? ContentGroup.RowKey.UNKNOWN_DETAILS : getDetailsHash(tag);
         entries.put(
             occurrence.id,
             new RecordedRow(
@@ -145,6 +162,10 @@ final class OccurrenceAssignment {
       }
     }
     return entries;
+  }
+
+  private long getDetailsHash(FileTag tag) {
+    return detailsHashes.getOrDefault(tag.detailsHash(), tag.detailsHash());
   }
 
   /** Reads the payments whose occurrences follow those of the file, in steps that double. */
@@ -186,6 +207,11 @@ final class OccurrenceAssignment {
       hash = FileTag.addToFileHash(hash, entry.occurrence.id);
     }
     return hash;
+  }
+
+  /** Returns a hash of the rows' references and details, or NO_DETAILS. It ignores their order. */
+  long getRowsHash() {
+    return rowsHash;
   }
 
   Collection<ContentGroup> getGroups() {

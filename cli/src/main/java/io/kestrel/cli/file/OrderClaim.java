@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes all runs of a batch give its rows the same IDs. Two concurrent runs of differently sorted
- * files could otherwise each record the same row, under two IDs of its {@link ContentGroup}.
+ * Makes all runs of a batch give its IDs the same rows. Concurrent runs of two files that are
+ * sorted differently, or have exchanged amounts, could otherwise record one row under two IDs.
  *
  * <p>A run records its occurrence numbers under IDs that come from their hash, and then competes
  * for one claim that names this hash. Every other run reads the numbers, and uses them.
@@ -37,21 +37,14 @@ final class OrderClaim {
   }
 
   /** Returns false if the file's IDs are claimed for rows with other references or details. */
-  boolean claimOrder() throws InterruptedException {
-    if (groups.stream().noneMatch(ContentGroup::hasDifferentUnpaidRows)) {
+  boolean claimOrder(long rowsHash) throws InterruptedException {
+    if (rowsHash == FileTag.NO_DETAILS) {
       return true;
     }
-    long rowsHash = 0;
+
     StringBuilder numbers = new StringBuilder();
     for (ContentGroup group : groups) {
       for (int row : group.sortRows()) {
-        ContentGroup.RowKey key = group.getKey(row);
-        rowsHash =
-            FileTag.addHashes(
-                rowsHash,
-                FileTag.computeHash(
-                    "key",
-                    group.getContent().id() + "," + key.detailsHash() + "," + key.reference()));
         numbers.append(HexFormat.of().toHexDigits(group.getOccurrence(row), DIGIT_COUNT));
       }
     }

@@ -74,7 +74,8 @@ final class PaymentMatcher {
 
   Match matchTag(Instruction instruction, FileTag tag) {
     FileTag expected = createTag(instruction);
-    if (tag.detailsHash() == expected.detailsHash()) {
+    if (tag.detailsHash() == expected.detailsHash()
+        || tag.detailsHash() == instruction.details().legacyHash()) {
       return matchFile(instruction, tag);
     }
     return tag.detailsHash() == FileTag.NO_DETAILS || expected.detailsHash() == FileTag.NO_DETAILS

@@ -25,6 +25,7 @@ final class TransferIds {
   static final int REFERENCE_HASH_BYTES = 16;
 
   private static final int VERSION = 1;
+  private static final int UUID_DIGIT_COUNT = 32;
   private static final int UETR_VERSION = 4;
   private static final int UETR_VARIANT = 2;
   private static final Pattern NUMBER =
@@ -44,6 +45,13 @@ final class TransferIds {
     }
     Matcher number = NUMBER.matcher(text);
     if (number.matches()) {
+      if (text.length() == UUID_DIGIT_COUNT) {
+        throw FieldParser.createError(
+            "id",
+            text,
+            "a UUID with its hyphens, or a number with fewer leading zeros; if this spelling was"
+                + " submitted before, remove the zeros, which keeps its transfer ID");
+      }
       return deriveId("id", number.group(1));
     }
     String name = text.toUpperCase(Locale.ROOT);

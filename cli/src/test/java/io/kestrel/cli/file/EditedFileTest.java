@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,6 +50,21 @@ class EditedFileTest {
     assertThat(ledger.listPayments()).hasSize(1);
     assertThat(submitBatch(",Anna 2027-01-07", ",Zoe 2027-01-07"))
         .isEqualTo("1 settled already_settled");
+  }
+
+  @Test
+  void sendsNoEditedBatchRowWhoseOldAmountAnotherRowHas() {
+    submitAmounts("5.00,Anna");
+
+    assertThat(submitAmounts("6.00,Anna", "5.00,Mei")).isEqualTo("1 conflict conflict");
+  }
+
+  @Test
+  void sendsNoBatchWhoseAmountsAreExchangedDuringARun() {
+    runBeforePayment(
+        1, () -> assertThat(submitAmounts("6.00,Anna", "5.00,Mei")).isEqualTo("1 pending pending"));
+
+    assertThat(submitAmounts("5.00,Anna", "6.00,Mei")).isEqualTo("0 settled settled");
   }
 
   @Test
@@ -191,6 +207,55 @@ class EditedFileTest {
   }
 
   @Test
+  void rejectsNoPaidRowWhoseLookupFails() {
+    submitTransaction("TX-1", UETR, "rent");
+    SimulatedLedger.Client client = nextClient;
+    runBeforePayment(1, () -> client.callListener = _ -> client.isDisconnected = true);
+
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 pending");
+  }
+
+  @Test
+  void recognizesFileThatIsSavedAsWindows1252() {
+    String text = "id,from,to,amount,currency,name\n1,1,3,5,EUR,„Weiß“\n2,1,3,5,EUR,José";
+    submitFile("ids.csv", text);
+
+    assertThat(
+            SimulatedRun.submitFile(
+                    nextClient,
+                    directory.resolve("ids.csv"),
+                    text.getBytes(Charset.forName("windows-1252")))
+                .formatStatuses())
+        .isEqualTo("0 already_settled already_settled");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-8,„Weiß“,„Weiß“",
+    "windows-1252,„Weiß“,„Wei\u07d3",
+    "windows-1252,José,Jos\ufffd"
+  })
+  void recognizesDetailsAsTheSecondReleaseDecodedThem(
+      Charset charset, String name, String decodedName) {
+    Transfer content = new Transfer(UETR, 1, 3, 5_00, "EUR", new byte[0]);
+    UUID id = TransferIds.deriveFromBatch("payroll", content, 1);
+    long detailsHash =
+        FileTag.hashDetails(
+            id, FileTag.normalizeDetails(List.of(new FileTag.Detail("name", decodedName))));
+    nextClient
+        .submit(new FileTag(detailsHash, 0).appendTo(TransferIds.replaceId(content, id)))
+        .join();
+    byte[] bytes =
+        ("from,to,amount,currency,name\n1,3,5,EUR,Mei\n1,3,5,EUR," + name).getBytes(charset);
+
+    assertThat(
+            SimulatedRun.submitFile(
+                    nextClient, directory.resolve("batch.csv"), bytes, "--batch=payroll")
+                .formatStatuses())
+        .isEqualTo("1 settled already_settled");
+  }
+
+  @Test
   void rejectsNoPaidRowOnStaleLedger() throws IOException {
     submitBatch(",Zoe", ",Anna");
     submitTransaction("TX-1", UETR, "rent");
@@ -328,6 +393,16 @@ class EditedFileTest {
   /** Each row has a reference and a note. */
   private String submitBatch(String... rows) {
     return submitFile("batch.csv", formatCsv("ledger_reference,note", rows), "--batch=payroll");
+  }
+
+  /** Each row has an amount and a name. */
+  private String submitAmounts(String... rows) {
+    return submitFile(
+        "batch.csv",
+        Stream.of(rows)
+            .map(row -> "1,3,EUR," + row + "\n")
+            .collect(Collectors.joining("", "from,to,currency,amount,name\n", "")),
+        "--batch=payroll");
   }
 
   /** Each row has an ID, a reference and a note. */

@@ -24,7 +24,7 @@ final class ModelFile {
    * @param hasUetr in CSV, whether the UUID has its hyphens
    * @param isRewritten whether the date in its details has another format
    */
-  record Row(int payment, int transactionNumber, boolean hasUetr, boolean isRewritten) {
+  record Row(int payment, int transactionNumber, boolean hasUetr, boolean isRewritten, int amount) {
     boolean sharesId(Row other) {
       return (hasUetr && other.hasUetr)
           || (transactionNumber != 0 && transactionNumber == other.transactionNumber);
@@ -32,8 +32,7 @@ final class ModelFile {
   }
 
   /**
-   * {@code mayConflict} says that a row was removed or rewritten, in this version or an earlier
-   * one.
+   * {@code mayConflict} says that a row was removed or changed, in this version or an earlier one.
    */
   record Version(List<Row> rows, String text, boolean mayConflict) {}
 
@@ -71,7 +70,7 @@ final class ModelFile {
   }
 
   private void applyEdit() {
-    switch (random.nextInt(allowsConflicts ? 8 : 6)) {
+    switch (random.nextInt(allowsConflicts ? 9 : 6)) {
       case 0 -> insertRow();
       case 1, 2 -> Collections.shuffle(rows, random);
       case 3 -> isResaved = !isResaved;
@@ -79,7 +78,24 @@ final class ModelFile {
       case 6 -> {
         mayConflict = true;
         rows.replaceAll(
-            row -> new Row(row.payment, row.transactionNumber, row.hasUetr, random.nextBoolean()));
+            row ->
+                new Row(
+                    row.payment,
+                    row.transactionNumber,
+                    row.hasUetr,
+                    random.nextBoolean(),
+                    row.amount));
+      }
+      case 7 -> {
+        mayConflict = true;
+        rows.replaceAll(
+            row ->
+                new Row(
+                    row.payment,
+                    row.transactionNumber,
+                    row.hasUetr,
+                    row.isRewritten,
+                    kind == Kind.PACS008 ? row.amount : random.nextInt(5, 7)));
       }
       default -> {
         mayConflict = true;
@@ -92,14 +108,15 @@ final class ModelFile {
 
   private void insertRow() {
     rows.add(
-        random.nextInt(rows.size() + 1), new Row(++paymentCount, 1, random.nextBoolean(), false));
+        random.nextInt(rows.size() + 1),
+        new Row(++paymentCount, 1, random.nextBoolean(), false, random.nextInt(5, 7)));
   }
 
   /** A resend keeps an ID of a form that has a final status, or one of every earlier form. */
   private Row changeIds(Row row) {
     boolean hasUetr = random.nextBoolean();
     int transactionNumber = kind == Kind.PACS008 ? random.nextInt(hasUetr ? 0 : 1, 4) : 1;
-    Row resend = new Row(row.payment, transactionNumber, hasUetr, row.isRewritten);
+    Row resend = new Row(row.payment, transactionNumber, hasUetr, row.isRewritten, row.amount);
     Predicate<Row> isSamePayment = other -> other.payment == row.payment;
     return finalRows.stream().filter(isSamePayment).anyMatch(resend::sharesId)
             || submittedRows.stream().filter(isSamePayment).allMatch(resend::sharesId)
@@ -127,7 +144,7 @@ final class ModelFile {
 
   private String formatRow(Row row) {
     long payeeAccount = row.payment % 5 == 0 ? SimulatedLedger.UNKNOWN_ACCOUNT : 3;
-    int amount = 5 + row.payment % 2;
+    int amount = row.amount;
     String note =
         "Name %d on %s".formatted(row.payment, row.isRewritten ? "07.01.2027" : "2027-01-07");
     String uuid = "af2b8c1e-5d4a-4b6f-9a7c-%012d".formatted(row.payment);

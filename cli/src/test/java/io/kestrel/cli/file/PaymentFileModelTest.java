@@ -177,6 +177,7 @@ class PaymentFileModelTest {
                 && (payment == null
                     ? kind == ModelFile.Kind.BATCH
                     : payment.row.isRewritten() != row.isRewritten()
+                        || payment.row.amount() != row.amount()
                         || (kind == ModelFile.Kind.BATCH && payment.run.index > run.index));
         default ->
             payment != null

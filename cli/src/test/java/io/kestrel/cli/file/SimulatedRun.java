@@ -1,5 +1,7 @@
 package io.kestrel.cli.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.server.monitoring.Json;
 import java.io.IOException;
@@ -35,6 +37,11 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
   }
 
   static SimulatedRun submitFile(LedgerClient client, Path file, String text, String... arguments) {
+    return submitFile(client, file, text.getBytes(UTF_8), arguments);
+  }
+
+  static SimulatedRun submitFile(
+      LedgerClient client, Path file, byte[] content, String... arguments) {
     Options options = new Options();
     StringWriter output = new StringWriter();
     new CommandLine(options)
@@ -44,7 +51,7 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
             Stream.concat(Stream.of("--json", "--file=" + file), Stream.of(arguments))
                 .toArray(String[]::new));
     try {
-      Files.writeString(file, text);
+      Files.write(file, content);
       try (PaymentFile paymentFile = PaymentFile.read(options.file)) {
         boolean isPaid = paymentFile.submit(client, null, options.output);
         Path resultFile =
