@@ -4,7 +4,7 @@ An independent, model-run test of the verifiers and client stores found it. Afte
 
 **Cause.** The proof was fetched in the background, and the command ended first.
 
-**Fix.** A client's calls, except submissions and feed calls, which need a verified topology anyway, return only once the changes that f + 1 voters report are verified and saved (`TopologyWait`).
+**Fix.** A client's calls, except submissions and feed calls, return only once the changes that f + 1 voters report are verified and saved (`TopologyWait`).
 
 **Cost.** If no quorum can prove a change, answers wait 5 s, once per connection and change, or until their deadline.
 

@@ -96,14 +96,13 @@ final class OutcomeReporter {
   }
 
   private CompletableFuture<Void> saveReceipt(Submission submission) {
+    CompletableFuture<Void> stateSave = trustedState.save();
     CompletableFuture<Void> save =
-        trustedState
-            .save()
-            .exceptionallyCompose(
-                failure -> {
-                  logSaveFailure(failure);
-                  return sentIds.recordUnsavedSize(failure);
-                });
+        stateSave.exceptionallyCompose(
+            failure -> {
+              logSaveFailure(failure);
+              return sentIds.recordUnsavedSize(failure);
+            });
     // A recorded ID that this submission has not sent may be another client's.
     return submission.isSent()
         ? save
