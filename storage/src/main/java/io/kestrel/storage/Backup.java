@@ -73,15 +73,27 @@ public final class Backup {
     return null;
   }
 
-  /** Throws unless {@code target} is absent, empty, or the root of an empty file system. */
+  /**
+   * Throws unless {@code target} is absent, empty, the root of an empty file system, or the new
+   * directory of a first voter.
+   */
   public static void requireEmptyTarget(Path target) throws FileSystemException {
     if (Files.exists(target)
+        && !isNewFirstVoter(target)
         && !Set.of("lost+found").containsAll(new FileSystemDirectory(target).listFiles(""))) {
       throw new FileSystemException(
           target.toString(),
           null,
           "holds files, expected an absent or empty directory; move them away first");
     }
+  }
+
+  /** A replica's first start adds the network to its label. */
+  private static boolean isNewFirstVoter(Path target) {
+    DataLabel label = DataLabel.read(new FileSystemDirectory(target));
+    return label.identityKey() != null
+        && label.networkId() == null
+        && FileStorage.awaitsFirstSnapshot(target);
   }
 
   public Snapshot getSnapshot() {
@@ -112,7 +124,7 @@ public final class Backup {
    * Writes a durable copy, and verifies its entries and proofs against the snapshot. The snapshot
    * is written last, so that an interrupted copy cannot be opened.
    *
-   * @param target absent or empty
+   * @param target one that {@link #requireEmptyTarget} accepts
    * @param requiresAllProofs false for a replica's directory, since a replica fetches the rest
    * @param onProgress receives the number of entries copied
    */
@@ -121,7 +133,9 @@ public final class Backup {
     requireEmptyTarget(target);
     FileSystemDirectory root = FileSystemDirectory.create(target);
     try (var _ = FileStorage.lockDirectory(target)) {
-      new DataLabel(getNetworkId(), null, null).writeTo(root);
+      if (!isNewFirstVoter(target)) {
+        new DataLabel(getNetworkId(), null, null).writeTo(root);
+      }
       copyEntries(root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY), onProgress);
       copyProofs(root.openSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), requiresAllProofs);
       new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))

@@ -151,6 +151,32 @@ class BackupCommandTest {
   }
 
   @Test
+  void restoresIntoTheDirectoryOfAFirstVoterThatHasNeverRun(@TempDir Path directory) {
+    Path replica = directory.resolve("lima-1");
+    runCommand(
+        "init",
+        "--directory",
+        replica,
+        "--region=lima",
+        "--name=lima-1",
+        "--first-voter",
+        "--cluster-id=1",
+        "--genesis",
+        network.getGenesisFile(),
+        "--peer-address=127.0.0.1:7100",
+        "--api-address=127.0.0.1:7200");
+
+    runCommand("backup", "restore", backup, "--config", replica);
+
+    assertThat(List.of("epoch-keys", "log", "snapshots", "entries"))
+        .allSatisfy(
+            name -> assertThat(replica.resolve("data").resolve(name)).isNotEmptyDirectory());
+    assertThat(
+            CommandResult.runCommand("backup", "restore", backup, "--config", replica).exitCode())
+        .isEqualTo(2);
+  }
+
+  @Test
   void neverOverwritesDataDirectory() {
     CommandResult result =
         CommandResult.runCommand(

@@ -68,12 +68,22 @@ final class MemberReporter {
     this.environment = environment;
   }
 
+  /** Returns whether the ledger lists keys that this process has generated. */
+  boolean hasRegisteredNewKeys(MemberState member) {
+    return newKeys != null && member.getEpochKeys().containsAll(newKeys.keys());
+  }
+
   /** Reports for a learner or a voter. {@code onKeysStored} asks for another call. */
   void reportProgress(
-      MemberState member, SyncStatus history, boolean readyToVote, Runnable onKeysStored) {
+      MemberState member,
+      SyncStatus history,
+      boolean readyToVote,
+      boolean needsNewKeys,
+      Runnable onKeysStored) {
     List<Operation> operations = new ArrayList<>();
     boolean historyComplete = history.historyComplete();
-    boolean replacesKeys = hasLostKeys(member) || mustRetractCompleteness(member, history);
+    boolean replacesKeys =
+        needsNewKeys || hasLostKeys(member) || mustRetractCompleteness(member, history);
     if (replacesKeys || member.getEpochKeys().size() < MIN_REGISTERED_KEY_COUNT) {
       if (newKeys == null || newKeys.sequence() != member.getNextSequence()) {
         generateKeys(member.getNextSequence(), onKeysStored);

@@ -45,6 +45,7 @@ public final class MembershipAgent implements ExecutionListener {
   private final BooleanSupplier isHandoverComplete;
   private final Supplier<SyncStatus> syncStatus;
   private final BooleanSupplier isReadyToVote;
+  private final Runnable writeFirstVoteState;
   private final Scheduler scheduler;
   private final EpochKeyEraser eraser;
   private final MemberReporter reporter;
@@ -60,6 +61,7 @@ public final class MembershipAgent implements ExecutionListener {
    * @param isHandoverComplete whether it has left, and its successors have confirmed its history
    * @param syncStatus how much of the history this replica holds and has indexed
    * @param isReadyToVote whether its restart protocol allows it to vote once it is promoted
+   * @param writeFirstVoteState lets it vote without a restart nonce, as one that has never voted
    */
   public MembershipAgent(
       SigningContext signing,
@@ -70,6 +72,7 @@ public final class MembershipAgent implements ExecutionListener {
       BooleanSupplier isHandoverComplete,
       Supplier<SyncStatus> syncStatus,
       BooleanSupplier isReadyToVote,
+      Runnable writeFirstVoteState,
       ReadinessProver prover,
       ReplicaStorage storage,
       Environment environment) {
@@ -81,6 +84,7 @@ public final class MembershipAgent implements ExecutionListener {
     this.chains = chains;
     this.syncStatus = syncStatus;
     this.isReadyToVote = isReadyToVote;
+    this.writeFirstVoteState = writeFirstVoteState;
     this.prover = prover;
     this.scheduler = environment.scheduler();
     this.eraser =
@@ -142,6 +146,11 @@ public final class MembershipAgent implements ExecutionListener {
       return;
     }
     ClusterState cluster = ledger.getClusters().get(scope.clusterId());
+    boolean isPending = cluster.getStatus() == ClusterStatus.PENDING;
+    if (isPending && !isReadyToVote.getAsBoolean() && reporter.hasRegisteredNewKeys(member)) {
+      // The cluster was still pending after this process had started, so no earlier one has voted.
+      writeFirstVoteState.run();
+    }
     boolean mayVote = isReadyToVote.getAsBoolean();
     SyncStatus history = syncStatus.get();
     prover.proveReadiness(
@@ -157,9 +166,8 @@ public final class MembershipAgent implements ExecutionListener {
       reporter.reportProgress(
           member,
           history,
-          mayVote
-              && (cluster.getStatus() != ClusterStatus.PENDING
-                  || prover.areFirstVotersReady(cluster)),
+          mayVote && (!isPending || prover.areFirstVotersReady(cluster)),
+          /* needsNewKeys= */ isPending && !mayVote,
           this::reconcileState);
     } else if (canBeSwitchedOff(member)) {
       reporter.reportKeysErased(member);

@@ -126,6 +126,7 @@ public final class Replica {
             sync::isHandoverComplete,
             sync::getStatus,
             this::isReadyToVote,
+            () -> state.log.writeVoteState(AgreementEngines.createInitialVoteState(), () -> {}),
             new ReadinessProver(
                 signing, state.chains, storage.epochKeys(), readiness, addressProber, environment),
             storage,

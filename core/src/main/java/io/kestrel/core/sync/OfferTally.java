@@ -26,11 +26,15 @@ final class OfferTally {
   }
 
   /**
-   * Checks that {@code voter} signed an offer with its key of this configuration. Thread-safe.
+   * Checks that {@code voter} signed an offer with its key of {@code configuration}.
    *
    * @throws VerificationException if not
    */
-  void verifyOffer(SigningContext signing, PublicKey voter, SyncResponse.Offer signed) {
+  static void verifyOffer(
+      SigningContext signing,
+      Configuration configuration,
+      PublicKey voter,
+      SyncResponse.Offer signed) {
     SnapshotOffer offer = signed.offer();
     VoterSignature signature =
         new VoterSignature(configuration.findVoterIndex(voter), signed.signature());

@@ -7,6 +7,7 @@ import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -165,25 +167,49 @@ final class SnapshotLocator {
     if (!votersPolledInRound.add(voter)) {
       return;
     }
+    Configuration executed = ledger.getConfiguration(configuration.clusterId());
     sendQuery(
         new PendingQuery(voter, SyncMessage.Type.GET_OFFER, configuration.clusterId()),
         new SyncRequest.GetOffer(schedule.getSequence()),
         response -> {
           SyncResponse.Offer signed = response.requireType(SyncResponse.Offer.class);
-          if (signed.offer().epoch() == configuration.epoch()) {
-            tally.verifyOffer(signing, voter, signed);
+          if (signed.offer().epoch() > configuration.epoch()) {
+            return Optional.of(signed.offer());
           }
-          return signed.offer();
+          Optional<Configuration> keys =
+              findSigningConfiguration(executed, configuration, signed.offer().epoch());
+          keys.ifPresent(found -> OfferTally.verifyOffer(signing, found, voter, signed));
+          return keys.map(_ -> signed.offer());
         },
-        offer -> onOffer(voter, tally, offer));
+        offer -> offer.ifPresent(usable -> onOffer(voter, tally, usable)));
   }
 
-  /** Only an {@code offer} of the tally's epoch has been verified. */
+  /**
+   * Returns the configuration whose keys sign an offer of {@code epoch}, if that offer counts. The
+   * voters of {@code proved} sign with their previous keys until they have executed the change, and
+   * that may need this replica's cluster. Blocks.
+   */
+  private Optional<Configuration> findSigningConfiguration(
+      Configuration executed, Configuration proved, long epoch) {
+    if (epoch == proved.epoch()) {
+      return Optional.of(proved);
+    }
+    if (epoch != proved.epoch() - 1 || epoch < executed.epoch()) {
+      return Optional.empty();
+    }
+    return epoch == executed.epoch()
+        ? Optional.of(executed)
+        : importer.store().read(proved.clusterId(), epoch - 1, 1).stream()
+            .map(ConfigurationProof::nextConfiguration)
+            .findFirst();
+  }
+
+  /** An {@code offer} has been verified unless it is of a later epoch than the tally. */
   private void onOffer(PublicKey voter, OfferTally tally, SnapshotOffer offer) {
     Configuration configuration = tally.getConfiguration();
     if (offer.epoch() > configuration.epoch()) {
       requestProofs(voter, configuration.clusterId());
-    } else if (offer.epoch() == configuration.epoch() && !offer.manifests().isEmpty()) {
+    } else if (!offer.manifests().isEmpty()) {
       tally.addVerified(voter, offer);
       pollAllVoters(tally);
       CertifiedSnapshot certified = tally.findNewestCertified();
