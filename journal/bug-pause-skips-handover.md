@@ -14,3 +14,4 @@ Asking for the current ledger size was rejected: under load, each poll would ask
 **Cost.** The command for a dead voter lasts until f + 1 voters are complete. Replicas of 0.2.0 lack the field, and do not count.
 
 **Test.** `HandoverTest.silentVoterIsReleasedOnlyOnceItsSuccessorsStoreTheHistory`, `ChangeAssessorTest`, and the campaign's `handover` scenario, which wipes a disk when `ChangeAssessor` releases it. `MutationTest` undoes the fix.
+The scenario's first version missed that mutation: with gaps at different times, f + 1 voters still held each entry. It needs f voters with one gap, and then a cluster that shrinks.

@@ -133,7 +133,7 @@ final class CommandSubmitter {
               + " --wait-timeout has passed, and the change stays requested until it is"
               + " cancelled.");
     }
-    options.output.print(
+    options.output.printOutcome(
         new Result(
             receipt.getPosition(),
             receipt.getResult().getName(),

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,21 @@ public record RegionStatus(
           diagnosis,
           equivocators,
           details);
+    }
+
+    private VoterRow requireNetworkEpoch(int networkEpoch) {
+      return details == null || details.path("network_epoch").asInt(0) >= networkEpoch
+          ? this
+          : new VoterRow(
+              name,
+              "backfilling",
+              epoch,
+              ledgerSize,
+              ledgerRoot,
+              problem,
+              diagnosis,
+              equivocators,
+              details);
     }
 
     /** Returns the diagnosis and the problem; empty if it has neither. */
@@ -236,12 +252,20 @@ public record RegionStatus(
    * entries.
    */
   RegionStatus requireLedgerSize(long minLedgerSize) {
+    return mapVoters(voter -> voter.requireLedgerSize(minLedgerSize));
+  }
+
+  /**
+   * Shows a voter as backfilling until it has executed the latest retirement, and so all of that
+   * region's entries.
+   */
+  RegionStatus requireNetworkEpoch(int networkEpoch) {
+    return mapVoters(voter -> voter.requireNetworkEpoch(networkEpoch));
+  }
+
+  private RegionStatus mapVoters(UnaryOperator<VoterRow> mapping) {
     return new RegionStatus(
-        region,
-        acceptsWrites,
-        coordinates,
-        summary,
-        voters.stream().map(voter -> voter.requireLedgerSize(minLedgerSize)).toList());
+        region, acceptsWrites, coordinates, summary, voters.stream().map(mapping).toList());
   }
 
   boolean isHealthy() {

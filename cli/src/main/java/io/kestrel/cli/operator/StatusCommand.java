@@ -129,12 +129,17 @@ public final class StatusCommand implements Callable<Integer> {
                   }
                 });
     try {
+      Membership view = options.timeout.await(membership);
       List<String> regions =
-          options.timeout.await(membership).getClustersList().stream()
+          view.getClustersList().stream()
               .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
               .map(ClusterMembership::getName)
               .toList();
-      return new Poll(pollRegions(sessions, regions), true);
+      return new Poll(
+          pollRegions(sessions, regions).stream()
+              .map(status -> status.requireNetworkEpoch(view.getNetworkEpoch()))
+              .toList(),
+          true);
     } catch (CommandFailure exception) {
       if (exception.getCause() instanceof KestrelException cause
           && cause.getCode() == ErrorCode.UNKNOWN_KEY) {

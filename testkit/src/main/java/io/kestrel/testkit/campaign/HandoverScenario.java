@@ -41,7 +41,7 @@ public final class HandoverScenario implements Scenario {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final int[] REGION_COUNTS = {1, 1, 2, 3};
-  private static final int[] VOTER_COUNTS = {4, 4, 5, 5, 7};
+  private static final int[] VOTER_COUNTS = {4, 5, 7, 7, 7};
 
   private enum LeaverFault {
     NONE,
@@ -96,11 +96,19 @@ public final class HandoverScenario implements Scenario {
     }
 
     Cancellable blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
-    // With the leaver, f + 1 voters keep the whole history; in a quarter of the seeds, one more.
-    voters.stream()
-        .skip(faultTolerance + (random.nextInt(4) == 0 ? 1 : 0))
-        .forEach(this::createGap);
-    simulation.getBanks().stopTraffic();
+    if (faultTolerance > 1 && random.nextInt(4) > 0) {
+      createGap(voters.subList(0, faultTolerance));
+      simulation.getBanks().stopTraffic();
+      // The leaver is then one of two voters that hold the entries of the gap.
+      voters.stream().skip(Configuration.MIN_VOTER_COUNT - 1).forEach(this::removeAndWipe);
+    } else {
+      // With the leaver, f + 1 voters keep the whole history; in a quarter of these seeds, one
+      // more.
+      voters.stream()
+          .skip(faultTolerance + (random.nextInt(4) == 0 ? 1L : 0L))
+          .forEach(voter -> createGap(List.of(voter)));
+      simulation.getBanks().stopTraffic();
+    }
     learner.start();
     if (learnerFallsBehind) {
       learner.setApiReachable(true);
@@ -121,15 +129,7 @@ public final class HandoverScenario implements Scenario {
       leaverFault.cancel();
     }
     blockedBackfill.cancel();
-    endNanos += TIMEOUT.toNanos();
-    while (!wipeIfReleased(leaver, replacement)) {
-      SimulationFailure.check(
-          simulation.getEvents().getNowNanos() < endNanos,
-          "P5",
-          "%s is not released after timeout=%s",
-          leaver.getName(),
-          TIMEOUT);
-    }
+    wipeOnceReleased(leaver, replacement);
     simulation.getBanks().startTraffic(1);
     simulation.getBanks().awaitReceipts(List.of(clusterId), TIMEOUT);
     simulation.finish(TIMEOUT);
@@ -163,16 +163,20 @@ public final class HandoverScenario implements Scenario {
     SimulatedReplica added = simulation.getOperator().addMember(clusterId);
     waitUntil(
         added.getName() + " is a voter", () -> simulation.getVoters(clusterId).contains(added));
-    executeChange(new MemberOperation.RemoveMember(added.getName(), true));
-    waitUntil(added.getName() + " has left", () -> findMember(added).isEmpty());
-    added.wipeDisk();
+    removeAndWipe(added);
     learner.kill();
   }
 
-  private void createGap(SimulatedReplica voter) {
-    voter.kill();
+  private void removeAndWipe(SimulatedReplica voter) {
+    MemberOperation removal = new MemberOperation.RemoveMember(voter.getName(), true);
+    executeChange(removal);
+    wipeOnceReleased(voter, removal);
+  }
+
+  private void createGap(List<SimulatedReplica> voters) {
+    voters.forEach(SimulatedReplica::kill);
     simulation.runFor(LONG_OUTAGE);
-    voter.start();
+    voters.forEach(SimulatedReplica::start);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
   }
 
@@ -212,7 +216,19 @@ public final class HandoverScenario implements Scenario {
     };
   }
 
-  private boolean wipeIfReleased(SimulatedReplica leaver, MemberOperation replacement) {
+  private void wipeOnceReleased(SimulatedReplica leaver, MemberOperation change) {
+    long deadlineNanos = simulation.getEvents().getNowNanos() + TIMEOUT.toNanos();
+    while (!wipeIfReleased(leaver, change)) {
+      SimulationFailure.check(
+          simulation.getEvents().getNowNanos() < deadlineNanos,
+          "P5",
+          "%s is not released after timeout=%s",
+          leaver.getName(),
+          TIMEOUT);
+    }
+  }
+
+  private boolean wipeIfReleased(SimulatedReplica leaver, MemberOperation change) {
     simulation.runFor(POLL_INTERVAL);
     // Mostly through the leaver's own region. No other may release it.
     int viaClusterId =
@@ -220,7 +236,7 @@ public final class HandoverScenario implements Scenario {
     ChangeProgress progress =
         simulation.await(
             "the progress",
-            simulation.getOperator().readProgress(clusterId, replacement, viaClusterId),
+            simulation.getOperator().readProgress(clusterId, change, viaClusterId),
             TIMEOUT);
     boolean isReleased =
         progress.state() == ChangeProgress.State.COMPLETED
