@@ -6,8 +6,8 @@
 
 **Cause.** `ScanFeed` was bounded by positions alone. So were the SDK's `FeedBuffer`, the gateway's `SharedFeed`, and the entries that `ScanStatement` collects before it builds a page.
 
-**Fix.** A scan's answer ends after 1 MiB. Released SDKs already read omitted entries backward. The three buffers have limits in bytes. `FeedBuffer` counts the whole range that an entry retains, and gives an entry its own proof if the rest of its range is not delivered.
+**Fix.** A scan's answer ends after 1 MiB. Released SDKs already read omitted entries backward. The three buffers have limits in bytes. `FeedBuffer` counts the whole range that an entry retains, and gives an entry its own proof if the rest of its range is not delivered. The TypeScript client, which reads no feed, accepts frames of 1 MiB: one of 16 MB with empty fields took it 12 s and over 2 GB.
 
-**Cost.** A feed of such entries is read mostly in backward pages of 8 entries. A page of the SDK's statements ends early at 4 MiB beyond 512 bytes per requested entry.
+**Cost.** A feed of 66,500 such entries takes 59 s on 3 cores that four replicas share. It took 185 s before `FeedGapReader` shortened its scans for large entries, because most were read backward, and twice. A page of the SDK's statements ends early at 4 MiB beyond 512 bytes per requested entry.
 
-**Test.** `ApiMemoryTest.pagesOfLargeEntriesEndAtTheirByteLimits`, `FeedTest.boundsTheBytesThatBufferedAndDeliveredEntriesRetain`.
+**Test.** `ApiMemoryTest.pagesOfLargeEntriesEndAtTheirByteLimits`, `FeedTest.boundsTheBytesThatBufferedAndDeliveredEntriesRetain` and `readsABacklogOfLargeEntriesForward`, `frame-decoder.test.ts`.

@@ -6,7 +6,12 @@ import { OPEN_SESSION, type ClientFrame, type ServerFrame } from "./frames.js";
 
 /** A gRPC message starts with a compression flag and its length. */
 const PREFIX_BYTES = 5;
-const MAX_FRAME_BYTES = 16 << 20;
+
+/**
+ * The answers to this client's calls end at about 256 KiB. A frame of empty fields takes about 100
+ * times its size once parsed.
+ */
+const MAX_FRAME_BYTES = 1 << 20;
 
 export interface FrameListener {
   onFrame(frame: ServerFrame): void;
@@ -27,10 +32,9 @@ export function parseAddress(address: string): { host: string; port: number } {
  * withholds a self-signed certificate from the caller.
  */
 export class FrameStream {
+  private readonly decoder = new FrameDecoder();
   private readonly socket: TLSSocket;
   private readonly stream: ClientHttp2Stream;
-  private chunks: Buffer[] = [];
-  private missingBytes = PREFIX_BYTES;
 
   constructor(address: string, listener: FrameListener) {
     const reportEnd = (reason: Error) => listener.onEnd(reason);
@@ -53,7 +57,7 @@ export class FrameStream {
       .on("end", () => reportEnd(new Error("the replica has ended the session")))
       .on("data", (chunk: Buffer) => {
         try {
-          this.decodeFrames(chunk).forEach((frame) => listener.onFrame(frame));
+          this.decoder.decodeFrames(chunk).forEach((frame) => listener.onFrame(frame));
         } catch (error) {
           reportEnd(error as Error);
         }
@@ -73,8 +77,14 @@ export class FrameStream {
     this.stream.session?.destroy();
     this.socket.destroy();
   }
+}
 
-  private decodeFrames(chunk: Buffer): ServerFrame[] {
+/** Splits the bytes of a gRPC stream into frames. */
+export class FrameDecoder {
+  private chunks: Buffer[] = [];
+  private missingBytes = PREFIX_BYTES;
+
+  decodeFrames(chunk: Buffer): ServerFrame[] {
     const frames: ServerFrame[] = [];
     this.chunks.push(chunk);
     this.missingBytes -= chunk.length;

@@ -16,12 +16,22 @@ import org.jspecify.annotations.Nullable;
  * <p>A forward scan costs in proportion to the ledger's entries, but its calls are concurrent and
  * its results can be delivered at once. A backward page costs in proportion to the bank's entries,
  * but each needs the previous one. So scans continue while they find more entries than a backward
- * page would, and otherwise the two alternate. No position is scanned twice: an entry that a scan
- * omits shows as a broken link, and is read backward, where an omission fails verification.
+ * page would, and otherwise the two alternate. An entry that a scan omits shows as a broken link,
+ * and is read backward, where an omission fails verification. Positions are scanned again only with
+ * shorter scans, after large entries have filled an answer.
  */
 final class FeedGapReader {
-  /** The positions of one step, all of whose entries fit the buffer. */
-  private static final int SCAN_STEP_POSITION_COUNT = FeedBuffer.MAX_ENTRY_COUNT;
+  /** The scans of one step, all of whose entries fit the buffer. */
+  private static final int SCANS_PER_STEP =
+      FeedBuffer.MAX_ENTRY_COUNT / FeedScan.MAX_POSITION_COUNT;
+
+  /** With their proofs, entries of this size may have ended an answer early. */
+  private static final int LARGE_SCAN_BYTES = FeedScan.MAX_ANSWER_BYTES / 2;
+
+  /** This many of the largest entries are below {@link #LARGE_SCAN_BYTES}. */
+  private static final int MIN_POSITIONS_PER_SCAN = 8;
+
+  private record ScanSize(int entryCount, int entryBytes) {}
 
   /** About the number of entries in a backward page, which has one proof for each. */
   private static final int MIN_SCAN_STEP_ENTRY_COUNT = 256;
@@ -36,6 +46,7 @@ final class FeedGapReader {
   private int stepCount;
   private long scanEndPosition;
   private boolean isScanPreferred;
+  private int positionsPerScan = FeedScan.MAX_POSITION_COUNT;
 
   FeedGapReader(
       LedgerReads reads,
@@ -78,28 +89,39 @@ final class FeedGapReader {
 
   private CompletableFuture<Void> scanForward(
       CallContext callContext, long startPosition, long missingPosition) {
-    scanEndPosition = Math.min(startPosition + SCAN_STEP_POSITION_COUNT, missingPosition + 1);
-    List<CompletableFuture<Integer>> entryCounts = new ArrayList<>();
-    for (long position = startPosition;
-        position < scanEndPosition;
-        position += FeedScan.MAX_POSITION_COUNT) {
-      int positionCount = (int) Math.min(FeedScan.MAX_POSITION_COUNT, scanEndPosition - position);
-      entryCounts.add(
+    scanEndPosition =
+        Math.min(startPosition + (long) SCANS_PER_STEP * positionsPerScan, missingPosition + 1);
+    List<CompletableFuture<ScanSize>> scans = new ArrayList<>();
+    for (long position = startPosition; position < scanEndPosition; position += positionsPerScan) {
+      int positionCount = (int) Math.min(positionsPerScan, scanEndPosition - position);
+      scans.add(
           reads.scanFeed(callContext, list, position, positionCount).thenApply(this::addScan));
     }
-    return CompletableFuture.allOf(entryCounts.toArray(CompletableFuture<?>[]::new))
-        .thenRun(
-            () ->
-                isScanPreferred =
-                    entryCounts.stream().mapToInt(CompletableFuture::join).sum()
-                        >= MIN_SCAN_STEP_ENTRY_COUNT);
+    return CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> planNextStep(scans.stream().map(CompletableFuture::join).toList()));
   }
 
-  /** Returns the number of entries in {@code scan}. */
-  private int addScan(Verified<List<EntryReceipt>> scan) {
+  private void planNextStep(List<ScanSize> scans) {
+    int maxEntryBytes = scans.stream().mapToInt(ScanSize::entryBytes).max().orElse(0);
+    boolean hasRoom = maxEntryBytes < LARGE_SCAN_BYTES / 2;
+    isScanPreferred =
+        !hasRoom
+            || scans.stream().mapToInt(ScanSize::entryCount).sum()
+                >= Math.min(MIN_SCAN_STEP_ENTRY_COUNT, positionsPerScan);
+    if (hasRoom) {
+      positionsPerScan = Math.min(2 * positionsPerScan, FeedScan.MAX_POSITION_COUNT);
+    } else if (maxEntryBytes >= LARGE_SCAN_BYTES && positionsPerScan > MIN_POSITIONS_PER_SCAN) {
+      positionsPerScan = Math.max(positionsPerScan / 8, MIN_POSITIONS_PER_SCAN);
+      scanEndPosition = 0;
+    }
+  }
+
+  private ScanSize addScan(Verified<List<EntryReceipt>> scan) {
     scan.value().forEach(buffer::addEntry);
     onEntriesAdded.run();
-    return scan.value().size();
+    return new ScanSize(
+        scan.value().size(),
+        scan.value().stream().mapToInt(entry -> entry.getEntryBytes().length).sum());
   }
 
   private CompletableFuture<Void> readBackward(CallContext callContext, long missingPosition) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryOrigin;
+import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -62,6 +63,11 @@ public final class ScriptedLedger implements MerkleNodeSource {
 
   /** Records the transfer unless its ID is recorded, and returns the ID's position. */
   public long recordTransfer(int bankId, Transfer transfer) {
+    return recordTransfer(bankId, transfer, null);
+  }
+
+  /** Does the same for the first entry of {@code request}. */
+  public long recordTransfer(int bankId, Transfer transfer, @Nullable RequestSignature request) {
     TransferKey key = TransferKey.create(bankId, transfer.id());
     Long known = positions.putIfAbsent(key, getSize());
     if (known != null) {
@@ -76,7 +82,8 @@ public final class ScriptedLedger implements MerkleNodeSource {
             payeeBankId == bankId ? TransferLinks.UNLINKED : link(lastBankPositions, payeeBankId),
             payeeBankId);
     return append(
-        new TransferEntry(new EntryOrigin(0, 0, 0), bankId, transfer, ResultCode.OK, links, null));
+        new TransferEntry(
+            new EntryOrigin(0, 0, 0), bankId, transfer, ResultCode.OK, links, request));
   }
 
   private <K> long link(Map<K, Long> lastPositions, K list) {
