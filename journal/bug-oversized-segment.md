@@ -10,4 +10,4 @@
 
 **Cost.** A block above 1 MiB is read twice by a scan. The format is unchanged.
 
-**Test.** `LargeSegmentTest`.
+**Test.** `LargeSegmentTest`. Real replicas with a sealed segment of 2.29 GB also restarted, served the feed, and passed the audit, the export and the backup.

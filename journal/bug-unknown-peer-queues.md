@@ -6,8 +6,8 @@
 
 **Cause.** Each link had a queue of 20 MiB, member or not, and nothing bounded the sum.
 
-**Fix.** A peer that is not a member gets 1.25 MiB. Lying members could do the same, so each tick also disconnects the peers with the longest queues while a traffic class retains over 60 MiB. A broadcast's array counts once there; otherwise a leader's one large batch to 12 followers would reach the limit.
+**Fix.** A peer that is not a member gets 1.25 MiB. Lying members could do the same, so each tick also disconnects the peers with the longest queues while a traffic class retains over 60 MiB. A broadcast's array counts once there; otherwise a leader's one large batch to 12 followers would reach the limit. Fragments of incomplete datagram messages had a limit per peer only, and have a total too.
 
 **Cost.** Beyond that total, a correct but slow peer has to reconnect and fetch what it missed.
 
-**Test.** `NettyNetworkTest.queuesLittleForAnUnknownPeerThatDoesNotRead` and `disconnectsAPeerWhenAllQueuesTogetherExceedTheirLimit`.
+**Test.** `NettyNetworkTest.queuesLittleForAnUnknownPeerThatDoesNotRead` and `disconnectsAPeerWhenAllQueuesTogetherExceedTheirLimit`; `DatagramReceiverTest`.

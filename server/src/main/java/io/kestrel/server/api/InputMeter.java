@@ -10,6 +10,7 @@ import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.ssl.SslHandler;
 import java.util.HashMap;
@@ -30,6 +31,10 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
   private static final int FRAME_OVERHEAD_BYTES = 128;
 
   private static final int MAX_UNMERGED_FRAME_COUNT = 1_000;
+  private static final int HEADER_OVERHEAD_BYTES = 32;
+
+  /** The limit on sessions bounds the usual headers. */
+  private static final int MAX_UNCOUNTED_HEADER_BYTES = 768;
 
   private final LongConsumer addUsedBytes;
   private final Map<Integer, StreamInput> inputByStreamId = new HashMap<>(2);
@@ -86,6 +91,22 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
     decoder.frameListener(
         new Http2FrameListenerDecorator(decoder.frameListener()) {
           @Override
+          public void onHeadersRead(
+              ChannelHandlerContext context,
+              int streamId,
+              Http2Headers headers,
+              int dependency,
+              short weight,
+              boolean exclusive,
+              int padding,
+              boolean endOfStream)
+              throws Http2Exception {
+            countHeaders(streamId, headers);
+            super.onHeadersRead(
+                context, streamId, headers, dependency, weight, exclusive, padding, endOfStream);
+          }
+
+          @Override
           public int onDataRead(
               ChannelHandlerContext context,
               int streamId,
@@ -102,6 +123,17 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
         });
   }
 
+  /** gRPC keeps some headers for as long as the stream lasts. */
+  private void countHeaders(int streamId, Http2Headers headers) {
+    StreamInput input = inputByStreamId.get(streamId);
+    if (input != null) {
+      headers.forEach(
+          header ->
+              input.headerBytes +=
+                  header.getKey().length() + header.getValue().length() + HEADER_OVERHEAD_BYTES);
+    }
+  }
+
   private final class StreamInput {
     /** The input that waits for the session to request more calls. */
     private final IntSupplier getUnconsumedBytes;
@@ -115,6 +147,7 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
     private int peakUnconsumedBytes;
     private int frameCount;
 
+    private long headerBytes;
     private long reportedBytes;
 
     StreamInput(IntSupplier getUnconsumedBytes) {
@@ -150,7 +183,10 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
         frameCount = 0;
       }
       reportSize(
-          partialMessageBytes + peakUnconsumedBytes + (long) frameCount * FRAME_OVERHEAD_BYTES);
+          partialMessageBytes
+              + peakUnconsumedBytes
+              + (long) frameCount * FRAME_OVERHEAD_BYTES
+              + Math.max(0, headerBytes - MAX_UNCOUNTED_HEADER_BYTES));
     }
 
     void reportSize(long sizeBytes) {

@@ -6,11 +6,15 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * The receiving end of a {@link DatagramSender}. It delivers each message as soon as it is whole.
@@ -23,6 +27,9 @@ public final class DatagramReceiver {
 
   /** The same for 0.1% loss at 70 Mbit/s and a round trip of 250 ms, with a margin. */
   private static final int MAX_TUNNEL_EQUATIONS_PER_SECOND = 2_400;
+
+  /** About 42 MB. */
+  private static final int MAX_TOTAL_FRAGMENT_COUNT = 3 * MessageAssembler.MAX_FRAGMENT_COUNT;
 
   private final PathType pathType;
   private final Scheduler scheduler;
@@ -67,6 +74,21 @@ public final class DatagramReceiver {
             pathType == PathType.TUNNEL
                 ? MAX_TUNNEL_EQUATIONS_PER_SECOND
                 : MAX_EQUATIONS_PER_SECOND);
+  }
+
+  /**
+   * Drops the incomplete messages of the receivers that have the most, until all are within their
+   * limit.
+   */
+  public static void enforceFragmentLimit(List<DatagramReceiver> receivers) {
+    ToIntFunction<DatagramReceiver> countFragments =
+        receiver -> receiver.assembler.getFragmentCount();
+    while (receivers.stream().mapToInt(countFragments).sum() > MAX_TOTAL_FRAGMENT_COUNT) {
+      DatagramReceiver largest =
+          Collections.max(receivers, Comparator.comparingInt(countFragments));
+      largest.diagnostics.countEvent("datagram_receive_queue_full");
+      largest.assembler.clear();
+    }
   }
 
   /** Handles an authenticated packet, or throws {@link DecodeException}. */

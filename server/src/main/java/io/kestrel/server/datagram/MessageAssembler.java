@@ -34,6 +34,10 @@ final class MessageAssembler {
     return message;
   }
 
+  int getFragmentCount() {
+    return fragmentCount;
+  }
+
   void clear() {
     contentsByMessageId.clear();
     fragmentCount = 0;

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
         new TokenBucket(thread, MAX_FLIGHTS_PER_SECOND, MIN_HANDSHAKE_INTERVAL_NANOS);
     String address = "";
     @Nullable DatagramSender sender;
+    @Nullable DatagramReceiver receiver;
     @Nullable DtlsSession outbound;
     @Nullable DtlsSession inbound;
     int idleTicks;
@@ -235,9 +237,9 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
             state.idleTicks = 0;
             receivedSink.accept(peer, topic, message);
           };
-      packetHandler =
-          new DatagramReceiver(PathType.UDP, thread, diagnostics, packetSink, messageSink)
-              ::onPacket;
+      state.receiver =
+          new DatagramReceiver(PathType.UDP, thread, diagnostics, packetSink, messageSink);
+      packetHandler = state.receiver::onPacket;
     }
     routesBySessionId.put(session.getId(), new Route(peer, session, packetHandler));
   }
@@ -287,6 +289,11 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
   private void onTick() {
     tickCount++;
     tunnels.onTick(limits);
+    DatagramReceiver.enforceFragmentLimit(
+        Stream.concat(
+                tunnels.streamReceivers(),
+                peers.values().stream().flatMap(state -> Stream.ofNullable(state.receiver)))
+            .toList());
     int datagramCount = 0;
     int fallbackCount = 0;
     Map<String, Double> roundTripSeconds = new TreeMap<>();

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * The {@link Tunnel}s to and from the peers that UDP does not reach: at most one for each peer and
@@ -38,6 +39,7 @@ final class TunnelTable {
 
   private final Map<PublicKey, OutboundTunnel> outboundByPeer = new HashMap<>();
   private final Map<PublicKey, Tunnel> inboundByPeer = new HashMap<>();
+  private final Map<PublicKey, DatagramReceiver> receiverByPeer = new HashMap<>();
   private final Map<PublicKey, Backoff> dialBackoffByPeer = new HashMap<>();
 
   /** Messages without a working tunnel go to {@code connectionSink}. */
@@ -132,6 +134,10 @@ final class TunnelTable {
         loop, knownPeer ? this::addInboundConnection : Connection::close, _ -> {});
   }
 
+  Stream<DatagramReceiver> streamReceivers() {
+    return receiverByPeer.values().stream();
+  }
+
   void onTick(TransportLimits limits) {
     inboundByPeer.values().forEach(tunnel -> tunnel.onTick(limits));
     outboundByPeer.values().forEach(outbound -> outbound.tunnel().onTick(limits));
@@ -159,7 +165,13 @@ final class TunnelTable {
             diagnostics,
             tunnel.getPacketSink()::sendPacket,
             (topic, message) -> receivedSink.accept(peer, topic, message));
-    tunnel.setHandlers(receiver::onPacket, () -> inboundByPeer.remove(peer));
+    receiverByPeer.put(peer, receiver);
+    tunnel.setHandlers(
+        receiver::onPacket,
+        () -> {
+          inboundByPeer.remove(peer);
+          receiverByPeer.remove(peer);
+        });
     return tunnel;
   }
 

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptors;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.kestrel.core.api.FrameSink;
 import io.kestrel.core.api.HolderTable;
 import io.kestrel.core.api.Session;
@@ -334,6 +337,22 @@ class ApiEndpointTest {
   }
 
   @Test
+  void countsLargeHeadersWhileTheirStreamLasts() throws Exception {
+    Metadata headers = new Metadata();
+    headers.put(Metadata.Key.of("padding", Metadata.ASCII_STRING_MARSHALLER), "x".repeat(7_000));
+    Stream stream =
+        new Stream(
+            ClientInterceptors.intercept(
+                channel, MetadataUtils.newAttachHeadersInterceptor(headers)),
+            CallOptions.DEFAULT);
+    takeNext(sessions);
+
+    assertThat(thread.submitQuery(endpoint::getBufferBytes).join()).isGreaterThan(6_000);
+    stream.call.cancel("ended by the test", null);
+    waitUntil(() -> endpoint.getBufferBytes() == 0);
+  }
+
+  @Test
   void stopsReplicaWhenSessionThrows() {
     new Stream().send(FAILING_CALL_ID, 10);
 
@@ -400,7 +419,7 @@ class ApiEndpointTest {
       this(channel, CallOptions.DEFAULT);
     }
 
-    Stream(ManagedChannel connection, CallOptions options) {
+    Stream(Channel connection, CallOptions options) {
       call = connection.newCall(KestrelGrpc.getOpenSessionMethod(), options);
       call.start(this, new Metadata());
     }

@@ -308,15 +308,15 @@ class NettyNetworkTest {
   }
 
   /** Sends more than the queue and the sockets hold, on a connection that is not read. */
-  private static void fillSendQueue(TestPeer sender, TestPeer receiver) throws Exception {
-    writeRawBytes(receiver, sender, "kestrel-ordering/2", new byte[FrameFormat.HEADER_BYTES])
+  private static void fillSendQueue(TestPeer replica, TestPeer stalledPeer) throws Exception {
+    writeRawBytes(stalledPeer, replica, "kestrel-ordering/2", new byte[FrameFormat.HEADER_BYTES])
         .config()
         .setAutoRead(false);
-    takeNext(sender.connected);
+    takeNext(replica.connected);
     for (int count = 0; count < 256; count++) {
-      sender.send(receiver, Topic.SYNC, new byte[256 << 10]);
+      replica.send(stalledPeer, Topic.SYNC, new byte[256 << 10]);
       // Waits for the flush, which follows the send.
-      sender.thread.submitQuery(() -> true).join();
+      replica.thread.submitQuery(() -> true).join();
     }
   }
 
