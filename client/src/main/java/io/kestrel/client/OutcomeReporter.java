@@ -104,7 +104,7 @@ final class OutcomeReporter {
               return sentIds.recordUnsavedSize(failure);
             });
     // A recorded ID that this submission has not sent may be another client's.
-    return submission.isSent()
+    return submission.isSent() && !submission.isResubmission()
         ? save
         : CompletableFuture.allOf(save, sentIds.recordForeignIds(List.of(submission)));
   }

@@ -28,6 +28,10 @@ final class SubmissionIndex implements TransferLookup.Listener {
 
   @Override
   public void onRecorded(Verified<TransferReceipt> receipt) {
+    // Another client may have recorded the ID after this one's requests were proved absent.
+    submissionsById
+        .getOrDefault(receipt.value().getTransfer().id(), List.of())
+        .forEach(Submission::markResubmission);
     acceptEntry(receipt.value());
   }
 

@@ -94,6 +94,29 @@ class ResubmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  void doesNotRefuseAnIdThatItFoundSavedAfterAProofOfAbsence() {
+    BankClient bank = openActiveBank();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> call.hasSubmit() ? createFailure(ErrorCode.BANK_SUSPENDED) : null);
+      // Another client records the ID between the proof and the refusal's own look-up.
+      voter.filterOutput(
+          frame -> {
+            if (!frame.getTransferStatuses().getAbsence().isEmpty()) {
+              scheduler.execute(() -> network.recordTransfer(BANK_ID, transfer));
+            }
+            return frame;
+          });
+    }
+    assertSaved(bank.submit(transfer), Duration.ofSeconds(15));
+
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    scheduler.advance(TIMEOUT);
+
+    assertUnknown(bank.submit(transfer));
+  }
+
+  @Test
   void neverRefusesAResubmission() {
     BankClient bank = openActiveBank();
     getHome().loseQuorum();
