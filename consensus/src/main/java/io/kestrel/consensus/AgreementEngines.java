@@ -63,7 +63,7 @@ public final class AgreementEngines {
         routing,
         gate,
         new RestartGuard(host, scheduler, diagnostics, gate, nonce, leaderTimeoutNanos),
-        new FailureDetector(scheduler, leaderTimeoutNanos),
+        new FailureDetector(scheduler, leaderTimeoutNanos, host::getEventLoopLagNanos),
         configuration -> new VoterSet(host, signing, configuration, identityKey));
   }
 

@@ -32,6 +32,11 @@ public interface AgreementHost {
     return 0;
   }
 
+  /** Returns how long events have recently waited for a core, or 0 if CPU is not short. */
+  default long getEventLoopLagNanos() {
+    return 0;
+  }
+
   /** Returns a fresh batch that extends the tip, or null if none is due yet. */
   @Nullable Batch buildBatch();
 

@@ -3,14 +3,16 @@ package io.kestrel.consensus;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.BitSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Suspects the leader after a timeout. Every limit is a fraction of one timeout, which grows by
- * half its base value with each leader change and shrinks by as much with each prompt commit.
+ * half its base value with each leader change and shrinks by as much with each prompt commit. A
+ * replica that is short of CPU adds its event loop's lag for the messages that a limit covers.
  */
 final class FailureDetector {
-  /** Limits the timeout to 8 times its base value. */
+  /** Limits the timeout to 8 times its base value, unless CPU is short. */
   private static final int MAX_BACKOFF_LEVEL = 14;
 
   private static final int MIN_TICKS_PER_TIMEOUT = 7;
@@ -23,12 +25,16 @@ final class FailureDetector {
   private static final int PROBE_DIVISOR = 50;
   private static final int ANNOUNCEMENT_DIVISOR = 5;
   private static final int DISCONNECTED_ANNOUNCEMENT_DIVISOR = 25;
+  private static final int LAGS_PER_ANSWER = 2;
+  private static final int LAGS_PER_ROUND = 3;
+
   private static final int SLOW_ROUND_DIVISOR = 6;
   private static final int SLOW_TIMEOUT_COUNT = 2;
   private static final int SLOW_VOTERS_TIMEOUT_COUNT = 80;
 
   private final Scheduler scheduler;
   private final long baseTimeoutNanos;
+  private final LongSupplier eventLoopLagNanos;
 
   /** The voters whose connection broke after their last message. */
   private final BitSet disconnectedVoters = new BitSet();
@@ -52,13 +58,15 @@ final class FailureDetector {
   private int slowViewCount;
   private boolean areVotersSlow;
 
-  FailureDetector(Scheduler scheduler, long baseTimeoutNanos) {
+  FailureDetector(Scheduler scheduler, long baseTimeoutNanos, LongSupplier eventLoopLagNanos) {
+    this.eventLoopLagNanos = eventLoopLagNanos;
     this.scheduler = scheduler;
     this.baseTimeoutNanos = baseTimeoutNanos;
   }
 
   long getTimeoutNanos() {
-    return baseTimeoutNanos + backoffLevel * (baseTimeoutNanos / 2);
+    return baseTimeoutNanos
+        + Math.max(getBackoffLevel() * (baseTimeoutNanos / 2), computeLagNanos(LAGS_PER_ROUND));
   }
 
   long getTickNanos() {
@@ -81,7 +89,7 @@ final class FailureDetector {
 
   /** Returns how long a leader that seems silent has to answer a status. */
   long getAnswerTimeoutNanos() {
-    return getTimeoutNanos() / ANSWER_DIVISOR;
+    return getTimeoutNanos() / ANSWER_DIVISOR + computeLagNanos(LAGS_PER_ANSWER);
   }
 
   /** Returns how long the leader of the current view has to show that it is running. */
@@ -107,16 +115,15 @@ final class FailureDetector {
     areVotersSlow = slowViewCount > configuration.getFaultTolerance();
     // Without a quorum no timeout is long enough, and a long one would only delay the recovery.
     if (presentVoters.cardinality() + 1 >= configuration.getQuorumSize()) {
-      backoffLevel = Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL);
+      backoffLevel = getBackoffLevel() + 1;
       presentVoters.clear();
     }
     restartTimers();
     awaitingAnnouncement = true;
     announcementTimeoutNanos =
-        getTimeoutNanos()
-            / (disconnectedVoters.get(leaderIndex)
-                ? DISCONNECTED_ANNOUNCEMENT_DIVISOR
-                : ANNOUNCEMENT_DIVISOR);
+        disconnectedVoters.get(leaderIndex)
+            ? getTimeoutNanos() / DISCONNECTED_ANNOUNCEMENT_DIVISOR
+            : getTimeoutNanos() / ANNOUNCEMENT_DIVISOR + computeLagNanos(1);
   }
 
   void onVoterConnectionChanged(int voterIndex, boolean connected) {
@@ -149,7 +156,10 @@ final class FailureDetector {
    * the measured time of a round; see journal/fast-failover.md.
    */
   long computeSilenceDeadlineNanos(long proposalDueNanos) {
-    long timeoutNanos = getTimeoutNanos() / SILENCE_DIVISOR + SILENT_ROUND_COUNT * meanRoundNanos;
+    long timeoutNanos =
+        getTimeoutNanos() / SILENCE_DIVISOR
+            + SILENT_ROUND_COUNT * meanRoundNanos
+            + computeLagNanos(LAGS_PER_ANSWER);
     if (proposalReceived) {
       return Math.max(proposalNanos, activityNanos) + timeoutNanos;
     }
@@ -169,11 +179,11 @@ final class FailureDetector {
     }
     long slowRoundNanos = getTimeoutNanos() / SLOW_ROUND_DIVISOR;
     slowNanos =
-        roundNanos - ownSyncNanos > slowRoundNanos
+        roundNanos - ownSyncNanos - computeLagNanos(LAGS_PER_ROUND) > slowRoundNanos
             ? slowNanos + roundNanos
             : Math.max(0, slowNanos - slowRoundNanos);
     if (roundNanos < slowRoundNanos / 2 && nowNanos - progressNanos < getTimeoutNanos() / 2) {
-      backoffLevel = Math.max(0, backoffLevel - 1);
+      backoffLevel = Math.max(0, getBackoffLevel() - 1);
     }
     if (slowNanos == 0 && meanRoundNanos < baseTimeoutNanos / SLOW_ROUND_DIVISOR * 3 / 4) {
       slowViewCount = 0;
@@ -201,6 +211,16 @@ final class FailureDetector {
   private boolean isPersistentlySlow() {
     return slowNanos
         > (areVotersSlow ? SLOW_VOTERS_TIMEOUT_COUNT : SLOW_TIMEOUT_COUNT) * getTimeoutNanos();
+  }
+
+  private int getBackoffLevel() {
+    return eventLoopLagNanos.getAsLong() > 0
+        ? backoffLevel
+        : Math.min(backoffLevel, MAX_BACKOFF_LEVEL);
+  }
+
+  private long computeLagNanos(int lagCount) {
+    return lagCount * eventLoopLagNanos.getAsLong();
   }
 
   private void restartTimers() {

@@ -25,6 +25,7 @@ import io.kestrel.protocol.membership.VoterSignature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -78,7 +79,8 @@ public final class AcceptanceVoter implements ChainListener {
       LeaderLocator leaderLocator,
       Function<Configuration, @Nullable PrivateKey> signingKeys,
       Supplier<List<PublicKey>> subscribers,
-      LongSupplier lockSyncNanos) {}
+      LongSupplier lockSyncNanos,
+      BooleanSupplier isBehindLeader) {}
 
   private record PendingRequest(PublicKey leader, VoteRequest request) {}
 
@@ -111,7 +113,8 @@ public final class AcceptanceVoter implements ChainListener {
   }
 
   private void onVoteRequest(PublicKey sender, VoteRequest request) {
-    if (isLeader(sender)) {
+    // A voter that is behind may have yet to validate a barrier that preceded the request.
+    if (isLeader(sender) && !roles.isBehindLeader().getAsBoolean()) {
       pendingRequest = new PendingRequest(sender, request);
       answerPendingRequest();
     }

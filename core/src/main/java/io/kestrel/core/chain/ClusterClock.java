@@ -10,15 +10,17 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The time that a cluster's voters agree on, from the wall clocks that they report. A leader
  * proposes it instead of its own clock, so one wrong clock neither moves the chain's time nor costs
  * a view.
  *
- * <p>Chain time never decreases. While it is ahead of the clocks, or they disagree, it advances at
- * three quarters of the monotonic clock's rate, so that requests still expire and rate limits still
- * refill. A voter that sees a quorum of clocks agree rejects a timestamp that is behind them.
+ * <p>Chain time never decreases. While it is ahead of the clocks, or most of them disagree, it
+ * advances at three quarters of the monotonic clock's rate, so that requests still expire and rate
+ * limits still refill. A voter that sees a quorum of clocks agree rejects a timestamp that is
+ * behind them.
  */
 public final class ClusterClock {
   private static final long TOLERANCE_MILLIS = 10_000;
@@ -69,13 +71,33 @@ public final class ClusterClock {
   public long selectTimestamp(Chain chain) {
     long parentMillis = chain.getTip().header().timestampMillis();
     OptionalLong agreed = findAgreedMillis(chain.getConfiguration());
-    return agreed.isPresent() && agreed.getAsLong() > parentMillis - TOLERANCE_MILLIS / 2
-        ? Math.max(agreed.getAsLong(), parentMillis)
-        : Math.min(extrapolateChainTime(chain, SLEW_RATE), parentMillis + MAX_SLEW_MILLIS);
+    if (agreed.isPresent() && agreed.getAsLong() > parentMillis - TOLERANCE_MILLIS / 2) {
+      return Math.max(agreed.getAsLong(), parentMillis);
+    }
+    double rate = computeLagMillis(chain) > MAX_SLEW_MILLIS ? 1 : SLEW_RATE;
+    return Math.min(extrapolateChainTime(chain, rate), parentMillis + MAX_SLEW_MILLIS);
+  }
+
+  /** Returns whether a correct leader would now advance chain time at the full rate, or faster. */
+  public boolean isChainTimeBehind(Chain chain) {
+    return computeLagMillis(chain) > TOLERANCE_MILLIS / 2;
+  }
+
+  /** Returns how far the tip is behind the time on which most responsive voters agree, or 0. */
+  private long computeLagMillis(Chain chain) {
+    long tipMillis = chain.getTip().header().timestampMillis();
+    return findMedianMillis(chain.getConfiguration(), clockCount -> clockCount / 2 + 1)
+            .orElse(tipMillis)
+        - tipMillis;
   }
 
   /** Returns the median of the responsive voters' clocks, if a quorum of them is near it. */
   private OptionalLong findAgreedMillis(Configuration configuration) {
+    return findMedianMillis(configuration, _ -> configuration.getQuorumSize());
+  }
+
+  private OptionalLong findMedianMillis(
+      Configuration configuration, IntUnaryOperator minAgreeingCount) {
     forgetReportsAfterOwnStep();
     long[] clocks = new long[configuration.voters().size()];
     int clockCount = 0;
@@ -96,7 +118,7 @@ public final class ClusterClock {
         agreeingCount++;
       }
     }
-    return agreeingCount >= configuration.getQuorumSize()
+    return agreeingCount >= minAgreeingCount.applyAsInt(clockCount)
         ? OptionalLong.of(median)
         : OptionalLong.empty();
   }

@@ -4,6 +4,7 @@ import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberState;
+import io.kestrel.core.runtime.EventLoopLag;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -49,6 +50,7 @@ public final class PeerDirectory implements ChainListener {
   private final Map<PublicKey, Contact> contacts = new LinkedHashMap<>();
   private final Map<Integer, List<PublicKey>> votersByClusterId = new HashMap<>();
   private final Map<Integer, List<PublicKey>> relaysByClusterId = new HashMap<>();
+  private final EventLoopLag eventLoopLag = new EventLoopLag();
   private List<PublicKey> localPeers = List.of();
   private long membershipVersion = -1;
   private double signatureFactor = 1;
@@ -147,6 +149,15 @@ public final class PeerDirectory implements ChainListener {
     return (int) Math.ceil(count / intervalFactor);
   }
 
+  public void recordEventLoopLag(long sampleNanos) {
+    eventLoopLag.recordSample(sampleNanos);
+  }
+
+  /** Returns how late a message may be for a shortage of CPU; see {@link EventLoopLag}. */
+  public long getEventLoopLagNanos() {
+    return eventLoopLag.getLagNanos();
+  }
+
   /** Notes the exchange's verdict on a local replica, which may be this one. */
   public void recordCold(PublicKey replica, boolean isCold) {
     Contact contact = contacts.get(replica);
@@ -170,7 +181,8 @@ public final class PeerDirectory implements ChainListener {
     refresh();
     Contact contact = contacts.get(peerKey);
     if (contact != null) {
-      contact.responsiveUntilNanos = scheduler.getMonotonicNanos() + RESPONSE_TIMEOUT_NANOS;
+      contact.responsiveUntilNanos =
+          scheduler.getMonotonicNanos() + RESPONSE_TIMEOUT_NANOS + 2 * getEventLoopLagNanos();
     }
     return contact != null;
   }

@@ -278,6 +278,11 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
             .count();
   }
 
+  private boolean isLinkLimited(int clusterId) {
+    ChainFollower follower = followers.get(clusterId);
+    return follower != null && follower.isLinkLimited();
+  }
+
   private ChainFollower createFollower(int clusterId) {
     return new ChainFollower(
         clusterId,
@@ -288,6 +293,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
             lag,
             roundTrips,
             this::countOpenFetches,
+            this::isLinkLimited,
             this::scheduleRepair,
             environment),
         new ChainRoles(clusterId, chains, directory, warmUp, payloads, environment.scheduler()),

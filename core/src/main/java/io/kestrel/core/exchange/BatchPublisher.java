@@ -273,7 +273,9 @@ final class BatchPublisher implements ChainListener {
     long nowNanos = scheduler.getMonotonicNanos();
 
     for (Map<PublicKey, Lease> leases : leasesByClusterId.values()) {
-      leases.values().removeIf(lease -> lease.hasEnded(nowNanos));
+      leases
+          .values()
+          .removeIf(lease -> lease.hasEnded(nowNanos - 2 * directory.getEventLoopLagNanos()));
     }
     statusLeases.values().removeIf(endNanos -> endNanos < nowNanos);
     tickCount++;

@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving side of the exchange for one chain: it takes in batches, and spreads them. */
@@ -34,6 +35,7 @@ final class ChainFollower {
   private final ChainRoles roles;
   private final ExchangeTiming timing;
   private final LagTracker lag;
+  private final IntPredicate isLinkLimited;
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
   private final GapRepairer repairer;
@@ -58,6 +60,7 @@ final class ChainFollower {
     this.roles = roles;
     this.timing = context.timing();
     this.lag = context.lag();
+    this.isLinkLimited = context.isLinkLimited();
     this.verifier = verifier;
     this.subscriptions =
         new ChainSubscriptions(clusterId, roles, context.roundTrips(), directory, environment);
@@ -68,6 +71,10 @@ final class ChainFollower {
   /** Returns whether this replica brings the chain into its cluster. */
   boolean isRelaying() {
     return !roles.isOwnChain() && subscriptions.receivesBatches();
+  }
+
+  boolean isLinkLimited() {
+    return roles.isPinned();
   }
 
   GapRepairer getRepairer() {
@@ -99,7 +106,9 @@ final class ChainFollower {
     long nowNanos = scheduler.getMonotonicNanos();
     if (lateImports.recordArrival(height, nowNanos, timing.getPolicy())) {
       diagnostics.countEvent("cut_waited_for_batch");
-      if (!roles.isOwnChain() && roles.computeRank(directory.getIdentityKey()) == 0) {
+      if (!roles.isOwnChain()
+          && roles.computeRank(directory.getIdentityKey()) == 0
+          && !isLinkLimited.test(lateImports.getCoordinatorId())) {
         subscriptions.addCoordinatorBackup(lateImports.getCoordinatorId(), height);
       }
     }

@@ -111,6 +111,13 @@ final class ChainSubscriptions {
     return senderDeliveryNanos > scheduler.getMonotonicNanos() - POLICY.getRenewalNanos();
   }
 
+  /** Returns whether batches still arrive on a full link, whose transport then repairs any gap. */
+  boolean isStreamQueued() {
+    return sender != null
+        && scheduler.getMonotonicNanos() < senderBusyUntilNanos
+        && isLinkFull(sender);
+  }
+
   boolean isSubscribedTo(PublicKey peer) {
     return requested.containsKey(peer);
   }
@@ -295,7 +302,7 @@ final class ChainSubscriptions {
   private void detectStall(Chain chain) {
     long nowNanos = scheduler.getMonotonicNanos();
     long arrivalNanos = Math.max(senderDeliveryNanos, chain.getLastLink().getArrivalNanos());
-    if (nowNanos - arrivalNanos <= POLICY.leaseNanos()) {
+    if (nowNanos - arrivalNanos <= POLICY.leaseNanos() + 2 * directory.getEventLoopLagNanos()) {
       // A return to the leader would send the backlog twice.
       chainStalled &= isCapacityLimited();
       stallBackoff.reset();

@@ -4,12 +4,14 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.protocol.crypto.PublicKey;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
 /**
  * What the followers of all chains share.
  *
  * @param countOpenFetches how many chains have an open fetch from a peer
+ * @param isLinkLimited whether a cluster's local relay reports a link without spare capacity
  * @param onBatchMissing has the followers updated again before the next tick
  */
 record ExchangeContext(
@@ -19,5 +21,6 @@ record ExchangeContext(
     LagTracker lag,
     RoundTripTable roundTrips,
     ToIntFunction<PublicKey> countOpenFetches,
+    IntPredicate isLinkLimited,
     Runnable onBatchMissing,
     Environment environment) {}

@@ -41,7 +41,9 @@ final class ExchangeTiming {
 
   /** Lengthens the period of a task whose cost grows with the network. */
   long scalePeriod(long basePeriodNanos) {
-    return Math.min(directory.scaleInterval(basePeriodNanos), MAX_PERIOD_FACTOR * basePeriodNanos);
+    return Math.min(
+        directory.scaleInterval(basePeriodNanos) + directory.getEventLoopLagNanos(),
+        MAX_PERIOD_FACTOR * basePeriodNanos);
   }
 
   /**
@@ -75,6 +77,7 @@ final class ExchangeTiming {
     long maxNanos = TimingPolicy.DEFAULT.jitterNanos() + MAX_TOLERANCE_FACTOR * excessNanos;
     policy =
         TimingPolicy.DEFAULT.withExtraJitter(
-            Math.min(excessNanos + TOLERANCE_PER_LAG * peakLagNanos, maxNanos));
+            Math.min(excessNanos + TOLERANCE_PER_LAG * peakLagNanos, maxNanos)
+                + directory.getEventLoopLagNanos());
   }
 }

@@ -287,6 +287,9 @@ final class GapRepairer {
         graceNanos += roundTrip.getTimeoutNanos();
       }
       requiresStall = false;
+    } else if (subscriptions.isStreamQueued() && verifier.countMissingBatches() > 0) {
+      // The answer would displace the retransmissions, and the stream would then be sent twice.
+      graceNanos = Math.max(graceNanos, policy.getRouteSetupNanos());
     } else if (rank > 0 && rank <= roles.getWatcherCount() && !subscriptions.isRouteOverloaded()) {
       // A liar may close the gap more slowly than the chain grows.
       requiresStall = scheduler.getMonotonicNanos() - catchUpProgressNanos < graceNanos;

@@ -143,6 +143,7 @@ public final class HealthMonitor {
   }
 
   private void onTick(long lagNanos) {
+    directory.recordEventLoopLag(lagNanos);
     Sample sample = window.getOpenSample();
     sample.maxLagNanos = Math.max(sample.maxLagNanos, lagNanos);
     // A process that has just started loads classes and catches up, which is no fault.
@@ -151,7 +152,7 @@ public final class HealthMonitor {
     // The diagnosis needs a second pause, which the roles should not wait for.
     if (pauseNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)) {
       boolean isReported = impairment.isImpaired();
-      impairment.recordSymptom(Scheduler.TICK_NANOS);
+      impairment.recordSymptom(Scheduler.TICK_NANOS + 2 * directory.getEventLoopLagNanos());
       if (!isReported) {
         sendReports(diagnoseReplica());
       }

@@ -36,6 +36,8 @@ public final class RequestRouter {
   /** A request's wait for a batch in a small network whose replicas are short of cores. */
   private static final long BASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final int LAGS_PER_WAIT = 3;
+
   private final PeerDirectory directory;
   private final int clusterId;
   private final LeaderLocator leaderLocator;
@@ -124,9 +126,14 @@ public final class RequestRouter {
     return checkers.isSharing() ? 0 : 2 * relayIntervalNanos.getAsLong();
   }
 
-  /** Returns how much longer a request may wait for a batch because the network is large. */
+  /**
+   * Returns how much longer a request may wait for a batch because the network is large or CPU is
+   * short.
+   */
   long getWaitToleranceNanos() {
-    return directory.scaleInterval(BASE_WAIT_NANOS) - BASE_WAIT_NANOS;
+    return directory.scaleInterval(BASE_WAIT_NANOS)
+        - BASE_WAIT_NANOS
+        + LAGS_PER_WAIT * directory.getEventLoopLagNanos();
   }
 
   /** Returns whether another replica leads. */

@@ -261,6 +261,10 @@ public final class BatchBuilder {
         && ledger.getTopology().clusterIds().contains(chain.getClusterId());
   }
 
+  boolean isChainTimeBehind(Chain chain) {
+    return clock.isChainTimeBehind(chain);
+  }
+
   boolean isBlocked(Chain chain) {
     return protocol.isChildBlocked(chain.getTip().header());
   }

@@ -65,6 +65,10 @@ public final class BatchPacer {
     fastestAgreementNanos = Math.min(sampleNanos, fastestAgreementNanos + MINIMUM_DRIFT_NANOS);
   }
 
+  long getEventLoopLagNanos() {
+    return directory.getEventLoopLagNanos();
+  }
+
   long getBaseIntervalNanos() {
     return directory.scaleInterval(configuredIntervalNanos);
   }

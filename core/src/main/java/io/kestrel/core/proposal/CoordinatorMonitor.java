@@ -53,6 +53,9 @@ public final class CoordinatorMonitor implements ChainListener {
   /** Longer than a change of the coordinator's leader; see journal/fast-failover.md. */
   private static final double SILENCE_PER_LEADER_TIMEOUT = 0.5;
 
+  /** Ordering a batch takes two agreements, and several messages between them. */
+  private static final int LAGS_PER_CUT = 10;
+
   private static final int TOLERATED_INTERVAL_COUNT = 10;
   private static final int MAX_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT * 3 / 4;
   private static final int MAX_EXTRA_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT / 6;
@@ -84,6 +87,10 @@ public final class CoordinatorMonitor implements ChainListener {
   private int recoveryExponent;
   private long nextComplaintNanos = Long.MIN_VALUE;
   private int backoffExponent;
+
+  /** The terms in a row that have ordered nothing while CPU was short. */
+  private int starvedTermCount;
+
   private int chosenClusterId;
   private long choiceExpiryNanos = Long.MIN_VALUE;
 
@@ -142,7 +149,9 @@ public final class CoordinatorMonitor implements ChainListener {
       HealthyPeriod period = findCurrentPeriod(header.clusterId(), nowNanos);
       long startNanos = period == null ? nowNanos : period.startNanos();
       healthByClusterId.put(
-          header.clusterId(), new HealthyPeriod(startNanos, nowNanos + orderingTimeoutNanos));
+          header.clusterId(),
+          new HealthyPeriod(
+              startNanos, nowNanos + orderingTimeoutNanos + 2 * pacer.getEventLoopLagNanos()));
     }
     lags.recordAcceptances(nowNanos);
     MergeFields merge = header.merge();
@@ -152,6 +161,7 @@ public final class CoordinatorMonitor implements ChainListener {
       boolean previousTermFailed = executor.getLastProgressNanos() < termStartNanos;
       backoffExponent =
           previousTermFailed ? Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT) : 0;
+      starvedTermCount = previousTermFailed ? starvedTermCount + 1 : 0;
       long previousTerm = parent.merge().term();
       if (previousTerm > 0
           && MergeRules.getCoordinatorId(ledger.getTopology(), previousTerm)
@@ -209,12 +219,15 @@ public final class CoordinatorMonitor implements ChainListener {
     for (int clusterId : topology.clusterIds()) {
       lags.sampleCluster(clusterId, getToleranceNanos(), nowNanos);
     }
-    if (nowNanos - own.getLastLink().getArrivalNanos() > getToleranceNanos()) {
+    boolean isCpuShort = pacer.getEventLoopLagNanos() > 0;
+    starvedTermCount = isCpuShort ? starvedTermCount : 0;
+    if (isCpuShort || nowNanos - own.getLastLink().getArrivalNanos() > getToleranceNanos()) {
       ownSlowNanos = nowNanos;
     }
     int coordinatorId = MergeRules.getCoordinatorId(topology, own.getTip().header().merge().term());
-    if (lags.countLateSamples(getPreferredId(topology))
-        > lags.countLateSamples(coordinatorId) + MAX_EXTRA_LATE_SAMPLE_COUNT) {
+    if ((isCpuShort && nowNanos >= choiceExpiryNanos)
+        || lags.countLateSamples(getPreferredId(topology))
+            > lags.countLateSamples(coordinatorId) + MAX_EXTRA_LATE_SAMPLE_COUNT) {
       preferredLateNanos = nowNanos;
     }
   }
@@ -254,7 +267,13 @@ public final class CoordinatorMonitor implements ChainListener {
     // The backoff gives a new term the time to start, and ends once the term has ordered a cut.
     boolean termStarted = executor.getExecutedCut().term() == currentTerm;
     long timeoutNanos =
-        Math.min(orderingTimeoutNanos << (termStarted ? 0 : backoffExponent), MAX_TIMEOUT_NANOS);
+        Math.min(
+            (orderingTimeoutNanos << (termStarted ? 0 : backoffExponent))
+                + LAGS_PER_CUT * pacer.getEventLoopLagNanos(),
+            MAX_TIMEOUT_NANOS);
+    if (!termStarted) {
+      timeoutNanos += pacer.getEventLoopLagNanos() * LAGS_PER_CUT * starvedTermCount;
+    }
     // A backlog that still drains is overload, which a change of coordinator would only add to.
     boolean draining = nowNanos - lastOrderedNanos < timeoutNanos - ORDERING_DELAY_NANOS;
     if (unorderedNanos > (draining ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)

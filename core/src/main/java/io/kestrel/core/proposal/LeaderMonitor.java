@@ -21,6 +21,7 @@ public final class LeaderMonitor {
 
   private static final int WINDOW_SAMPLE_COUNT = 30;
   private static final int SLOW_BATCH_INTERVAL_COUNT = 12;
+  private static final int LAGS_PER_BATCH = 6;
   private static final int MAX_BACKOFF_EXPONENT = 4;
   private static final long BACKOFF_DECAY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -29,6 +30,9 @@ public final class LeaderMonitor {
    * clocks say.
    */
   private static final long CHAIN_TIME_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private static final double MIN_CHAIN_TIME_RATE = 1.0 / 3;
+  private static final double MIN_RATE_BEHIND_CLOCKS = 0.95;
 
   private final BatchBuilder builder;
   private final EpochChangeRules epochChanges;
@@ -48,6 +52,7 @@ public final class LeaderMonitor {
   private boolean leaderSuspected;
   private int sampleCount;
   private int slowSampleCount;
+  private boolean chainTimeBehind;
   private long chainTimeStartMillis;
   private long chainTimeStartHeight;
   private long chainTimeStartNanos = Long.MIN_VALUE;
@@ -79,7 +84,8 @@ public final class LeaderMonitor {
    *
    * @param ownSyncNanos the time of this voter's sync, by which any leader's batch would be late
    */
-  @Nullable String sampleLeader(Chain chain, PublicKey leader, long ownSyncNanos) {
+  @Nullable String sampleLeader(
+      Chain chain, PublicKey leader, long ownSyncNanos, long eventLoopLagNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (backoffExponent > 0 && nowNanos - backoffChangeNanos > BACKOFF_DECAY_NANOS) {
       backoffExponent--;
@@ -101,7 +107,8 @@ public final class LeaderMonitor {
     // leader neither for a slow agreement, nor when this replica is cut off or behind.
     long builtAfterNanos =
         chain.getLink(Math.max(chain.getHeight() - 1, chain.getBaseHeight())).getArrivalNanos();
-    long omissionLimitNanos = settings.leaderTimeoutNanos() << backoffExponent;
+    long lagNanos = LAGS_PER_BATCH * eventLoopLagNanos;
+    long omissionLimitNanos = (settings.leaderTimeoutNanos() << backoffExponent) + lagNanos;
     String reason = null;
     if (builtAfterNanos - omissionLimitNanos > Math.max(recordNanos, leaderStartNanos)) {
       reason = "it leaves out a request, a control record or a change of epoch";
@@ -110,7 +117,7 @@ public final class LeaderMonitor {
       reason = "it leaves out imports " + expectedImports;
     } else if (isPersistentlySlow(
         Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos),
-        nowNanos - ownSyncNanos)) {
+        nowNanos - ownSyncNanos - lagNanos)) {
       reason = "it is persistently slow";
     } else if (isChainTimeStalled(chain, nowNanos)) {
       reason = "it does not advance chain time";
@@ -150,7 +157,11 @@ public final class LeaderMonitor {
     chainTimeStartMillis = tip.timestampMillis();
     chainTimeStartHeight = tip.height();
     chainTimeStartNanos = nowNanos;
-    return isWindowValid && hasManyBatches && advanceNanos < CHAIN_TIME_WINDOW_NANOS / 3;
+    boolean wasChainTimeBehind = chainTimeBehind;
+    chainTimeBehind = builder.isChainTimeBehind(chain);
+    double minRate =
+        wasChainTimeBehind && chainTimeBehind ? MIN_RATE_BEHIND_CLOCKS : MIN_CHAIN_TIME_RATE;
+    return isWindowValid && hasManyBatches && advanceNanos < minRate * CHAIN_TIME_WINDOW_NANOS;
   }
 
   private boolean areImported(BatchHeader tip) {

@@ -75,6 +75,10 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private @Nullable PublicKey lastLeader;
   private @Nullable Batch lastStoredBatch;
   private @Nullable Cancellable batchTimer;
+
+  /** The highest missing batch that the leader has claimed to hold. */
+  private long leaderHeight;
+
   private long batchTimerNanos;
   private long lastSyncNanos;
   private long proposalDueNanos = Long.MAX_VALUE;
@@ -173,6 +177,15 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     return engine == null ? log.getVoteState() != null : engine.isRestartComplete();
   }
 
+  /** Returns whether the leader has certified a batch that this replica lacks. */
+  public boolean isBehindLeader() {
+    if (engine == null) {
+      return false;
+    }
+    announceTip(engine);
+    return leaderHeight > getOwnChain().getHeight();
+  }
+
   /** Returns the highest batch above the tip that this replica has voted to commit, if any. */
   public @Nullable BatchHeader findLockedHeader() {
     return engine == null ? null : engine.findLockedHeader();
@@ -181,6 +194,11 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   @Override
   public long getLastSyncNanos() {
     return lastSyncNanos;
+  }
+
+  @Override
+  public long getEventLoopLagNanos() {
+    return directory.getEventLoopLagNanos();
   }
 
   public @Nullable PublicKey findLeader() {
@@ -319,6 +337,9 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   @Override
   public void requestCatchUp(PublicKey peer, long height) {
     fetcher.recordClaim(peer, chains.getOwnClusterId(), height);
+    if (peer.equals(lastLeader)) {
+      leaderHeight = Math.max(leaderHeight, height);
+    }
   }
 
   @Override
@@ -396,6 +417,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     PublicKey leader = engine.getStatus().leader();
     if (!leader.equals(lastLeader)) {
       lastLeader = leader;
+      leaderHeight = 0;
       leaderMonitor.onLeaderChanged();
       requests.onLeaderChanged();
     }
@@ -463,7 +485,8 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     runStep();
     AgreementStatus status = engine.getStatus();
     if (status.voting() && !status.leader().equals(directory.getIdentityKey())) {
-      String reason = leaderMonitor.sampleLeader(chain, status.leader(), lastSyncNanos);
+      String reason =
+          leaderMonitor.sampleLeader(chain, status.leader(), lastSyncNanos, getEventLoopLagNanos());
       if (reason != null) {
         engine.suspectLeader(reason);
       }

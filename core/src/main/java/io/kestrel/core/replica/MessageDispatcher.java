@@ -16,12 +16,15 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each network event to the component that owns it, and contains invalid input. */
 final class MessageDispatcher implements NetworkListener {
+  private static final long MAX_DATAGRAM_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final VerificationBudgets budgets;
@@ -129,6 +132,11 @@ final class MessageDispatcher implements NetworkListener {
 
   @Override
   public DeliveryMode selectDeliveryMode(PublicKey peer, Topic topic, byte[] message) {
+    // Datagrams cost a handshake, a further thread at each end, and encryption that is slow until
+    // it is compiled.
+    if (directory.getEventLoopLagNanos() > MAX_DATAGRAM_LAG_NANOS) {
+      return DeliveryMode.ORDERED;
+    }
     if (topic == Topic.ACCEPTANCES && !directory.isLocalPeer(peer)) {
       return DeliveryMode.BEST_EFFORT;
     }

@@ -256,7 +256,8 @@ final class Ordering {
             this::findLeader,
             epochKeys::findSigningKey,
             exchange::listUncongestedSubscribers,
-            agreement::getLastSyncNanos),
+            agreement::getLastSyncNanos,
+            agreement::isBehindLeader),
         environment);
   }
 

@@ -3,7 +3,9 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -26,6 +28,9 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private final RandomGenerator random;
   private final Consumer<RuntimeException> onFailure;
   private final List<Runnable> deferred = new ArrayList<>();
+  private final Deque<Runnable> runQueue = new ArrayDeque<>();
+  private long meanTaskNanos;
+  private boolean busy;
   private long clockOffsetMillis;
   private boolean alive = true;
   private boolean paused;
@@ -46,6 +51,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
 
   public void kill() {
     alive = false;
+    runQueue.clear();
     deferred.clear();
   }
 
@@ -56,6 +62,11 @@ public final class SimulatedProcess implements Scheduler, Workers {
       deferred.clear();
       tasks.forEach(this::runTask);
     }
+  }
+
+  /** Makes each task occupy the thread for an exponentially distributed time. Later tasks queue. */
+  void setMeanTaskNanos(long nanos) {
+    meanTaskNanos = nanos;
   }
 
   void setIdleCores(BooleanSupplier condition) {
@@ -86,12 +97,25 @@ public final class SimulatedProcess implements Scheduler, Workers {
   public void runTask(Runnable task) {
     if (alive && paused) {
       deferred.add(task);
+    } else if (alive && busy) {
+      runQueue.add(task);
     } else if (alive) {
+      if (meanTaskNanos > 0) {
+        busy = true;
+        events.schedule((long) (meanTaskNanos * random.nextExponential()), this::runQueuedTasks);
+      }
       try {
         task.run();
       } catch (RuntimeException exception) {
         onFailure.accept(exception);
       }
+    }
+  }
+
+  private void runQueuedTasks() {
+    busy = false;
+    while (!busy && !runQueue.isEmpty()) {
+      runTask(runQueue.remove());
     }
   }
 

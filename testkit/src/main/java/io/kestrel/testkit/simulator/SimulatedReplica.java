@@ -50,6 +50,7 @@ public final class SimulatedReplica {
   private long clockOffsetMillis;
   private int diskDelayFactor = 1;
   private long extraSyncNanos;
+  private long meanTaskNanos;
   private boolean diskHung;
   private boolean diskFull;
   private boolean destroyed;
@@ -199,6 +200,16 @@ public final class SimulatedReplica {
     }
   }
 
+  /**
+   * Makes each message, timer and worker task take {@code meanDuration} of the machine's one core.
+   */
+  public void setTaskDuration(Duration meanDuration) {
+    meanTaskNanos = meanDuration.toNanos();
+    if (running != null) {
+      running.process().setMeanTaskNanos(meanTaskNanos);
+    }
+  }
+
   /** Lets the machine run for only 5 ms after each random pause, until it is cancelled. */
   public Cancellable starveCpu(Duration maxPause) {
     return startPauses(
@@ -260,6 +271,7 @@ public final class SimulatedReplica {
     SimulatedProcess process =
         new SimulatedProcess(simulation.getEvents(), simulation.splitRandom(), this::onFailure);
     process.setClockOffsetMillis(clockOffsetMillis);
+    process.setMeanTaskNanos(meanTaskNanos);
     process.setIdleCores(() -> simulation.hasIdleCores(this));
     process.setCheckCostFactor(simulation::getCheckCostFactor);
     process.runTask(() -> startReplica(process));

@@ -85,7 +85,8 @@ final class AcceptanceHarness {
             () -> LEADER,
             environment);
     AcceptanceVoter.Roles roles =
-        new AcceptanceVoter.Roles(() -> LEADER, _ -> getEpochKey(3), List::of, () -> 0);
+        new AcceptanceVoter.Roles(
+            () -> LEADER, _ -> getEpochKey(3), List::of, () -> 0, () -> false);
     voter =
         new AcceptanceVoter(
             SIGNING,

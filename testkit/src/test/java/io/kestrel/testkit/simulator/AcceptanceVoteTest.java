@@ -3,7 +3,10 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.consensus.message.AgreementMessage;
+import io.kestrel.consensus.message.Proposal;
 import io.kestrel.core.acceptance.AcceptanceMessage;
+import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
@@ -24,6 +27,7 @@ class AcceptanceVoteTest {
   private static final int SINGAPORE = 1;
   private static final int SAO_PAULO = 2;
   private static final int LAGOS = 3;
+  private static final int BARRIER_INTERVAL = 256;
 
   private final Set<Integer> stalledClusterIds = new HashSet<>();
   private final Set<String> voteRoutes = new HashSet<>();
@@ -98,6 +102,55 @@ class AcceptanceVoteTest {
     assertThat(voteRoutes)
         .contains("singapore to sydney", "sydney to singapore", "sydney to sydney")
         .doesNotContain("singapore to singapore", "singapore to frankfurt");
+  }
+
+  /**
+   * The follower gets the proposal before a barrier late, as it does if it lacks a request of it.
+   */
+  @Test
+  void followerThatIsOneBatchBehindRejectsNoBarrier() {
+    createSimulation(4, 4, 4);
+    List<SimulatedReplica> voters = simulation.getReplicas(SINGAPORE);
+    PublicKey followerKey = voters.get(2).getMember().identityKey();
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+            return environment.withNetwork(
+                new InterceptedNetwork(
+                    environment.network(),
+                    (peer, topic, message) -> {
+                      Runnable send = () -> environment.network().send(peer, topic, message);
+                      if (peer.equals(followerKey) && isParentOfBarrier(topic, message)) {
+                        environment.scheduler().schedule(Duration.ofMillis(25).toNanos(), send);
+                      } else if (!peer.equals(followerKey) || !isOwnBatch(topic, message)) {
+                        send.run();
+                      }
+                    }));
+          }
+        };
+    voters.forEach(voter -> voter.setHooks(hooks));
+    awaitFirstReceipts();
+
+    while (getHeight(SINGAPORE) < 2 * BARRIER_INTERVAL + 20) {
+      submitEachMillisecond(10);
+    }
+
+    assertThat(simulation.getLog().getCount("acceptance_vote_verified")).isPositive();
+    assertThat(simulation.getLog().formatRecentLines()).doesNotContain("leave out a cut");
+  }
+
+  private static boolean isParentOfBarrier(Topic topic, byte[] message) {
+    return topic == Topic.AGREEMENT
+        && ByteReader.decode(message, AgreementMessage::decode) instanceof Proposal proposal
+        && (proposal.round().height() + 1) % BARRIER_INTERVAL == 0;
+  }
+
+  private static boolean isOwnBatch(Topic topic, byte[] message) {
+    return topic == Topic.EXCHANGE
+        && ByteReader.decode(message, ExchangeMessage::decode)
+            instanceof ExchangeMessage.BatchDelivery delivery
+        && delivery.clusterId() == SINGAPORE;
   }
 
   private void submitEachMillisecond(int transferCount) {

@@ -92,6 +92,22 @@ class ClockStepTest extends MembershipScenario {
   }
 
   @Test
+  void chainTimeKeepsUpWhileOneVoterIsDownAndAnotherReportsAWrongClock() {
+    startNetwork(4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    followers.getFirst().kill();
+    followers.getLast().setClockOffsetMillis(-HOUR_MILLIS);
+    long startMillis = getChainTimeMillis();
+
+    simulation.runFor(Duration.ofSeconds(60));
+    assertThat(measureTimeToReceipt(FRANKFURT)).isLessThan(Duration.ofMillis(300));
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(getChainTimeMillis() - startMillis).isBetween(118_000L, 121_000L);
+  }
+
+  @Test
   void jumpOfChainTimePastTheExpiryOfSentRequestsRefusesNoTransfer() {
     startNetwork(4, 4, 4);
     simulation.getBanks().startTraffic(300);

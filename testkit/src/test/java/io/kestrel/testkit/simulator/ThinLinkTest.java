@@ -15,13 +15,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Every region pair has a link of 1.5 times the rate of a chain, with 0.1% loss. */
 class ThinLinkTest {
   private static final int SEED_COUNT = Integer.getInteger("wideArea.seeds", 1);
+
+  /** With datagrams, a backup of this seed shares a link with the backlog. */
+  private static final long SECOND_STREAM_SEED = 16;
+
   private static final int TRANSFERS_PER_REQUEST = 48;
   private static final Duration PHASE = Duration.ofSeconds(2);
   private static final Duration OUTAGE = Duration.ofSeconds(3);
   private static final int MAX_RECOVERY_PHASE_COUNT = 20;
 
   static Stream<Arguments> listSeedsAndTransports() {
-    return LongStream.rangeClosed(1, SEED_COUNT)
+    return LongStream.concat(
+            LongStream.of(SECOND_STREAM_SEED), LongStream.rangeClosed(1, SEED_COUNT))
+        .distinct()
         .boxed()
         .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
   }

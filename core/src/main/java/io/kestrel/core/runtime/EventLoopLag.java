@@ -1,0 +1,42 @@
+package io.kestrel.core.runtime;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How late this replica's timers have recently fired. On a machine that is short of CPU, each
+ * message waits about as long at its sender and at its receiver. Timeouts grow by multiples of this
+ * value, since replacing a role or repeating a message would then only add load.
+ */
+public final class EventLoopLag {
+  private static final int SAMPLE_COUNT = 64;
+
+  /** The timeouts allow for shorter lags, such as a collector's pauses. */
+  private static final long MIN_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Keeps the replacement of a failed leader or coordinator within the 10 s of promise P6. */
+  private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final long[] samplesNanos = new long[SAMPLE_COUNT];
+  private int nextIndex;
+  private long lagNanos;
+
+  /** Takes one sample per tick. */
+  public void recordSample(long sampleNanos) {
+    samplesNanos[nextIndex] = sampleNanos;
+    nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
+    long highestNanos = 0;
+    long secondNanos = 0;
+    for (long nanos : samplesNanos) {
+      secondNanos = Math.max(secondNanos, Math.min(nanos, highestNanos));
+      highestNanos = Math.max(highestNanos, nanos);
+    }
+    lagNanos = secondNanos < MIN_LAG_NANOS ? 0 : Math.min(secondNanos, MAX_LAG_NANOS);
+  }
+
+  /**
+   * Returns the second highest recent lag, so that one pause does not count, or 0 if it is small.
+   */
+  public long getLagNanos() {
+    return lagNanos;
+  }
+}

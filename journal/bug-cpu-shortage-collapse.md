@@ -1,0 +1,53 @@
+# A network that was short of CPU gave no receipts
+
+**Found by** an independent, model-run test under load. We had put such failures down to a busy machine.
+
+**Symptom.** `workloads/faults/lost-disks.toml` runs 15 replicas at 1,000 transfers/s. On 3 cores, 0.1.0 saved 816 to 927 a second, and 0.2.0 saved 118 to 249. In our repetition 0.2.0 saved none, and a region certified 36 batches in a minute.
+
+## Causes
+
+1. **Priority inversion in the JVM.** A wall-clock profile showed the replica threads blocked for 40% of the time on the lock of the compile queue. Its holder was a compiler thread that waited for a core.
+   Commit `79716d33` meant to move the compilers from nice −4 to 0. But `CompilerThreadPriority` takes a nice value, and it was given Java's normal priority, 5.
+2. **Too much compiling.** With equal priorities, the compilers took 57% of all CPU in the first minute. We had lowered the interval of the counters' reports from 2,048 calls to 128, [against one slow second](jvm-options.md#compiling-in-the-same-second).
+   With the AOT cache's profiles, that interval decides when the optimizing compiler gets a method.
+3. **Timeouts that ignored the shortage.** Event loops lagged by 0.5 to 2.5 s. Leaders changed every 4 s and coordinators every 5 s, and most fetches timed out. The timeouts stopped growing at 6 s.
+4. **Datagrams.** Their handshakes took a quarter of the CPU for 15 s, in interpreted code.
+
+## Fix
+
+The compilers run at nice 0, and background threads at 3 instead of 12. The optimizing compiler gets a method after 8,192 calls.
+[Timeouts grow with the event loop's lag](../docs/timers.md#shortage-of-cpu), and a replica that lags by 100 ms uses TCP.
+
+These are single runs of the workload's first 12 or 25 s on 3 cores. The machine's other cores were busy, which slows these too; 0.1.0 missed the limit of 10 s there as well.
+
+| variant | saved a second | first receipt in the last region, s |
+| --- | --- | --- |
+| 0.1.0 | 681 | 18 |
+| 0.2.0, compilers at nice 0 | 130 | over 17 |
+| 0.2.0 without the cache's profiles | 0 | 35 |
+| 0.2.0, only the optimizing compiler at nice 19 | 277 | 20 |
+| 0.2.0 without the optimizing compiler | 758 | 12 |
+| new timeouts alone | 0 | over 45 |
+| new timeouts, compilers at nice 0 | 59 | 22 |
+| the same without the optimizing compiler | 705 | 13 |
+| the same with it, after 8,192 calls | 597 | 12 |
+
+**Wrong guesses.** The timers alone, which we suspected first, changed nothing on real processes. Safepoints that wait for background threads took 31 ms on average. Less inlining in the first compiler gained nothing.
+We did not bisect by runs: the profile and the history of the options named the commit.
+
+## Cost
+
+- Methods that run once per batch are optimized up to a minute or two later, and many replicas may again compile them in the same second. Background work competes more with ordering. Neither was measured at peak load.
+- A replica that lags by 0.5 s replaces a silent leader after about 2 s, and a lost coordinator after 6 s. It has no parity against packet loss.
+
+## Tests
+
+`ThreadPriorityTest` reads the nice values of a JVM with a replica's options. `CpuShortageTest` gives every task of every simulated replica a cost, or makes it wait for a core. Its three seeds, a minute each:
+
+| shortage | saved before | saved after | changes of coordinator before | after |
+| --- | --- | --- | --- | --- |
+| 4 ms per task | 903 to 1,526 | 1,389 to 1,521 | 0 to 7 | 0 |
+| waits of up to 300 ms | 1,295 to 1,399 | 1,404 to 1,535 | 8 to 13 | 0 |
+| waits of up to 600 ms | 292 to 430 | 911 to 1,138 | 12 to 15 | 0 |
+
+With waits of up to 5 s, two of three seeds executed under 20 batches in 15 minutes until the timeouts lost their limit. At 8 ms per task, almost nothing is saved before or after.
