@@ -95,6 +95,11 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
         .anyMatch(follower -> follower.getRepairer().isBehindPrunedLog());
   }
 
+  /** Returns when a new batch of a chain last arrived, proved or not. */
+  public long getLastDeliveryNanos(int clusterId) {
+    return getFollower(clusterId).getLastDeliveryNanos();
+  }
+
   /** While {@code draining}, the peers take over this replica's routes. */
   public void setDraining(boolean draining) {
     warmUp.recordDeclaration(directory.getIdentityKey(), draining);

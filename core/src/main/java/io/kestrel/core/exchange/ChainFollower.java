@@ -47,6 +47,7 @@ final class ChainFollower {
   private final NavigableMap<Long, byte[]> unspreadMessages = new TreeMap<>();
 
   private long spreadHeight;
+  private long lastDeliveryNanos = Long.MIN_VALUE;
   private long pinRenewalNanos = Long.MIN_VALUE;
 
   ChainFollower(int clusterId, ExchangeContext context, ChainRoles roles, ChainVerifier verifier) {
@@ -75,6 +76,10 @@ final class ChainFollower {
 
   boolean isLinkLimited() {
     return roles.isPinned();
+  }
+
+  long getLastDeliveryNanos() {
+    return lastDeliveryNanos;
   }
 
   GapRepairer getRepairer() {
@@ -135,6 +140,7 @@ final class ChainFollower {
         repairer.onPeerFailed(sender);
         throw exception;
       }
+      lastDeliveryNanos = scheduler.getMonotonicNanos();
       repairer.recordClaim(sender, height);
       if (!local
           && !verifier.holdsHeight(height)

@@ -3,6 +3,7 @@ package io.kestrel.core.exchange;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.TimingPolicy;
@@ -290,11 +291,28 @@ final class GapRepairer {
     } else if (subscriptions.isStreamQueued() && verifier.countMissingBatches() > 0) {
       // The answer would displace the retransmissions, and the stream would then be sent twice.
       graceNanos = Math.max(graceNanos, policy.getRouteSetupNanos());
+    } else if (rank == 0 && isBypass(source)) {
+      // A cut that covers these batches delays every region, whatever the state of the chain's own
+      // route.
+      graceNanos = policy.getRemoteJitterNanos() + PARITY_NANOS;
     } else if (rank > 0 && rank <= roles.getWatcherCount() && !subscriptions.isRouteOverloaded()) {
       // A liar may close the gap more slowly than the chain grows.
       requiresStall = scheduler.getMonotonicNanos() - catchUpProgressNanos < graceNanos;
     }
     return requiresStall && idleNanos < graceNanos ? Long.MAX_VALUE : graceNanos;
+  }
+
+  /**
+   * Returns whether {@code source} is in a third region, and can close the gap with one small
+   * answer.
+   */
+  private boolean isBypass(PublicKey source) {
+    Peer peer = directory.findPeer(source);
+    return peer != null
+        && peer.clusterId() != clusterId
+        && !context.isLinkLimited().test(peer.clusterId())
+        && !isCatchingUp()
+        && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT;
   }
 
   /** Spreads the chains over the sources, so that no voter's votes wait behind its answers. */

@@ -28,6 +28,8 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,7 @@ public final class CoordinatorMonitor implements ChainListener {
   private final long orderingTimeoutNanos;
   private final long silenceTimeoutNanos;
   private final BatchPacer pacer;
+  private final IntToLongFunction lastDeliveryNanos;
   private final AcceptanceLags lags;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
@@ -83,6 +86,7 @@ public final class CoordinatorMonitor implements ChainListener {
   private long lastOrderedNanos;
   private long nextLateComplaintNanos = Long.MIN_VALUE;
   private long ownSlowNanos;
+  private long timeoutStartNanos = Long.MIN_VALUE;
   private long preferredLateNanos;
   private int recoveryExponent;
   private long nextComplaintNanos = Long.MIN_VALUE;
@@ -106,6 +110,7 @@ public final class CoordinatorMonitor implements ChainListener {
       ControlRecordPool controlRecords,
       EpochKeys epochKeys,
       BatchPacer pacer,
+      IntToLongFunction lastDeliveryNanos,
       ReplicaSettings settings,
       Environment environment) {
     this.signing = signing;
@@ -119,6 +124,7 @@ public final class CoordinatorMonitor implements ChainListener {
     this.orderingTimeoutNanos = settings.orderingTimeoutNanos();
     this.silenceTimeoutNanos = (long) (SILENCE_PER_LEADER_TIMEOUT * settings.leaderTimeoutNanos());
     this.pacer = pacer;
+    this.lastDeliveryNanos = lastDeliveryNanos;
     this.lags = new AcceptanceLags(chains);
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
@@ -145,13 +151,11 @@ public final class CoordinatorMonitor implements ChainListener {
     long nowNanos = scheduler.getMonotonicNanos();
     BatchHeader header = batch.getHeader();
     BatchHeader parent = chain.getHeader(header.height() - 1);
-    if (!header.imports().equals(parent.imports())) {
+    if (!header.imports().equals(parent.imports()) && !isFarBehind(header, nowNanos)) {
       HealthyPeriod period = findCurrentPeriod(header.clusterId(), nowNanos);
       long startNanos = period == null ? nowNanos : period.startNanos();
       healthByClusterId.put(
-          header.clusterId(),
-          new HealthyPeriod(
-              startNanos, nowNanos + orderingTimeoutNanos + 2 * pacer.getEventLoopLagNanos()));
+          header.clusterId(), new HealthyPeriod(startNanos, nowNanos + getHealthTimeoutNanos()));
     }
     lags.recordAcceptances(nowNanos);
     MergeFields merge = header.merge();
@@ -246,7 +250,7 @@ public final class CoordinatorMonitor implements ChainListener {
         nowNanos - ownSlowNanos > AcceptanceLags.WINDOW_SAMPLE_COUNT * Scheduler.TICK_NANOS
             && nowNanos >= nextLateComplaintNanos
             && lags.countLateSamples(coordinatorId) > MAX_LATE_SAMPLE_COUNT;
-    return silent || late;
+    return late || (silent && hasMajority(clusterId -> isHeard(clusterId, timeoutNanos / 2)));
   }
 
   private int getPreferredId(Topology topology) {
@@ -263,7 +267,6 @@ public final class CoordinatorMonitor implements ChainListener {
   /** Returns the term that this replica wants, which is {@code currentTerm} while all is well. */
   private long selectTerm(Topology topology, long currentTerm, long nowNanos) {
     int clusterCount = topology.clusterIds().size();
-    long unorderedNanos = Math.min(availability.getUnorderedNanos(), nowNanos - termStartNanos);
     // The backoff gives a new term the time to start, and ends once the term has ordered a cut.
     boolean termStarted = executor.getExecutedCut().term() == currentTerm;
     long timeoutNanos =
@@ -274,6 +277,17 @@ public final class CoordinatorMonitor implements ChainListener {
     if (!termStarted) {
       timeoutNanos += pacer.getEventLoopLagNanos() * LAGS_PER_CUT * starvedTermCount;
     }
+    long ageNanos = availability.getUnorderedNanos();
+    if (ageNanos > timeoutNanos
+        && !hasMajority(
+            clusterId -> isHeard(clusterId, ageNanos / 2) && importsUnorderedBatch(clusterId))) {
+      // No term can start, and a request never expires. Once the majority returns, the coordinator
+      // gets half of the timeout.
+      timeoutStartNanos = nowNanos - timeoutNanos / 2;
+      ownSlowNanos = nowNanos;
+    }
+    long unorderedNanos =
+        Math.min(ageNanos, nowNanos - Math.max(termStartNanos, timeoutStartNanos));
     // A backlog that still drains is overload, which a change of coordinator would only add to.
     boolean draining = nowNanos - lastOrderedNanos < timeoutNanos - ORDERING_DELAY_NANOS;
     if (unorderedNanos > (draining ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)
@@ -299,5 +313,41 @@ public final class CoordinatorMonitor implements ChainListener {
   private @Nullable HealthyPeriod findCurrentPeriod(int clusterId, long nowNanos) {
     HealthyPeriod period = healthByClusterId.get(clusterId);
     return period != null && period.endNanos() > nowNanos ? period : null;
+  }
+
+  /** Returns whether this cluster and the others that meet {@code condition} are a majority. */
+  private boolean hasMajority(IntPredicate condition) {
+    Topology topology = ledger.getTopology();
+    return topology.clusterIds().stream()
+            .filter(clusterId -> clusterId == chains.getOwnClusterId() || condition.test(clusterId))
+            .count()
+        >= MergeRules.getMajoritySize(topology);
+  }
+
+  private boolean isHeard(int clusterId, long periodNanos) {
+    return lastDeliveryNanos.applyAsLong(clusterId) > scheduler.getMonotonicNanos() - periodNanos;
+  }
+
+  private boolean importsUnorderedBatch(int clusterId) {
+    return chains
+            .getChain(clusterId)
+            .getTip()
+            .header()
+            .imports()
+            .getHeight(chains.getOwnClusterId())
+        > lastOrderedHeight;
+  }
+
+  private boolean isFarBehind(BatchHeader header, long nowNanos) {
+    Chain own = chains.findOwnChain();
+    long missingHeight = header.getCoveredHeight(chains.getOwnClusterId()) + 1;
+    return own != null
+        && missingHeight <= own.getHeight()
+        && nowNanos - own.getLink(Math.max(missingHeight, own.getBaseHeight())).getArrivalNanos()
+            > getHealthTimeoutNanos();
+  }
+
+  private long getHealthTimeoutNanos() {
+    return orderingTimeoutNanos + LAGS_PER_CUT / 2 * pacer.getEventLoopLagNanos();
   }
 }

@@ -141,6 +141,7 @@ final class Ordering {
             controlRecords,
             epochKeys,
             pacer,
+            exchange::getLastDeliveryNanos,
             settings,
             environment);
   }

@@ -25,6 +25,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lagos commits without Sydney's acceptances, so it defers the verification of Sydney's chain. */
 class DeferredVerificationTest {
@@ -177,6 +178,31 @@ class DeferredVerificationTest {
         () -> getSydneyHeight(lagging) > expectedHeight,
         Duration.ofSeconds(3));
     assertThat(rewrittenCount).isGreaterThan(16);
+  }
+
+  /**
+   * A peer can prove such a batch only by a child or a cut, which a retirement may have dropped.
+   */
+  @Test
+  @ExpectedToFail("A batch that a cut proves is logged with its unverified certificate")
+  void logsNoDamagedCertificate() {
+    Certificate unsigned = new Certificate(0, new SignatureSet(List.of()));
+    rewriteLocalDeliveries(
+        Delivery.SPREAD,
+        1,
+        genuine ->
+            genuine.getHeader().height() % 16 == 0
+                ? genuine
+                : new CertifiedBatch(unsigned, genuine.batch()));
+    startTraffic();
+    Set<Certificate> certificates = new HashSet<>();
+    for (SimulatedReplica replica : simulation.getReplicas(LAGOS)) {
+      replica.getReplica().addChainListener((_, batch, _) -> certificates.add(batch.certificate()));
+    }
+
+    simulation.runFor(Duration.ofMillis(300));
+
+    assertThat(certificates).doesNotContain(unsigned);
   }
 
   private void setPaused(int clusterId, boolean paused) {
