@@ -17,6 +17,7 @@ import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.MemberFile;
@@ -182,6 +183,15 @@ public final class GenesisCommand implements Callable<Integer> {
       requireValidKey(file + ": identity_key", voter.member().identityKey());
       voter.epochKeys().forEach(key -> requireValidKey(file + ": signing key", key));
       votersByRegion.computeIfAbsent(memberFile.region(), _ -> new ArrayList<>()).add(voter);
+    }
+    String defect =
+        Member.findSharedAddress(
+            votersByRegion.values().stream()
+                .flatMap(List::stream)
+                .map(GenesisVoter::member)
+                .toList());
+    if (defect != null) {
+      throw new InputException(defect + "; run 'kestrel init' again for one of them");
     }
     return votersByRegion;
   }

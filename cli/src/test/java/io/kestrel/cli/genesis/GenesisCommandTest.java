@@ -38,7 +38,8 @@ class GenesisCommandTest {
   void writeMemberFiles() throws IOException {
     for (int index = 0; index < 8; index++) {
       GenesisVoter voter =
-          network.createVoter(network.createMember("r" + index, "[::1]:7100", "r.test:7200"));
+          network.createVoter(
+              network.createMember("r" + index, "[::1]:710" + index, "r" + index + ".test:7200"));
       memberFiles.add(directory.resolve(index + ".toml"));
       new MemberFile(index < 4 ? "lagos" : "sydney", voter.member(), voter.epochKeys())
           .write(memberFiles.getLast());
@@ -104,6 +105,17 @@ class GenesisCommandTest {
     Files.writeString(getGenesisFile(), text.replace(":7200", ":7201"));
     assertThatThrownBy(() -> GenesisFile.read(getGenesisFile()))
         .hasMessageContaining("use an unedited copy");
+  }
+
+  @Test
+  void refusesVotersThatShareAnAddress() throws IOException {
+    Path file = memberFiles.getLast();
+    Files.writeString(file, Files.readString(file).replace("r7.test", "R0.test"));
+
+    CommandResult result = runGenesis();
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("members r0 and r7 both have address=R0.test:7200");
   }
 
   @Test

@@ -20,6 +20,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.membership.Member;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -95,15 +96,22 @@ final class OperatorCommands {
           "command has a replica's scope, expected an operators' scope");
     }
     for (Operation operation : signed.command().operations()) {
-      if (operation instanceof RegionOperation.AddRegion add
-          && !AgreementEngines.NAMES.contains(add.engineName())) {
-        throw new CallException(
-            ErrorCode.MALFORMED,
-            "engineName=%s, expected one of %s"
-                .formatted(add.engineName(), AgreementEngines.NAMES));
+      if (operation instanceof RegionOperation.AddRegion add) {
+        requireRunnableRegion(add);
       }
     }
     return signed;
+  }
+
+  private static void requireRunnableRegion(RegionOperation.AddRegion add) {
+    String defect =
+        AgreementEngines.NAMES.contains(add.engineName())
+            ? Member.findSharedAddress(add.members())
+            : "engineName=%s, expected one of %s"
+                .formatted(add.engineName(), AgreementEngines.NAMES);
+    if (defect != null) {
+      throw new CallException(ErrorCode.MALFORMED, defect);
+    }
   }
 
   private void runDryRun(Principal operator, SignedCommand signed, int sizeBytes) {

@@ -1,5 +1,6 @@
 package io.kestrel.core.membership;
 
+import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.ClusterStatus;
@@ -166,7 +167,9 @@ public final class MembershipAgent implements ExecutionListener {
       reporter.reportProgress(
           member,
           history,
-          mayVote && (!isPending || prover.areFirstVotersReady(cluster)),
+          mayVote
+              && (!isPending || prover.areFirstVotersReady(cluster))
+              && AgreementEngines.NAMES.contains(cluster.getEngineName()),
           /* needsNewKeys= */ isPending && !mayVote,
           this::reconcileState);
     } else if (canBeSwitchedOff(member)) {

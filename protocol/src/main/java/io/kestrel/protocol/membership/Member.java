@@ -4,6 +4,11 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.PublicKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica.
@@ -29,5 +34,20 @@ public record Member(String name, PublicKey identityKey, String peerAddress, Str
   @Override
   public void encode(ByteWriter writer) {
     writer.writeString(name).write(identityKey).writeString(peerAddress).writeString(apiAddress);
+  }
+
+  /** Describes an address that two of {@code members} have, or returns null. */
+  public static @Nullable String findSharedAddress(List<Member> members) {
+    Map<String, Member> memberByAddress = new HashMap<>();
+    for (Member member : members) {
+      for (String address : List.of(member.peerAddress(), member.apiAddress())) {
+        Member other = memberByAddress.putIfAbsent(address.toLowerCase(Locale.ROOT), member);
+        if (other != null && !other.identityKey().equals(member.identityKey())) {
+          return "members %s and %s both have address=%s, expected different addresses"
+              .formatted(other.name(), member.name(), address);
+        }
+      }
+    }
+    return null;
   }
 }

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower sends the leader of its cluster far more messages than a correct voter would. */
 class FloodingPeerTest {
@@ -91,6 +92,16 @@ class FloodingPeerTest {
         .isLessThan(10 * messageCount);
     assertThat(simulation.findLeader(0)).isSameAs(target);
     simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail("only the signatures of a member's messages have a budget")
+  void decodingStaysWithinABudgetOfThePeer() {
+    byte[] message = new byte[1 << 10];
+
+    floodTarget(Topic.REQUESTS, _ -> message, 1);
+
+    assertThat(simulation.getLog().getCount("invalid_peer_message")).isLessThan(messageCount / 2);
   }
 
   @ParameterizedTest

@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.kestrel.core.ledger.ClusterStatus;
+import io.kestrel.core.pool.ControlMessage;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
@@ -15,11 +22,14 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.server.ServerHooks;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -139,6 +149,73 @@ final class ApiLimitTest extends ApiScenario {
 
     assertThat(answer.getFailure().getMessage())
         .isEqualTo("engineName=PBFT, expected one of [linear, pbft]");
+  }
+
+  @Test
+  void regionWithAnUnknownEngineStaysPending() {
+    List<SimulatedReplica> voters = simulation.createRegion("lagos", 4);
+    AtomicReference<Network> network = new AtomicReference<>();
+    SimulatedReplica sender = simulation.getReplicas(HOME).getLast();
+    sender.setHooks(
+        new ServerHooks() {
+          @Override
+          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+            network.set(environment.network());
+            return environment;
+          }
+        });
+    sender.kill();
+    sender.start();
+    voters.forEach(SimulatedReplica::start);
+    simulation.runFor(Duration.ofSeconds(2));
+    byte[] command =
+        createCommandCall(List.of(createMisspelledAddition(voters)), false)
+            .getSubmitCommand()
+            .getCommand()
+            .toByteArray();
+    byte[] message =
+        new ControlMessage(List.of(new EncodedCommand(command)), List.of(), List.of()).toBytes();
+
+    // A replica of release 0.2.0 passes the command on.
+    for (SimulatedReplica voter : simulation.getReplicas(HOME).subList(0, 4)) {
+      sender
+          .findProcess()
+          .runTask(
+              () ->
+                  network
+                      .get()
+                      .send(voter.getMember().identityKey(), Topic.CONTROL_RECORDS, message));
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(simulation.getNewestLedger().findCluster(3).getStatus())
+        .isEqualTo(ClusterStatus.PENDING);
+    assertThat(settleTransfer(createTransfer(1, 1))).isPositive();
+  }
+
+  @Test
+  void refusesARegionWhoseMembersShareAnAddress() {
+    List<Member> members =
+        simulation.createRegion("lagos", 4).stream()
+            .map(
+                voter ->
+                    new Member(
+                        voter.getName(),
+                        voter.getMember().identityKey(),
+                        "lagos:7100",
+                        "lagos:7200"))
+            .toList();
+    Operation addition =
+        new RegionOperation.AddRegion(
+            "lagos",
+            "pbft",
+            simulation.getKeys().createOperators(new Scope.RegionScope(3)),
+            members);
+
+    ServerFrame answer =
+        bank.authenticateOperator().makeCall(createCommandCall(List.of(addition), true));
+
+    assertThat(answer.getFailure().getMessage()).contains("both have address=lagos:7100");
   }
 
   private Operation createMisspelledAddition(List<SimulatedReplica> voters) {
