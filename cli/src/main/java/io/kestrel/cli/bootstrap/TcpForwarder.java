@@ -1,13 +1,10 @@
 package io.kestrel.cli.bootstrap;
 
-import io.kestrel.protocol.membership.HostPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
@@ -16,12 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
-/** Forwards each connection to a random target that accepts it. TLS passes through unopened. */
+/** Forwards each connection to a random target that answers. TLS passes through unopened. */
 final class TcpForwarder implements AutoCloseable {
   /** A further connection closes the oldest. */
   static final int MAX_CONNECTION_COUNT = 256;
-
-  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
   /** Whoever still needs the replica after this time has learned its own address. */
   private static final Duration CONNECTION_LIFETIME = Duration.ofSeconds(30);
@@ -62,9 +57,7 @@ final class TcpForwarder implements AutoCloseable {
 
   private void forwardConnection(Socket client) {
     try (client;
-        Socket target = connectToTarget()) {
-      client.setTcpNoDelay(true);
-      target.setTcpNoDelay(true);
+        Socket target = TargetConnector.connectToTarget(client, targets.get())) {
       CountDownLatch ended = new CountDownLatch(1);
       Thread.ofVirtual().start(() -> copyBytes(client, target, ended));
       Thread.ofVirtual().start(() -> copyBytes(target, client, ended));
@@ -74,22 +67,6 @@ final class TcpForwarder implements AutoCloseable {
     } finally {
       connections.remove(Thread.currentThread());
     }
-  }
-
-  private Socket connectToTarget() throws IOException {
-    List<String> addresses = new ArrayList<>(targets.get());
-    Collections.shuffle(addresses);
-    for (String address : addresses) {
-      HostPort target = HostPort.parse(address);
-      Socket socket = new Socket();
-      try {
-        socket.connect(new InetSocketAddress(target.host(), target.port()), CONNECT_TIMEOUT_MILLIS);
-        return socket;
-      } catch (IOException _) {
-        socket.close();
-      }
-    }
-    throw new IOException("none of addresses=" + addresses + " accepts a connection");
   }
 
   private static void copyBytes(Socket source, Socket destination, CountDownLatch ended) {

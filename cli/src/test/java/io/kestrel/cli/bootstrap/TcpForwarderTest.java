@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +41,29 @@ class TcpForwarderTest {
     } finally {
       for (Socket socket : sockets) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void repeatsTheFirstBytesToAnotherTargetIfOneAcceptsAndStaysSilent() throws IOException {
+    try (ServerSocket target = new ServerSocket(0, 2, LOOPBACK);
+        TcpForwarder forwarder =
+            new TcpForwarder(
+                new InetSocketAddress(LOOPBACK, 0),
+                () -> Collections.nCopies(2, "127.0.0.1:" + target.getLocalPort()));
+        Socket client = new Socket(LOOPBACK, forwarder.getPort());
+        Socket silent = target.accept()) {
+      target.setSoTimeout(20_000);
+      client.getOutputStream().write(1);
+      assertThat(silent.getInputStream().read()).isEqualTo(1);
+      client.getOutputStream().write(2);
+
+      try (Socket responsive = target.accept()) {
+        assertThat(responsive.getInputStream().readNBytes(2)).containsExactly(1, 2);
+        responsive.getOutputStream().write(new byte[] {3, 4});
+
+        assertThat(client.getInputStream().readNBytes(2)).containsExactly(3, 4);
       }
     }
   }

@@ -187,6 +187,11 @@ public final class ReplicaLink implements FrameListener {
     return current != null && !current.hasWriteRefusal();
   }
 
+  /** Returns whether the current connection has neither delivered a state nor failed. */
+  boolean isConnectionPending() {
+    return stream != null && state == null;
+  }
+
   /** Returns whether the first connection has neither delivered a state nor failed. */
   boolean isFirstConnectionPending() {
     return state == null && lastDisconnect == null;

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Writes go to the home cluster: the configured region or, once its retirement is verified, its
  * successor. While the home is unavailable, a second session tries the other clusters in turn. That
  * fallback serves reads, newer configurations of the home, and the proof of a retirement. To be
- * able to reach it then, the router follows every cluster's configurations beforehand.
+ * able to reach it then, the router follows every cluster's configurations beforehand. A new
+ * connection takes its first fallback from a {@link RegionSearch}, and refuses no write before that
+ * has finished.
  */
 public final class Router {
   public static final long TICK_MILLIS = 100;
@@ -54,6 +56,7 @@ public final class Router {
   private final ConfigurationFollower configurationFollower;
   private final TopologyFollower topologyFollower;
   private final SeedLinks seeds;
+  private final RegionSearch regionSearch = new RegionSearch(this::openSession);
   private final List<Runnable> changeListeners = new ArrayList<>();
 
   /** By cluster ID: the homes of the banks that read through this connection from other regions. */
@@ -178,6 +181,9 @@ public final class Router {
     if (home != null) {
       return isRefusing(home) && !isLocatingHome() ? home.describeOutage() : null;
     }
+    if (isSearchingRegions()) {
+      return null;
+    }
     if (fallback != null && fallback.isReadable() && !topologyFollower.isBehind(fallback)) {
       return Failures.create(
           ErrorCode.NOT_FOUND,
@@ -202,18 +208,20 @@ public final class Router {
   }
 
   /**
-   * Returns whether the known voters of the home do not answer, and the search for newer ones has
-   * not ended. After a start or a suspension they may have been replaced, which is no outage.
+   * Returns whether the search for the home's successor, or for its newer voters, has not ended.
+   * After a start or a suspension the known voters may have been replaced, which is no outage.
    */
   public boolean isLocatingHome() {
+    if (isSearchingRegions()) {
+      return true;
+    }
     ClusterSession session = home != null ? home : fallback;
     if (session == null || session.isReadable()) {
       return false;
     }
     Configuration known = session.getConfiguration();
     if (configurationFollower.isCatchingUp(known.clusterId())
-        || (fallback != null && fallback.hasEpochAfter(known))
-        || (home != null && isCheckingRetirement(home))) {
+        || (fallback != null && fallback.hasEpochAfter(known))) {
       return true;
     }
     if (fallback != null && fallback.isWritable()) {
@@ -235,18 +243,11 @@ public final class Router {
     listSessions().forEach(ClusterSession::updateLinks);
   }
 
-  /**
-   * A home that this connection has never reached may be long retired. A short-lived client would
-   * never learn that if it refused writes before one other region had answered or failed.
-   */
-  private boolean isCheckingRetirement(ClusterSession session) {
-    if (session.isConfirmed() || listActiveClusters().size() == 1) {
-      return false;
-    }
-    return fallback == null
-        || (fallback.isReadable()
-            ? topologyFollower.isBehind(fallback)
-            : fallbackIndex == 1 && !fallback.isUnavailable());
+  /** A home that has never accepted writes may be retired, even if it answers. */
+  private boolean isSearchingRegions() {
+    return !regionSearch.isFinished()
+        && (home == null || !home.isWritable())
+        && !listOtherClusterIds().isEmpty();
   }
 
   /** Returns whether a read should not wait for a quorum of the home to confirm its progress. */
@@ -327,6 +328,10 @@ public final class Router {
 
   private void updateFallback() {
     unsettledTickCount = findSettledHomeSession() == null ? unsettledTickCount + 1 : 0;
+    if (!regionSearch.isFinished()) {
+      advanceRegionSearch();
+      return;
+    }
     if (home != null && !home.isUnavailable() && unsettledTickCount < MAX_UNSETTLED_TICK_COUNT) {
       if (tick - lastOutageTick >= FALLBACK_IDLE_TICK_COUNT) {
         closeFallback();
@@ -338,17 +343,55 @@ public final class Router {
         && (!fallback.isUnavailable() || tick - fallbackOpenTick < MIN_FALLBACK_TICK_COUNT)) {
       return;
     }
-    List<ClusterRecord> others = new ArrayList<>(listActiveClusters());
-    others.removeIf(cluster -> home != null && cluster.getClusterId() == home.getClusterId());
+    List<Integer> others = listOtherClusterIds();
     if (others.isEmpty()) {
       return;
     }
-    int clusterId = others.get(Math.floorMod(fallbackIndex++, others.size())).getClusterId();
+    int clusterId = others.get(Math.floorMod(fallbackIndex++, others.size()));
     fallbackOpenTick = tick;
     if (fallback == null || fallback.getClusterId() != clusterId) {
       closeFallback();
       fallback = openSession(clusterId);
     }
+  }
+
+  private void advanceRegionSearch() {
+    if (isSearchingRegions()
+        && (regionSearch.getTickCount() > 0
+            || home == null
+            || home.lacksLiveQuorum()
+            || home.isUnavailable()
+            || unsettledTickCount >= MAX_UNSETTLED_TICK_COUNT)) {
+      lastOutageTick = tick;
+      regionSearch.keepOpen(listOtherClusterIds());
+      fallback = regionSearch.findBestSession();
+    }
+    if (!isSearchingRegions() || (fallback != null && isRegionSearchComplete(fallback))) {
+      if (fallback != null) {
+        regionSearch.releaseSession(fallback.getClusterId());
+        fallbackOpenTick = tick;
+      }
+      regionSearch.finish();
+    }
+  }
+
+  /** Returns whether a region that commits has no more to prove, or all regions have failed. */
+  private boolean isRegionSearchComplete(ClusterSession best) {
+    if (best.isWritable()) {
+      return !topologyFollower.isBehind(best);
+    }
+    return regionSearch.getTickCount() >= MAX_START_TICK_COUNT
+        || regionSearch.getSessions().stream().noneMatch(this::mayProveTopology);
+  }
+
+  private boolean mayProveTopology(ClusterSession session) {
+    if (!session.isUnavailable()) {
+      return true;
+    }
+    return session.isReadable()
+        ? topologyFollower.isBehind(session)
+        : tick - searchStartTick < SEARCH_TICK_COUNT
+            && seeds.mayHaveEpochAfter(session.getConfiguration());
   }
 
   /** Applies the verified topology: drops retired clusters, and opens the current home. */
@@ -364,11 +407,12 @@ public final class Router {
       return;
     }
     ClusterSession retired = home;
+    ClusterSession searched = regionSearch.releaseSession(cluster.getClusterId());
     if (fallback != null && fallback.getClusterId() == cluster.getClusterId()) {
       home = fallback;
       fallback = null;
     } else {
-      home = openSession(cluster.getClusterId());
+      home = searched != null ? searched : openSession(cluster.getClusterId());
     }
     if (retired != null) {
       environment.diagnostics().recordEvent("home_moved", "new home region=%s", cluster.name());
@@ -402,10 +446,18 @@ public final class Router {
         .toList();
   }
 
+  private List<Integer> listOtherClusterIds() {
+    return listActiveClusters().stream()
+        .map(ClusterRecord::getClusterId)
+        .filter(clusterId -> home == null || clusterId != home.getClusterId())
+        .toList();
+  }
+
   private List<ClusterSession> listSessions() {
     return Stream.of(
-            Stream.ofNullable(home), Stream.ofNullable(fallback), remoteSessions.values().stream())
+            Stream.ofNullable(home), Stream.ofNullable(fallback), regionSearch.getSessions().stream(), remoteSessions.values().stream())
         .flatMap(sessions -> sessions)
+        .distinct()
         .toList();
   }
 
@@ -422,6 +474,7 @@ public final class Router {
     ClusterSession closed = fallback;
     fallback = null;
     if (closed != null) {
+      regionSearch.releaseSession(closed.getClusterId());
       closed.close(Failures.create(ErrorCode.UNREACHABLE, "the fallback region was closed"));
     }
   }

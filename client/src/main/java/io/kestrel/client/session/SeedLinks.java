@@ -1,5 +1,6 @@
 package io.kestrel.client.session;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ConfigurationProofs;
@@ -18,9 +19,15 @@ final class SeedLinks implements ReplicaLink.PushHandler {
   /** A replica that claims newer proofs has this long to deliver a page of them. */
   private static final int PAGE_TICK_COUNT = 40;
 
+  /** An address whose connections are all pending gets a further one at this interval. */
+  private static final int EXTRA_LINK_TICK_COUNT = 8;
+
+  private static final int MAX_LINK_COUNT_PER_ADDRESS = 4;
+
   private final SessionEnvironment environment;
   private final List<String> addresses;
   private List<ReplicaLink> links = List.of();
+  private long openTickCount;
   private int idleTickCount;
   private int reconnectTickCount = MIN_RECONNECT_TICK_COUNT;
 
@@ -36,12 +43,30 @@ final class SeedLinks implements ReplicaLink.PushHandler {
   /** Connects, or keeps the links connected. Runs once per tick while the seeds are needed. */
   void keepOpen() {
     if (links.isEmpty()) {
+      openTickCount = 0;
       links =
           addresses.stream()
               .map(address -> new ReplicaLink(environment, address, null, this))
               .toList();
     }
+    if (++openTickCount % EXTRA_LINK_TICK_COUNT == 0) {
+      addresses.stream().distinct().forEach(this::addLinkIfPending);
+    }
     links.forEach(ReplicaLink::onTick);
+  }
+
+  /**
+   * A bootstrap address may have led to a hung replica. The pending connections stay open, because
+   * they may just be slow.
+   */
+  private void addLinkIfPending(String address) {
+    List<ReplicaLink> addressLinks =
+        links.stream().filter(link -> link.getAddress().equals(address)).toList();
+    if (addressLinks.size() < MAX_LINK_COUNT_PER_ADDRESS
+        && addressLinks.stream().allMatch(ReplicaLink::isConnectionPending)) {
+      ReplicaLink added = new ReplicaLink(environment, address, null, this);
+      links = Stream.concat(links.stream(), Stream.of(added)).toList();
+    }
   }
 
   /** Returns whether a seed is still connecting, or claims a configuration after {@code known}. */
