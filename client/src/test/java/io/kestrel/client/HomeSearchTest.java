@@ -116,7 +116,9 @@ class HomeSearchTest extends ScriptedTestBase {
     voter.filterOutput(
         frame ->
             frame.hasState()
-                ? frame.toBuilder().setState(frame.getState().toBuilder().setNetworkEpoch(0)).build()
+                ? frame.toBuilder()
+                    .setState(frame.getState().toBuilder().setNetworkEpoch(0))
+                    .build()
                 : frame);
   }
 

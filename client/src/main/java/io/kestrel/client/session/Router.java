@@ -455,7 +455,10 @@ public final class Router {
 
   private List<ClusterSession> listSessions() {
     return Stream.of(
-            Stream.ofNullable(home), Stream.ofNullable(fallback), regionSearch.getSessions().stream(), remoteSessions.values().stream())
+            Stream.ofNullable(home),
+            Stream.ofNullable(fallback),
+            regionSearch.getSessions().stream(),
+            remoteSessions.values().stream())
         .flatMap(sessions -> sessions)
         .distinct()
         .toList();

@@ -1,6 +1,5 @@
 package io.kestrel.client.session;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ConfigurationProofs;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Links to addresses of unknown identity and region. They serve configuration proofs only. */
 final class SeedLinks implements ReplicaLink.PushHandler {

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,7 @@ public final class SimulatedOperator {
   private final Diagnostics diagnostics;
   private final Map<Integer, OperatorClient> clientByClusterId = new HashMap<>();
   private final Map<Scope, CompletableFuture<?>> lastCommandByScope = new HashMap<>();
+  private OptionalInt fixedClusterId = OptionalInt.empty();
 
   SimulatedOperator(Simulation simulation) {
     this.simulation = simulation;
@@ -83,6 +85,11 @@ public final class SimulatedOperator {
         .thenApply(answer -> ChangeAssessor.assessProgress(command, 0, answer))
         .exceptionally(
             failure -> new ChangeProgress(ChangeProgress.State.WAITING, failure.toString()));
+  }
+
+  /** Makes all further attempts go through one region, instead of a random one each. */
+  public void selectRegion(int clusterId) {
+    fixedClusterId = OptionalInt.of(clusterId);
   }
 
   /** Returns whether every submitted command has an entry. */
@@ -165,7 +172,9 @@ public final class SimulatedOperator {
       attemptCommand(sign(command.command().scope(), command.command().operations()), result);
       return;
     }
-    int clusterId = simulation.getRandom().nextInt(simulation.getGenesis().getClusters().size());
+    int clusterId =
+        fixedClusterId.orElseGet(
+            () -> simulation.getRandom().nextInt(simulation.getGenesis().getClusters().size()));
     var _ =
         clientByClusterId
             .computeIfAbsent(clusterId, this::openClient)

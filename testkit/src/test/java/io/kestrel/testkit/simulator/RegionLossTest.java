@@ -105,6 +105,8 @@ class RegionLossTest extends MembershipScenario {
             .cutLinks(
                 (sender, receiver) ->
                     sender.region().equals("singapore") && receiver.region().equals("frankfurt"));
+    // No cut covers a batch of singapore while the link is down.
+    simulation.getOperator().selectRegion(FRANKFURT);
     CompletableFuture<ResultCode> retirement =
         simulation
             .getOperator()
