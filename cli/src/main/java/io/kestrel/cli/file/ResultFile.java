@@ -52,7 +52,7 @@ final class ResultFile implements Closeable {
             new OutputStreamWriter(Channels.newOutputStream(channel), UTF_8.newEncoder()));
   }
 
-  /** Returns the default result file. No other payment file in its directory has the same one. */
+  /** Returns the default result file. NAME and NAME.CSV leave the usual one to a NAME.csv. */
   static Path deriveName(Path paymentFile, String extension) throws IOException {
     String name = paymentFile.toString();
     String baseName =

@@ -1,0 +1,16 @@
+# Two concurrent runs both reported a row as settled
+
+An independent, model-run test of the clients found it: two runs of 50,000 rows reported 100,000 as settled. Each row was paid once.
+
+The runs send identical transfers, and get identical receipts.
+
+| option | result |
+| --- | --- |
+| A nonce in the tag | Version 0.2.0 would report every such row as another file's. A row with a `ledger_reference` has no tag. |
+| A claim for each run | Picks one run, but not the one whose transfer was recorded, and adds a failed transfer to every plain file. |
+| **A lock beside the state file** | The later run waits, and reports `already_settled`. |
+
+The first two were not built. The wait ends at `--timeout`, so that a paused run blocks nobody. The bug stays open for runs that overlap after that, or have different state files.
+For a referenced row no fix exists: the ledger is the same whether the other run died before its payment or just after it.
+
+Test: `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns`. `EditedFileTest.reportsRowAsSettledOnOnlyOneMachine` is expected to fail.
