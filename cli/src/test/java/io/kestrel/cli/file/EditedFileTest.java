@@ -138,6 +138,17 @@ class EditedFileTest {
   }
 
   @Test
+  void reportsFailureWhenResendDropsUetr() {
+    for (UUID uetr : Arrays.asList(UETR, null)) {
+      assertThat(
+              submitMessage(
+                  SimulatedRun.formatTransaction(
+                      "TX-1", uetr, SimulatedLedger.UNKNOWN_ACCOUNT, 5, "rent")))
+          .isEqualTo("1 failed");
+    }
+  }
+
+  @Test
   void keepsFailureFinalInTheOtherSpellingOfUuid() {
     String file = "id,from,to,amount,currency\nac9e6679-7425-40de-944b-e07fc1f90ae7,1,9,5,EUR\n";
 
