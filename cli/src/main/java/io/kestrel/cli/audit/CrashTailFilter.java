@@ -47,6 +47,11 @@ final class CrashTailFilter implements SegmentScanner.EntryVisitor {
   }
 
   @Override
+  public boolean verifiesDerivedData() {
+    return output.verifiesDerivedData();
+  }
+
+  @Override
   public void visitUnreadableBytes(String fileName, long position, long byteCount) {
     output.visitUnreadableBytes(fileName, position, byteCount);
   }

@@ -1,6 +1,7 @@
 package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.ProgressBar;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -67,6 +68,11 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
           }
 
           @Override
+          public boolean verifiesDerivedData() {
+            return true;
+          }
+
+          @Override
           public void visitUnreadableBytes(String fileName, long position, long byteCount) {
             throw auditor.createFailure(
                 "the last %d bytes of %s fail their checksum: the file is damaged, or a write was in progress"
@@ -75,7 +81,7 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
         };
     try {
       var _ = scanEntries(snapshotHeads, visitor);
-    } catch (UncheckedIOException | DecodeException exception) {
+    } catch (UncheckedIOException | DecodeException | VerificationException exception) {
       throw auditor.createFailure(String.valueOf(exception.getMessage()));
     }
   }

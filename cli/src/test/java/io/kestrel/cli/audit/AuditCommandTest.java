@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.config.GenesisFile;
+import io.kestrel.storage.disk.Frames;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,31 @@ class AuditCommandTest {
     for (int offset = 0; offset < 16; offset++) {
       assertChangeIsFound(findSegmentFile(".partial"), offset);
     }
+  }
+
+  @Test
+  void findsAWrongNodeOrAMissingTrailerAlthoughEveryChecksumHolds() throws IOException {
+    for (int count = 0; count < 64; count++) {
+      sample.addTransfers(1024);
+    }
+    sample.writeFiles(directory);
+    Path file = findSegmentFile(".segment");
+    byte[] original = Files.readAllBytes(file);
+    int indexOffset = (int) ByteBuffer.wrap(original).getLong(original.length - Long.BYTES);
+
+    for (int frameOffset : new int[] {0, indexOffset}) {
+      byte[] content = original.clone();
+      content[frameOffset + Frames.HEADER_BYTES + Frames.getBodyLength(content, frameOffset) - 1] ^=
+          1;
+      Frames.writeChecksum(content, frameOffset, frameOffset);
+      Files.write(file, content);
+      assertThat(runOnLedger("audit").output())
+          .startsWith("audit failed")
+          .contains(frameOffset == 0 ? "Merkle nodes" : "index");
+    }
+    int trailerBytes = Frames.HEADER_BYTES + 1 + Long.BYTES;
+    Files.write(file, Arrays.copyOf(original, original.length - trailerBytes));
+    assertThat(runOnLedger("audit").output()).startsWith("audit failed").contains("index");
   }
 
   @Test

@@ -15,9 +15,11 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.ExecutionPoint.ChainPoint;
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -52,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests one backup of over a segment, which is taken from a replica under load. */
 @Timeout(600)
@@ -342,6 +345,24 @@ class BackupCommandTest {
 
     assertThat(result.errorOutput()).contains("chains");
     assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restored replica trusts the chain positions of a backup",
+      withExceptions = AssertionError.class)
+  void restoresNoForgedChainPosition(@TempDir Path copy) throws IOException {
+    Genesis genesis = GenesisFile.read(network.getGenesisFile());
+    BatchHeader origin =
+        BatchHeader.createOrigin(genesis.getNetworkId(), genesis.getConfigurations().getFirst());
+    copyWithChainPoint(copy, chain -> new ChainPoint(origin, chain.nextConfiguration()));
+    Path replica = network.createReplica("lagos", "lagos-9").getParent();
+
+    var _ = CommandResult.runCommand("backup", "restore", copy, "--config", replica);
+
+    assertThat(Stream.ofNullable(Backup.find(replica.resolve("data"))))
+        .flatMap(restored -> restored.getSnapshot().point().chains())
+        .noneMatch(chain -> chain.header().equals(origin));
   }
 
   private void copyWithChainPoint(Path copy, UnaryOperator<ChainPoint> edit) throws IOException {

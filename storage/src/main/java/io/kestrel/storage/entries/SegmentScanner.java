@@ -23,6 +23,14 @@ public final class SegmentScanner {
     void visitEntry(long position, byte[] entry);
 
     /**
+     * Returns whether a wrong Merkle node or index ends the scan with a {@code
+     * VerificationException}.
+     */
+    default boolean verifiesDerivedData() {
+      return false;
+    }
+
+    /**
      * Reports bytes at the end of a file that are not intact, although no entry is known to be
      * missing: a damaged index, or a damaged block.
      *
@@ -42,6 +50,7 @@ public final class SegmentScanner {
   private static final long WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EntryVisitor visitor;
+  private final DerivedDataVerifier derivedData = new DerivedDataVerifier();
   private long nextPosition;
 
   private SegmentScanner(EntryVisitor visitor) {
@@ -91,11 +100,15 @@ public final class SegmentScanner {
         return false;
       }
       sizeBytes = content.getSize();
+      derivedData.startFile();
       intactBytes = RecordFile.visitFile(content, sizeBytes, this::visitFrame);
       isTorn = !isSealed && endsInsideFrame(content, intactBytes, sizeBytes);
-    }
-    if (isSealed) {
-      expectPosition(file.end());
+      if (isSealed) {
+        expectPosition(file.end());
+      }
+      if (isSealed && intactBytes == sizeBytes && visitor.verifiesDerivedData()) {
+        derivedData.verifyIndex(content, name);
+      }
     }
     if (isTorn && !wasBeingWritten(directory, name, intactBytes)) {
       visitor.visitTornBytes(name, nextPosition, sizeBytes - intactBytes);
@@ -142,10 +155,15 @@ public final class SegmentScanner {
 
   private void visitFrame(ByteReader frame) {
     if (StoredBlock.isBlock(frame)) {
+      int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
       StoredBlock block = StoredBlock.decode(frame);
       expectPosition(block.start());
       for (; nextPosition < block.getEnd(); nextPosition++) {
         visitor.visitEntry(nextPosition, block.getEntry(nextPosition));
+      }
+      // After the entries, whose own findings are more precise.
+      if (visitor.verifiesDerivedData()) {
+        derivedData.verifyBlock(block, frameBytes);
       }
     }
   }

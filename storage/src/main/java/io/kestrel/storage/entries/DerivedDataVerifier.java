@@ -1,0 +1,51 @@
+package io.kestrel.storage.entries;
+
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.storage.disk.DiskFile;
+import java.util.Arrays;
+
+/**
+ * Compares the Merkle nodes and the indexes of consecutive files, from position 0, with their
+ * entries.
+ */
+final class DerivedDataVerifier {
+  private static final SegmentLayout LAYOUT = SegmentLayout.DEFAULT;
+
+  private final MerkleFrontier frontier = new MerkleFrontier();
+  private final MemoryBlock expectedBlock = new MemoryBlock(LAYOUT, 0);
+  private SegmentIndex expectedIndex = new SegmentIndex(LAYOUT, 0);
+
+  void startFile() {
+    expectedIndex = new SegmentIndex(LAYOUT, frontier.getSize());
+  }
+
+  void verifyBlock(StoredBlock block, int frameBytes) {
+    if (block.getEnd() > LAYOUT.getBlockEnd(block.start())
+        || !Arrays.equals(computeNodes(block), block.nodes())) {
+      throw new VerificationException(
+          "the block from position=%d to position=%d lacks the Merkle nodes of its entries"
+              .formatted(block.start(), block.getEnd()));
+    }
+    expectedIndex.addBlock(
+        block.getEnd(), expectedIndex.getBlocksEndOffset() + frameBytes, block.nodes());
+  }
+
+  void verifyIndex(DiskFile sealedFile, String name) {
+    ByteReader index = SegmentTrailer.readIndexFrame(sealedFile);
+    if (index == null
+        || !Arrays.equals(index.readRaw(index.getRemaining()), expectedIndex.toBytes())) {
+      throw new VerificationException(name + " lacks the index of its blocks");
+    }
+  }
+
+  private byte[] computeNodes(StoredBlock block) {
+    expectedBlock.reset(block.start());
+    for (long position = block.start(); position < block.getEnd(); position++) {
+      block.visitEntry(position, expectedBlock::append);
+    }
+    expectedBlock.createHashingTask(frontier, block.getEnd()).run();
+    return expectedBlock.copyStoredNodes(block.getEnd());
+  }
+}
