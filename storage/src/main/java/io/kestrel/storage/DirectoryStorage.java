@@ -41,7 +41,8 @@ public final class DirectoryStorage implements AutoCloseable {
     // A killed process may have left a rename that is visible and not durable.
     snapshots.sync();
     log =
-        new FileLog(root.openSubdirectory(LOG_DIRECTORY), settings.logFileBytes(), threads, random);
+        new FileLog(
+            root, root.openSubdirectory(LOG_DIRECTORY), settings.logFileBytes(), threads, random);
     entries =
         new SegmentStore(
             root.openSubdirectory(ENTRIES_DIRECTORY),

@@ -130,6 +130,14 @@ public final class Chain {
     return takeUnarchivedBelow(height);
   }
 
+  /**
+   * Returns the links above the base, or none if execution has archived any, so that pruning will
+   * advance.
+   */
+  List<ChainLink> listUnexecutedLinks() {
+    return archive.getLinkCount() == 0 ? links.subList(1, links.size()) : List.of();
+  }
+
   /** Returns the lowest log address that the batches above the base need. */
   long findLowestAddress() {
     long address = Long.MAX_VALUE;

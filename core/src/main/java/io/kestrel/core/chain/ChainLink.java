@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChainLink {
   private final ChainTip tip;
-  private final LogLocation location;
+  private LogLocation location;
   private final long arrivalNanos;
   private final boolean restored;
   private final long lastLedgerHeight;
@@ -42,6 +42,10 @@ public final class ChainLink {
 
   public LogLocation getLocation() {
     return location;
+  }
+
+  void setLocation(LogLocation newLocation) {
+    location = newLocation;
   }
 
   /** Returns when the batch was appended; long ago if it came from the log or a snapshot. */

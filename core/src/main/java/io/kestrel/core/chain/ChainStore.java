@@ -230,13 +230,17 @@ public final class ChainStore {
     if (link.cachedPayload != null) {
       return ByteReader.decode(link.cachedPayload, Payload::decode);
     }
+    return readBatch(link).decodePayload();
+  }
+
+  private Batch readBatch(ChainLink link) {
     Batch batch = log.readBatch(link.getLocation());
     if (batch == null) {
       throw new InvariantViolation(
           "the log record of clusterId=%d height=%d is damaged; restart the replica to fetch it again"
               .formatted(link.getHeader().clusterId(), link.getHeader().height()));
     }
-    return batch.decodePayload();
+    return batch;
   }
 
   /** Compacts the links below {@code executedHeight}, including any that a snapshot skipped. */
@@ -256,7 +260,6 @@ public final class ChainStore {
    * selects, and prunes the log to what remains.
    */
   public void prune(ChainHeights baseHeights, IntPredicate isRetired) {
-    long address = Long.MAX_VALUE;
     for (Chain chain : List.copyOf(chains.values())) {
       if (isRetired.test(chain.getClusterId())) {
         chain.removeBelow(Long.MAX_VALUE).forEach(this::releasePayload);
@@ -266,11 +269,37 @@ public final class ChainStore {
         chain
             .removeBelow(baseHeights.getHeight(chain.getClusterId()))
             .forEach(this::releasePayload);
-        address = Math.min(address, chain.findLowestAddress());
       }
     }
+    copyStalledChains();
+    long address =
+        chains.values().stream().mapToLong(Chain::findLowestAddress).min().orElse(Long.MAX_VALUE);
     address = Math.min(address, pruneCoveredBatches(baseHeights, isRetired));
     log.prune(address, getHeight(ownClusterId));
+  }
+
+  /**
+   * Appends the batches of each chain again that has not grown since the first retained batch of
+   * another. No cut may ever order them, and they would keep the log from being pruned.
+   */
+  private void copyStalledChains() {
+    long newestAddress =
+        chains.values().stream()
+            .mapToLong(Chain::findLowestAddress)
+            .filter(address -> address != Long.MAX_VALUE)
+            .max()
+            .orElse(0);
+    for (Chain chain : chains.values()) {
+      if (chain.getLastLink().getLocation().address() < newestAddress) {
+        chain.listUnexecutedLinks().forEach(this::copyBatch);
+      }
+    }
+  }
+
+  private void copyBatch(ChainLink link) {
+    Certificate certificate =
+        Objects.requireNonNullElse(link.getTip().certificate(), NO_CERTIFICATE);
+    link.setLocation(log.appendBatch(new CertifiedBatch(certificate, readBatch(link))));
   }
 
   /** Returns the lowest log address of the covered batches that remain. */

@@ -131,10 +131,14 @@ public final class ReplicaLog {
     Hash headerHash = certified.batch().getHeaderHash();
     LogLocation location = proposalLocations.get(headerHash);
     if (location == null) {
-      return createLocation(log.append(new LogRecord.ReceivedBatch(certified)), certified.batch());
+      return appendBatch(certified);
     }
     log.append(new LogRecord.ProposalCertificate(headerHash, certified.certificate()));
     return location;
+  }
+
+  LogLocation appendBatch(CertifiedBatch certified) {
+    return createLocation(log.append(new LogRecord.ReceivedBatch(certified)), certified.batch());
   }
 
   void storeCommittedCut(CutId cut) {
@@ -158,6 +162,9 @@ public final class ReplicaLog {
   void prune(long batchAddress, long ownChainHeight) {
     long address = batchAddress;
     if (proposalHeight > ownChainHeight) {
+      // A cluster without a quorum keeps its proposals while the other chains grow.
+      proposalLocations.replaceAll(
+          (_, location) -> location.address() < batchAddress ? copyProposal(location) : location);
       for (LogLocation location : proposalLocations.values()) {
         address = Math.min(address, location.address());
       }
@@ -167,6 +174,14 @@ public final class ReplicaLog {
     }
     long firstKeptAddress = Math.min(address, voteStateAddress);
     log.sync(() -> log.prune(firstKeptAddress));
+  }
+
+  /** A damaged proposal keeps its location, so that the next replay reports it. */
+  private LogLocation copyProposal(LogLocation location) {
+    Batch batch = readBatch(location);
+    return batch == null
+        ? location
+        : createLocation(log.append(new LogRecord.ProposedBatch(batch)), batch);
   }
 
   private void indexProposal(Batch batch, long address) {

@@ -38,6 +38,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
 
   private final LogFiles files;
   private final LogWriter writer;
+  private final DurableAddressFile durableAddressFile;
   private final WriteQueue writeQueue;
   private final Executor replicaThread;
 
@@ -72,10 +73,19 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
 
   private long pruneBarrierAddress;
 
+  /**
+   * {@code parent} gets the {@link DurableAddressFile}, which thus outlives a loss of {@code
+   * directory}.
+   */
   public FileLog(
-      Directory directory, int fileBytes, StorageThreads threads, RandomGenerator random) {
+      Directory parent,
+      Directory directory,
+      int fileBytes,
+      StorageThreads threads,
+      RandomGenerator random) {
     files = new LogFiles(directory, fileBytes, random);
     writer = new LogWriter(files, threads.createQueue("log-files"));
+    durableAddressFile = new DurableAddressFile(parent);
     writeQueue = threads.createQueue("log");
     replicaThread = threads.replicaThread();
     rotationOffset = fileBytes - fileBytes / 16;
@@ -85,6 +95,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   public boolean replay(RecordVisitor visitor) {
     LogRecovery recovery = new LogRecovery(visitor);
     recovery.replayFiles(files);
+    recovery.requireDurable(durableAddressFile.readAddress());
     synchronized (this) {
       InvariantViolation.check(pendingGroups.isEmpty(), "the log was replayed after an append");
       long tailAddress = recovery.getTailAddress();
@@ -187,6 +198,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     sync(() -> {});
     writeQueue.drain();
     writer.close();
+    durableAddressFile.close();
   }
 
   private synchronized boolean addCallback(Runnable onDurable) {
@@ -266,6 +278,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       isCommitRunning = hasMoreGroups;
     }
     writer.writeMarker(marker);
+    durableAddressFile.writeAddress(marker.durableAddress());
     if (hasMoreGroups) {
       writeQueue.submit(this::writeOldestGroup);
     }

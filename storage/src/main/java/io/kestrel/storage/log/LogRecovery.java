@@ -55,6 +55,15 @@ public final class LogRecovery {
     }
   }
 
+  /** Records as damage whatever the frames so far lack up to {@code durableAddress}. */
+  void requireDurable(long durableAddress) {
+    if (durableAddress > endAddress) {
+      damagedRanges.add(new DamagedRange(endAddress, durableAddress));
+      // The addresses of a lost file are not used again.
+      lastFileSequence = Math.max(lastFileSequence, LogAddress.getFileSequence(durableAddress));
+    }
+  }
+
   /** Returns the damage that is neither pruned nor acknowledged. */
   List<DamagedRange> listNewDamage() {
     return damagedRanges.stream()
@@ -128,9 +137,7 @@ public final class LogRecovery {
       case ACKNOWLEDGED_DAMAGE -> acknowledgedRanges.add(DamagedRange.decode(body));
       case SYNC_MARKER -> {
         SyncMarker marker = SyncMarker.decode(body);
-        if (marker.durableAddress() > endAddress) {
-          damagedRanges.add(new DamagedRange(endAddress, marker.durableAddress()));
-        }
+        requireDurable(marker.durableAddress());
         pruneAddress = Math.max(pruneAddress, marker.pruneAddress());
       }
     }

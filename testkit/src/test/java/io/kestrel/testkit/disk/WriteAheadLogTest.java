@@ -54,7 +54,9 @@ class WriteAheadLogTest {
     Queue<Runnable> logTasks = new ArrayDeque<>();
     StorageThreads threads =
         new StorageThreads(name -> name.equals("log") ? logTasks::add : _ -> {}, Runnable::run);
-    FileLog log = new FileLog(new SimulatedDisk().getRoot(), 8 << 20, threads, new Random(1));
+    SimulatedDisk disk = new SimulatedDisk();
+    FileLog log =
+        new FileLog(disk.getRoot(), getLogDirectory(disk), 8 << 20, threads, new Random(1));
     assertThat(log.replay((_, _) -> {})).isTrue();
     appendRecord(log, new byte[2 << 20]);
     assertThat(logTasks).as("writes of a replica that requests no sync").isNotEmpty();
@@ -179,6 +181,27 @@ class WriteAheadLogTest {
 
     assertThat(replay.isIntact()).isFalse();
     assertThat(replay.records()).containsOnlyKeys(appended.firstKey());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsTheLossOfTheLastRecordsTogetherWithTheirMarkers(boolean isFileLost) {
+    StorageHarness harness = writeThreeFiles();
+    Directory directory = getLogDirectory(harness.disk);
+    String name = directory.listFiles(".log").getLast();
+    try (DiskFile file = directory.openForWriting(name)) {
+      file.write(appended.lastKey().intValue(), new byte[4096], 4096);
+    }
+    if (isFileLost) {
+      directory.delete(name);
+    }
+
+    Replay replay = replayLog(harness.openStorage());
+    assertThat(replay.isIntact()).isFalse();
+    replay.log().acknowledgeDamage();
+    long lostAddress = appended.lastKey();
+    assertThat(appendAndSync(harness, replay.log(), 10)).isGreaterThan(lostAddress);
+    assertThat(replayLog(harness.openStorage()).isIntact()).isTrue();
   }
 
   @Test

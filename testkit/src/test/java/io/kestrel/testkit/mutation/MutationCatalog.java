@@ -426,8 +426,9 @@ long getAcceptedHeight(int clusterId, CutId term) {
             "Arrays.equals(block.copyStoredNodes(end), stored.nodes())",
             "true",
             Detector.create(
-                "simulator.DivergenceTest", "replicaKilledBeforeDetectionReplacesItsStoredNodes"),
-            "stored node"));
+                "simulator.DivergenceTest",
+                "historyIsCompleteOnlyOnceTheReplayedEntriesAreComparedWithTheDisk"),
+            "files with a wrong stored node"));
   }
 
   private static List<Mutation> listProofMutations() {

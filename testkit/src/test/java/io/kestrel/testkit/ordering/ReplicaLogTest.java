@@ -100,6 +100,40 @@ class ReplicaLogTest {
   }
 
   @Test
+  void proposalWithoutACertificateDoesNotPinTheLog() {
+    Batch locked = createBatch(0, 1);
+    harness.log.storeProposal(locked);
+    writeVoteState(VOTE_STATE);
+    appendBatches(1, BATCH_COUNT);
+    LogLocation first = harness.chains.getChain(1).getLink(1).getLocation();
+
+    pruneRemoteChain(BATCH_COUNT);
+    harness.appendBatch(locked);
+    writeVoteState(VOTE_STATE);
+    restartAfterPowerLoss();
+
+    assertThat(harness.log.readBatch(first)).isNull();
+    assertThat(harness.getTipHeader(0)).isEqualTo(locked.getHeader());
+  }
+
+  @Test
+  void batchesThatNoCutOrdersDoNotPinTheLog() {
+    Batch unordered = appendBatches(1, 2);
+    appendBatches(0, BATCH_COUNT);
+    LogLocation first = harness.chains.getChain(0).getLink(1).getLocation();
+
+    harness.chains.prune(
+        ChainHeights.create(new TreeMap<>(Map.of(0, BATCH_COUNT - 1L))), _ -> false);
+    harness.runDiskTasks();
+
+    assertThat(harness.log.readBatch(first)).isNull();
+    assertThat(harness.log.readBatch(harness.chains.getChain(1).getLink(1).getLocation()))
+        .isNotNull();
+    restartAfterPowerLoss();
+    assertThat(harness.getTipHeader(1)).isEqualTo(unordered.getHeader());
+  }
+
+  @Test
   void damageClearsTheVoteStateForEveryLaterStart() {
     appendBatches(1, BATCH_COUNT);
     writeVoteState(VOTE_STATE);

@@ -310,7 +310,9 @@ class DivergenceTest {
         () -> replica.getReplica().getStatus().sync().historyComplete(),
         TIMEOUT);
 
-    assertThat(replica.getDisk().listPaths()).anyMatch(path -> path.endsWith(".damaged"));
+    assertThat(replica.getDisk().listPaths())
+        .as("files with a wrong stored node")
+        .anyMatch(path -> path.endsWith(".damaged"));
     flushEntries(simulation, replica);
     assertThat(replica.getStorage().entries().getMissingRanges()).isEmpty();
   }
