@@ -23,6 +23,7 @@ final class OperationChecks {
 
   static @Nullable CommandError findError(Ledger ledger, Command command) {
     CommandError error = ledger.findOperationError(omitDebtChecks(command));
+    error = error != null ? error : ledger.findRemovalConflict(command);
     return error != null ? error : findSharedKey(ledger, command.operations());
   }
 

@@ -1,5 +1,7 @@
 package io.kestrel.core.api;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.ledger.CommandError;
@@ -31,6 +33,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class OperatorCommands {
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long RETIREMENT_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ExecutedState state;
   private final Ledger ledger;
@@ -59,17 +62,43 @@ final class OperatorCommands {
     Hash hash = command.computeHash();
     if (submit.getDryRun()) {
       runDryRun(operator, signed, submit.getCommand().size());
-      call.acknowledge();
-      return;
-    }
-    if (findPosition(command, hash) == Entry.NO_POSITION) {
+      awaitRetirementCheck(call, command, hash, call::acknowledge);
+    } else if (findPosition(command, hash) != Entry.NO_POSITION) {
+      awaitOutcome(call, command, hash);
+    } else {
       checkCommand(signed, true);
       Failure refusal = state.findWriteRefusal();
       if (refusal != null) {
         throw new CallException(refusal);
       }
-      Call.changeReplicaState(() -> pool.submitCommand(signed.toEncodedCommand()));
+      awaitRetirementCheck(
+          call,
+          command,
+          hash,
+          () -> {
+            Call.changeReplicaState(() -> pool.submitCommand(signed.toEncodedCommand()));
+            awaitOutcome(call, command, hash);
+          });
     }
+  }
+
+  /** Runs {@code step} at once, unless the command retires a region. */
+  private void awaitRetirementCheck(Call call, Command command, Hash hash, Runnable step) {
+    Supplier<@Nullable String> refusal = pool.getLivenessCheck().startRetirementCheck(command);
+    steps.awaitCondition(
+        call,
+        () -> refusal.get() == null || findPosition(command, hash) != Entry.NO_POSITION,
+        RETIREMENT_CHECK_TIMEOUT_NANOS,
+        () -> {
+          String reason = refusal.get();
+          return reason != null
+              ? Failures.create(ErrorCode.COMMAND_REJECTED, reason)
+              : Failures.create(ErrorCode.BEHIND, "no cut executes here; use another replica");
+        },
+        step);
+  }
+
+  private void awaitOutcome(Call call, Command command, Hash hash) {
     steps.awaitCondition(
         call,
         () -> findPosition(command, hash) != Entry.NO_POSITION,

@@ -239,7 +239,17 @@ public final class ClusterState {
     }
     return findDecision(change) != null
         ? "its voters have yet to prove their keys and addresses"
-        : Version1ConfigurationRules.explainWait(this);
+        : Version1ConfigurationRules.explainWait(this, change);
+  }
+
+  /**
+   * Returns whether any command of this cluster or its members would add a decision. Only the
+   * activation of rules leaves that state, because it makes decisions possible and adds none.
+   */
+  public boolean isDecisionDue(int rulesVersion) {
+    ClusterState draft = copy();
+    ConfigurationRules.decideNext(draft, rulesVersion);
+    return draft.getDecisions().size() > getDecisions().size();
   }
 
   /**

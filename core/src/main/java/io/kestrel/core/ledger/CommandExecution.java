@@ -71,6 +71,11 @@ final class CommandExecution {
         || error.code() == ResultCode.INVALID_KEY;
   }
 
+  /** Returns a cluster as {@link #applyOperations} has left it. */
+  ClusterState getDraftCluster(int clusterId) {
+    return draft.requireCluster(clusterId);
+  }
+
   /** Undoes {@link #applyOperations}. */
   void rollBack() {
     if (registryImage != null) {

@@ -41,6 +41,7 @@ public final class Ledger {
   private final EntrySink entries;
   private final Registry registry = new Registry();
   private final TransferExecutor transfers;
+  private final FinalDecisions finalDecisions;
   private Governance governance;
   private long size;
   private long membershipVersion;
@@ -57,6 +58,7 @@ public final class Ledger {
     this.signing = new SigningContext(scheme, genesis.getNetworkId());
     this.entries = entries;
     this.transfers = new TransferExecutor(registry, entries);
+    this.finalDecisions = new FinalDecisions(genesis.getRulesVersion());
     this.governance = Governance.createFromGenesis(genesis);
   }
 
@@ -113,12 +115,20 @@ public final class Ledger {
    * caller checks the expiry, against the time of the chain that is to order it.
    */
   public @Nullable CommandError findCommandError(EncodedCommand encoded) {
+    return findCommandError(encoded, latestTimestampMillis);
+  }
+
+  /**
+   * Does the same for a batch with {@code timestampMillis}. A replica's command needs that time:
+   * its rate limits count in the chain that orders it, and other chains may be far ahead.
+   */
+  public @Nullable CommandError findCommandError(EncodedCommand encoded, long timestampMillis) {
     try {
       Command command =
           CommandAuthenticator.authenticateCommand(signing, governance, encoded).command();
       // An operators' command is recorded whatever its result, so it need not run.
       CommandError error =
-          command.scope() instanceof Scope.ReplicaScope ? findOperationError(command) : null;
+          command.scope() instanceof Scope.ReplicaScope ? findOperationError(command, timestampMillis) : null;
       return error == null || CommandExecution.isRecorded(command, error) ? null : error;
     } catch (CommandRejection rejection) {
       return rejection.toError(0);
@@ -130,15 +140,36 @@ public final class Ledger {
    * number and needs no signature, so operators can check a command before they collect any.
    */
   public @Nullable CommandError findOperationError(Command command) {
+    return findOperationError(command, latestTimestampMillis);
+  }
+
+  private @Nullable CommandError findOperationError(Command command, long timestampMillis) {
     try {
       CommandAuthenticator.requireRules(governance, command);
     } catch (CommandRejection rejection) {
       return rejection.toError(0);
     }
-    CommandExecution execution = createExecution(command, latestTimestampMillis);
+    CommandExecution execution = createExecution(command, timestampMillis);
     CommandError error = execution.applyOperations();
     execution.rollBack();
     return error;
+  }
+
+  /**
+   * Returns an error if {@code command} would make a pending removal wait without end, or null.
+   * Execution accepts such a command, so voters refuse it before it is ordered.
+   */
+  public @Nullable CommandError findRemovalConflict(Command command) {
+    if (!(command.scope() instanceof Scope.RegionScope(int clusterId))) {
+      return null;
+    }
+    CommandExecution execution = createExecution(command, latestTimestampMillis);
+    boolean isApplied = execution.applyOperations() == null;
+    execution.rollBack();
+    ClusterState before = findCluster(clusterId);
+    return isApplied && before != null
+        ? PendingRemovals.findNewConflict(before, execution.getDraftCluster(clusterId))
+        : null;
   }
 
   /**
@@ -159,6 +190,7 @@ public final class Ledger {
     UnsupportedRulesException.requireSupported(snapshot.getRulesVersion(), snapshot.getSize());
     size = snapshot.getSize();
     governance = snapshot.governance;
+    finalDecisions.onRestored(governance);
     registry.restore(snapshot.registry);
     lastCommandOrigin = null;
     membershipVersion++;
@@ -389,7 +421,7 @@ public final class Ledger {
   boolean changeEpoch(EntryOrigin origin, Configuration next) {
     Governance draft = governance.createDraft();
     ClusterState cluster = draft.editCluster(origin.clusterId());
-    if (!ConfigurationRules.isDecided(cluster, next)) {
+    if (!ConfigurationRules.isDecided(cluster, next) && !finalDecisions.mayContain(cluster, next)) {
       return false;
     }
     Entry entry = new MembershipEntry(origin, cluster.epochStartPosition, next);
@@ -408,6 +440,9 @@ public final class Ledger {
     byte[] bytes = entry.toBytes();
     entries.append(bytes, 0, bytes.length);
     size++;
+    if (getRulesVersion() != newGovernance.getRulesVersion()) {
+      finalDecisions.recordDecisions(governance);
+    }
     governance = newGovernance;
     membershipVersion++;
   }

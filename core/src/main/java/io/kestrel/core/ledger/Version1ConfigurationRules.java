@@ -68,9 +68,12 @@ final class Version1ConfigurationRules {
   }
 
   /** Returns why a change whose own conditions hold is not decided. */
-  static String explainWait(ClusterState cluster) {
-    return cluster.finalConfiguration != null
-        ? "the decided change before it has yet to take effect"
+  static String explainWait(ClusterState cluster, PendingChange change) {
+    if (cluster.finalConfiguration != null) {
+      return "the decided change before it has yet to take effect";
+    }
+    return hasKeyedQuorum(ConfigurationRules.listVoters(cluster, change))
+        ? "the region's members have yet to report under the new rules"
         : "fewer than a quorum of the next voters have registered an epoch key";
   }
 

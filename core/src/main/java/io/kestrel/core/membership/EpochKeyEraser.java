@@ -1,5 +1,7 @@
 package io.kestrel.core.membership;
 
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberRole;
@@ -25,6 +27,7 @@ final class EpochKeyEraser {
   private final int clusterId;
   private final PublicKey identityKey;
   private final Ledger ledger;
+  private final ChainStore chains;
   private final ReplicaStorage storage;
   private final Environment environment;
   private final Set<PublicKey> previouslyListedKeys = new HashSet<>();
@@ -34,11 +37,13 @@ final class EpochKeyEraser {
       int clusterId,
       PublicKey identityKey,
       Ledger ledger,
+      ChainStore chains,
       ReplicaStorage storage,
       Environment environment) {
     this.clusterId = clusterId;
     this.identityKey = identityKey;
     this.ledger = ledger;
+    this.chains = chains;
     this.storage = storage;
     this.environment = environment;
   }
@@ -94,6 +99,12 @@ final class EpochKeyEraser {
       } else if (newerKeyListed || previouslyListedKeys.contains(key)) {
         endedKeys.add(key);
       }
+    }
+    // A batch of Kestrel 0.1.0 can begin an epoch whose decision the ledger has just withdrawn.
+    Chain chain = chains.findOwnChain();
+    if (chain != null
+        && chain.getConfiguration().epoch() > ledger.getConfiguration(clusterId).epoch()) {
+      endedKeys.remove(chain.getConfiguration().findSigningKey(identityKey));
     }
     return endedKeys;
   }

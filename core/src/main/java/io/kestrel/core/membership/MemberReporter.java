@@ -1,5 +1,7 @@
 package io.kestrel.core.membership;
 
+import io.kestrel.core.ledger.ClusterState;
+import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
@@ -83,10 +85,11 @@ final class MemberReporter {
     List<Operation> operations = new ArrayList<>();
     boolean historyComplete = history.historyComplete();
     boolean replacesKeys =
-        needsNewKeys || hasLostKeys(member) || mustRetractCompleteness(member, history);
-    if (replacesKeys || member.getEpochKeys().size() < MIN_REGISTERED_KEY_COUNT) {
+        needsNewKeys || hasLostKeys(member) || lacksDecidedKey(member) || mustRetractCompleteness(member, history);
+    boolean needsKeys = replacesKeys || member.getEpochKeys().size() < MIN_REGISTERED_KEY_COUNT;
+    if (needsKeys || mustTriggerDecision(member)) {
       if (newKeys == null || newKeys.sequence() != member.getNextSequence()) {
-        generateKeys(member.getNextSequence(), onKeysStored);
+        generateKeys(member.getNextSequence(), needsKeys ? KEY_COUNT_PER_REGISTRATION : 1, onKeysStored);
         return;
       }
       operations.add(
@@ -109,8 +112,35 @@ final class MemberReporter {
     submitOperations(member, List.of(new ReplicaOperation.ReportKeysErased()));
   }
 
+  private ClusterState getCluster() {
+    return ledger.getClusters().get(scope.clusterId());
+  }
+
+  /** Any report makes the ledger decide, and registering one more key has no other effect. */
+  private boolean mustTriggerDecision(MemberState member) {
+    return member.getEpochKeys().size() < GenesisVoter.MAX_EPOCH_KEY_COUNT
+        && getCluster().isDecisionDue(ledger.getRulesVersion());
+  }
+
+  /**
+   * A decision of rules version 1 outlasts a report of lost keys. Its learner can never prove the
+   * listed key, so it repeats the report once that withdraws the decision.
+   */
+  private boolean lacksDecidedKey(MemberState member) {
+    return member.getRole() == MemberRole.LEARNER
+        && ledger.getRulesVersion() > RulesVersions.V1
+        && getCluster().getDecisions().stream()
+            .flatMap(
+                decision ->
+                    Stream.ofNullable(decision.configuration().findVoter(member.getIdentityKey())))
+            .anyMatch(
+                voter ->
+                    voter.signingKey() == null
+                        || keyStore.findPrivateKey(voter.signingKey()) == null);
+  }
+
   private boolean hasLostKeys(MemberState member) {
-    return ledger.getClusters().get(scope.clusterId()).listRequiredKeys(member).stream()
+    return getCluster().listRequiredKeys(member).stream()
         .anyMatch(key -> keyStore.findPrivateKey(key) == null);
   }
 
@@ -125,14 +155,14 @@ final class MemberReporter {
         && ledger.getRulesVersion() > RulesVersions.V1;
   }
 
-  private void generateKeys(long sequence, Runnable onStored) {
+  private void generateKeys(long sequence, int keyCount, Runnable onStored) {
     if (generatingKeys) {
       return;
     }
     generatingKeys = true;
     List<PrivateKey> keys =
         Stream.generate(() -> PrivateKey.generate(environment.random()))
-            .limit(KEY_COUNT_PER_REGISTRATION)
+            .limit(keyCount)
             .toList();
     environment
         .workers()

@@ -35,15 +35,15 @@ public final class CommandSlots {
     this.executedHeight = executedHeight;
   }
 
-  /** Returns the slot of a command that the next batch could add an entry with, or else null. */
-  public @Nullable Slot findFreeSlot(EncodedCommand encoded) {
+  /** Returns the slot of a command that a next batch at {@code timestampMillis} could add an entry with, or else null. */
+  public @Nullable Slot findFreeSlot(EncodedCommand encoded, long timestampMillis) {
     Slot slot = decodeSlot(encoded);
     certifiedHeights.values().removeIf(height -> height <= executedHeight.getAsLong());
     return slot == null
             || (slot.scope() instanceof Scope.ReplicaScope
                 && encoded.bytes().length > MAX_REPLICA_COMMAND_BYTES)
             || certifiedHeights.containsKey(slot)
-            || ledger.findCommandError(encoded) != null
+            || ledger.findCommandError(encoded, timestampMillis) != null
         ? null
         : slot;
   }
@@ -53,9 +53,9 @@ public final class CommandSlots {
     return certifiedHeights.containsKey(slot);
   }
 
-  void addCertified(List<EncodedCommand> commands, long height) {
+  void addCertified(List<EncodedCommand> commands, long height, long timestampMillis) {
     for (EncodedCommand command : commands) {
-      Slot slot = findFreeSlot(command);
+      Slot slot = findFreeSlot(command, timestampMillis);
       if (slot != null) {
         certifiedHeights.put(slot, height);
       }

@@ -196,7 +196,7 @@ public final class ControlRecordPool implements ChainListener {
         || getOldestArrivalNanos(chain) > nowNanos - OVERDUE_AGE_NANOS) {
       return;
     }
-    commands.removeIf(command -> ledger.findCommandError(command) != null);
+    commands.removeIf(command -> ledger.findCommandError(command, chains.getChainTimeMillis()) != null);
     ControlMessage overdue = selectRecords(chain, ledger.getTopology().networkEpoch());
     if (directory.isResponsive(leader)) {
       network.send(leader, Topic.CONTROL_RECORDS, overdue.toBytes());
@@ -209,7 +209,7 @@ public final class ControlRecordPool implements ChainListener {
     // A liar can have any cluster certify a nonce, but only the own chain's allows voting.
     if (chain.getClusterId() == chains.getOwnClusterId()) {
       if (!payload.commands().isEmpty()) {
-        slots.addCertified(payload.commands(), chain.getHeight());
+        slots.addCertified(payload.commands(), chain.getHeight(), chains.getChainTimeMillis());
         commands.removeIf(command -> slots.isCertified(CommandSlots.decodeSlot(command)));
       }
       nonces.removeAll(payload.nonces());
@@ -285,7 +285,7 @@ public final class ControlRecordPool implements ChainListener {
 
   /** Otherwise a peer could have a correct leader order any number of variants of a command. */
   private boolean isFirstForFreeSlot(EncodedCommand command) {
-    CommandSlots.Slot slot = slots.findFreeSlot(command);
+    CommandSlots.Slot slot = slots.findFreeSlot(command, chains.getChainTimeMillis());
     return slot != null
         && commands.listOldest(Integer.MAX_VALUE).stream()
             .map(CommandSlots::decodeSlot)

@@ -1,5 +1,8 @@
 package io.kestrel.core.pool;
 
+import java.util.function.Supplier;
+import java.util.function.Predicate;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
@@ -70,8 +73,30 @@ public final class LivenessCheck {
     if (command.scope() instanceof Scope.RegionScope(int clusterId)) {
       return findRemovalRefusal(clusterId, command);
     }
-    String refusal = findRetirementRefusal(command);
+    String refusal = findRetirementRefusal(command, this::isLive);
     return refusal != null ? refusal : findActivationRefusal(command);
+  }
+
+  /**
+   * Returns a check that gives null once a majority of the clusters that a retirement leaves have
+   * accepted a cut that is unknown now, and the reason until then. {@link #findRefusal} alone still
+   * counts a cluster that has just failed. The own cluster proves itself by ordering the command.
+   */
+  public Supplier<@Nullable String> startRetirementCheck(Command command) {
+    CutId newestCut =
+        chains.getChains().stream()
+            .map(LivenessCheck::getAcceptedCut)
+            .reduce(CutId.GENESIS, CutId::selectLater);
+    return () ->
+        findRetirementRefusal(
+            command,
+            clusterId ->
+                clusterId == chains.getOwnClusterId()
+                    || getAcceptedCut(chains.getChain(clusterId)).isAfter(newestCut));
+  }
+
+  private static CutId getAcceptedCut(Chain chain) {
+    return chain.getTip().header().merge().acceptedCut();
   }
 
   private @Nullable String findRemovalRefusal(int clusterId, Command command) {
@@ -100,7 +125,7 @@ public final class LivenessCheck {
             .formatted(removedNames, liveCount, quorumSize);
   }
 
-  private @Nullable String findRetirementRefusal(Command command) {
+  private @Nullable String findRetirementRefusal(Command command, Predicate<Integer> isLive) {
     List<Integer> retiredIds =
         listOperations(command, RegionOperation.RetireRegion.class).stream()
             .map(RegionOperation.RetireRegion::clusterId)
@@ -117,7 +142,7 @@ public final class LivenessCheck {
     }
     List<Integer> remaining = new ArrayList<>(ledger.getTopology().clusterIds());
     remaining.removeAll(retiredIds);
-    long liveCount = remaining.stream().filter(this::isLive).count();
+    long liveCount = remaining.stream().filter(isLive).count();
     int majority =
         MergeRules.getMajoritySize(
             new Topology(ledger.getTopology().networkEpoch() + 1, remaining));

@@ -82,7 +82,7 @@ public final class EpochChangeRules implements ChainListener {
     for (EncodedCommand command : payload.commands()) {
       if (isWithdrawal(command)) {
         lastWithdrawalHeight = chain.getHeight();
-        if (ledger.findCommandError(command) == null) {
+        if (ledger.findCommandError(command, chain.getTip().header().timestampMillis()) == null) {
           lastAuthenticWithdrawalHeight = chain.getHeight();
         }
       }

@@ -50,7 +50,7 @@ public final class PaddingRules {
    * leader's budget is exhausted, until execution here shows that the commands are useful. It
    * throws {@link VerificationException} if no correct leader can have built {@code payload}.
    */
-  BooleanSupplier createCheck(Payload payload, Configuration configuration, PublicKey leader) {
+  BooleanSupplier createCheck(Payload payload, long timestampMillis, Configuration configuration, PublicKey leader) {
     return new BooleanSupplier() {
       private long checkedVersion = -1;
 
@@ -59,7 +59,7 @@ public final class PaddingRules {
         verifyRecordCounts(payload, configuration);
         boolean hasLedgerChanged = checkedVersion != ledger.getMembershipVersion();
         checkedVersion = ledger.getMembershipVersion();
-        return hasLedgerChanged && tryCharge(leader, countUselessBytes(payload.commands()));
+        return hasLedgerChanged && tryCharge(leader, countUselessBytes(payload.commands(), timestampMillis));
       }
     };
   }
@@ -77,11 +77,11 @@ public final class PaddingRules {
     }
   }
 
-  private int countUselessBytes(List<EncodedCommand> commands) {
+  private int countUselessBytes(List<EncodedCommand> commands, long timestampMillis) {
     Set<CommandSlots.Slot> usedSlots = new HashSet<>();
     int uselessBytes = 0;
     for (EncodedCommand command : commands) {
-      CommandSlots.Slot slot = slots.findFreeSlot(command);
+      CommandSlots.Slot slot = slots.findFreeSlot(command, timestampMillis);
       if (slot == null || !usedSlots.add(slot)) {
         uselessBytes += command.bytes().length + COMMAND_OVERHEAD_BYTES;
       }

@@ -123,7 +123,7 @@ public final class ProposalValidator {
     return checkInOrder(
         attestations.createCheck(
             batch.getHeaderHash(), payload.requests(), configuration, leader, ownCheck),
-        padding.createCheck(payload, configuration, leader),
+        padding.createCheck(payload, header.timestampMillis(), configuration, leader),
         () -> clock.verifyTimestamp(header.timestampMillis(), chain),
         () ->
             payload.commands().stream()

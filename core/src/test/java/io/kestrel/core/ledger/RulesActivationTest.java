@@ -1,5 +1,9 @@
 package io.kestrel.core.ledger;
 
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.command.ReplicaOperation.ReplaceEpochKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,6 +165,32 @@ class RulesActivationTest {
     }
     assertThat(driver.getCluster(0).getPendingChanges()).isEmpty();
     assertThat(driver.getCluster(0).getDecisions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finalDecisionOfVersion1TakesEffectAfterAReplacementOfKeys(boolean isRestored) {
+    driver.runCommand(
+        LedgerDriver.FRANKFURT, new ReplaceMember("f0", LedgerDriver.createMember("a")));
+    driver.reportReady("a");
+    Configuration decided = driver.ledger.findDecidedConfiguration(0);
+    driver.runCommand(Scope.NETWORK, new ActivateRules(2, createReports(2, "f0 f1 f2 l1 l2 l3")));
+    List<PublicKey> keys = driver.generateKeys(4);
+    driver.runReport("f1", new ReplaceEpochKeys(keys, true));
+    if (isRestored) {
+      driver.ledger.restore(ByteReader.decode(driver.ledger.captureSnapshot().toBytes(), LedgerSnapshot::decode));
+    }
+    List<Voter> otherVoters = new ArrayList<>(decided.voters());
+    otherVoters.set(3, new Voter(LedgerDriver.createMember("b"), keys.getLast(), true));
+    assertThatThrownBy(() -> driver.endEpoch(new Configuration(0, 1, otherVoters, 0)))
+        .hasMessageContaining("not decided");
+
+    driver.endEpoch(decided);
+
+    assertThat(driver.getCluster(0).getPendingChanges()).isEmpty();
+    assertThat(driver.endEpoch(0).findSigningKey(driver.getMember("f1").getIdentityKey()))
+        .isEqualTo(keys.getFirst());
+    driver.assertReproducible();
   }
 
   private void assertTooFewReports(List<RulesReport> reports) {
