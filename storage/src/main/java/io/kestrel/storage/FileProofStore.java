@@ -6,6 +6,8 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.receipt.AdditionStatement;
+import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.Frames;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   static final String PROOF_FILE_NAME = "proofs";
+  private static final String ADDITION_FILE_NAME = "additions";
   private static final int VERSION = 1;
   static final int MAX_PROOF_BYTES = 1 << 20;
   private static final long ABSENT = -1;
@@ -39,9 +42,11 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
     }
   }
 
+  private final Directory directory;
   private final DiskFile proofFile;
   private final RecordFile locationFile;
   private final Object flushLock = new Object();
+  private final Object additionLock = new Object();
   private final AtomicLong damageCount = new AtomicLong();
 
   // Guarded by this.
@@ -50,6 +55,7 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   private long endOffset;
 
   FileProofStore(Directory directory) {
+    this.directory = directory;
     proofFile = directory.openForWriting(PROOF_FILE_NAME);
     locationFile = new RecordFile(directory, "locations", this::loadLocations);
     directory.sync();
@@ -114,6 +120,29 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   @Override
   public long getDamageCount() {
     return damageCount.get();
+  }
+
+  @Override
+  public void addAdditionProof(Certified<AdditionStatement> proof) {
+    synchronized (additionLock) {
+      try (RecordFile file = new RecordFile(directory, ADDITION_FILE_NAME, _ -> {})) {
+        file.append(proof);
+      }
+      directory.sync();
+    }
+  }
+
+  @Override
+  public List<Certified<AdditionStatement>> readAdditionProofs() {
+    List<Certified<AdditionStatement>> proofs = new ArrayList<>();
+    synchronized (additionLock) {
+      byte[] content = directory.readFile(ADDITION_FILE_NAME);
+      if (content != null) {
+        RecordFile.visitRecords(
+            content, reader -> proofs.add(Certified.decode(reader, AdditionStatement::decode)));
+      }
+    }
+    return proofs;
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.kestrel.core.api;
 
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.ledger.CommandError;
@@ -26,6 +24,8 @@ import io.kestrel.protocol.membership.Member;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks operators' commands and has them ordered. A call waits for the entry of whichever

@@ -45,7 +45,8 @@ final class FinalDecisions {
         || next.epoch() != cluster.getConfiguration().epoch() + 1) {
       return false;
     }
-    if (!hasSkippedActivation && decisions.stream().noneMatch(decision -> decision.matchesConfiguration(next))) {
+    if (!hasSkippedActivation
+        && decisions.stream().noneMatch(decision -> decision.matchesConfiguration(next))) {
       return false;
     }
     List<Member> members = next.voters().stream().map(Voter::member).toList();

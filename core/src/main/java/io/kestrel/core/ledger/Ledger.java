@@ -128,7 +128,9 @@ public final class Ledger {
           CommandAuthenticator.authenticateCommand(signing, governance, encoded).command();
       // An operators' command is recorded whatever its result, so it need not run.
       CommandError error =
-          command.scope() instanceof Scope.ReplicaScope ? findOperationError(command, timestampMillis) : null;
+          command.scope() instanceof Scope.ReplicaScope
+              ? findOperationError(command, timestampMillis)
+              : null;
       return error == null || CommandExecution.isRecorded(command, error) ? null : error;
     } catch (CommandRejection rejection) {
       return rejection.toError(0);

@@ -1,7 +1,6 @@
 package io.kestrel.core.membership;
 
 import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
@@ -18,6 +17,7 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.RulesVersions;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,11 +85,15 @@ final class MemberReporter {
     List<Operation> operations = new ArrayList<>();
     boolean historyComplete = history.historyComplete();
     boolean replacesKeys =
-        needsNewKeys || hasLostKeys(member) || lacksDecidedKey(member) || mustRetractCompleteness(member, history);
+        needsNewKeys
+            || hasLostKeys(member)
+            || lacksDecidedKey(member)
+            || mustRetractCompleteness(member, history);
     boolean needsKeys = replacesKeys || member.getEpochKeys().size() < MIN_REGISTERED_KEY_COUNT;
     if (needsKeys || mustTriggerDecision(member)) {
       if (newKeys == null || newKeys.sequence() != member.getNextSequence()) {
-        generateKeys(member.getNextSequence(), needsKeys ? KEY_COUNT_PER_REGISTRATION : 1, onKeysStored);
+        generateKeys(
+            member.getNextSequence(), needsKeys ? KEY_COUNT_PER_REGISTRATION : 1, onKeysStored);
         return;
       }
       operations.add(
@@ -161,9 +165,7 @@ final class MemberReporter {
     }
     generatingKeys = true;
     List<PrivateKey> keys =
-        Stream.generate(() -> PrivateKey.generate(environment.random()))
-            .limit(keyCount)
-            .toList();
+        Stream.generate(() -> PrivateKey.generate(environment.random())).limit(keyCount).toList();
     environment
         .workers()
         .submit(

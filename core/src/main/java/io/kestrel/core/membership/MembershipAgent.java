@@ -89,7 +89,8 @@ public final class MembershipAgent implements ExecutionListener {
     this.prover = prover;
     this.scheduler = environment.scheduler();
     this.eraser =
-        new EpochKeyEraser(scope.clusterId(), scope.identityKey(), ledger, chains, storage, environment);
+        new EpochKeyEraser(
+            scope.clusterId(), scope.identityKey(), ledger, chains, storage, environment);
     this.reporter =
         new MemberReporter(
             signing, identityKey, scope, ledger, storage.epochKeys(), submitter, environment);

@@ -35,7 +35,10 @@ public final class CommandSlots {
     this.executedHeight = executedHeight;
   }
 
-  /** Returns the slot of a command that a next batch at {@code timestampMillis} could add an entry with, or else null. */
+  /**
+   * Returns the slot of a command that a next batch at {@code timestampMillis} could add an entry
+   * with, or else null.
+   */
   public @Nullable Slot findFreeSlot(EncodedCommand encoded, long timestampMillis) {
     Slot slot = decodeSlot(encoded);
     certifiedHeights.values().removeIf(height -> height <= executedHeight.getAsLong());

@@ -196,7 +196,8 @@ public final class ControlRecordPool implements ChainListener {
         || getOldestArrivalNanos(chain) > nowNanos - OVERDUE_AGE_NANOS) {
       return;
     }
-    commands.removeIf(command -> ledger.findCommandError(command, chains.getChainTimeMillis()) != null);
+    commands.removeIf(
+        command -> ledger.findCommandError(command, chains.getChainTimeMillis()) != null);
     ControlMessage overdue = selectRecords(chain, ledger.getTopology().networkEpoch());
     if (directory.isResponsive(leader)) {
       network.send(leader, Topic.CONTROL_RECORDS, overdue.toBytes());

@@ -1,13 +1,11 @@
 package io.kestrel.core.pool;
 
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import io.kestrel.protocol.batch.CutId;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
@@ -22,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -50,7 +50,8 @@ public final class PaddingRules {
    * leader's budget is exhausted, until execution here shows that the commands are useful. It
    * throws {@link VerificationException} if no correct leader can have built {@code payload}.
    */
-  BooleanSupplier createCheck(Payload payload, long timestampMillis, Configuration configuration, PublicKey leader) {
+  BooleanSupplier createCheck(
+      Payload payload, long timestampMillis, Configuration configuration, PublicKey leader) {
     return new BooleanSupplier() {
       private long checkedVersion = -1;
 
@@ -59,7 +60,8 @@ public final class PaddingRules {
         verifyRecordCounts(payload, configuration);
         boolean hasLedgerChanged = checkedVersion != ledger.getMembershipVersion();
         checkedVersion = ledger.getMembershipVersion();
-        return hasLedgerChanged && tryCharge(leader, countUselessBytes(payload.commands(), timestampMillis));
+        return hasLedgerChanged
+            && tryCharge(leader, countUselessBytes(payload.commands(), timestampMillis));
       }
     };
   }

@@ -2,6 +2,8 @@ package io.kestrel.core.store;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.receipt.AdditionStatement;
+import io.kestrel.protocol.receipt.Certified;
 import java.util.List;
 
 /** Every configuration proof of every cluster, kept permanently. Thread-safe. */
@@ -24,6 +26,12 @@ public interface ConfigurationProofStore {
 
   /** Returns how many reads have found a damaged proof, which counts as missing from then on. */
   long getDamageCount();
+
+  /** Stores a verified proof of a cluster's addition durably. Blocks. */
+  void addAdditionProof(Certified<AdditionStatement> proof);
+
+  /** Returns the stored proofs of additions, up to the first damaged one. Blocks. */
+  List<Certified<AdditionStatement>> readAdditionProofs();
 
   /** Makes all earlier additions durable. Blocks; called by a worker. */
   void flush();

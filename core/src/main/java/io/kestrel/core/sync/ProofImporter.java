@@ -8,7 +8,10 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.batch.ProofPageVerifier;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.AdditionStatement;
+import io.kestrel.protocol.receipt.Certified;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Follows configuration proofs, from a peer or from the store. Every method blocks. */
@@ -63,6 +66,42 @@ record ProofImporter(SigningContext signing, ConfigurationProofStore store, Work
             ? List.of()
             : store.read(clusterId, missingEpoch - 1, 1);
     return lastProof.isEmpty() ? firstConfiguration : lastProof.getFirst().nextConfiguration();
+  }
+
+  /**
+   * Returns the configuration of {@code epoch} in the cluster of {@code trusted}, if it is stored.
+   */
+  Optional<Configuration> findConfiguration(Configuration trusted, long epoch) {
+    return epoch == trusted.epoch()
+        ? Optional.of(trusted)
+        : store.read(trusted.clusterId(), epoch - 1, 1).stream()
+            .map(ConfigurationProof::nextConfiguration)
+            .findFirst();
+  }
+
+  /**
+   * Verifies a proof by the cluster of {@code trusted}. Returns false if its epoch is not stored.
+   *
+   * @throws VerificationException if it is invalid
+   */
+  boolean verifyAddition(Configuration trusted, Certified<AdditionStatement> proof) {
+    Optional<Configuration> signer = findConfiguration(trusted, proof.statement().epoch());
+    signer.ifPresent(configuration -> proof.verify(signing, configuration));
+    return signer.isPresent();
+  }
+
+  /** Returns the unverified statements of a response, which are by distinct clusters. */
+  static List<Certified<AdditionStatement>> requireAdditions(SyncResponse response) {
+    List<Certified<AdditionStatement>> proofs =
+        response.requireType(SyncResponse.Additions.class).proofs();
+    long signerCount =
+        proofs.stream().map(proof -> proof.statement().clusterId()).distinct().count();
+    if (proofs.isEmpty() || signerCount < proofs.size()) {
+      throw new VerificationException(
+          "response has proofCount=%d by signerCount=%d clusters, expected at least 1, and 1 by each"
+              .formatted(proofs.size(), signerCount));
+    }
+    return proofs;
   }
 
   private static List<ConfigurationProof> requireProofs(SyncResponse response) {

@@ -7,7 +7,6 @@ import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
@@ -33,6 +32,7 @@ import java.util.function.Function;
  *   <li>An offer of a later epoch makes it ask that voter for the proofs. An offer of a newer
  *       snapshot makes it poll the other voters. No claim has any further effect.
  *   <li>A manifest counts once f + 1 voters of a proved configuration have signed it.
+ *   <li>The other clusters include those that the {@link AdditionFollower} has proved.
  * </ol>
  */
 final class SnapshotLocator {
@@ -48,6 +48,7 @@ final class SnapshotLocator {
   private final ProofImporter importer;
   private final SyncClient client;
   private final Network network;
+  private final AdditionFollower additions;
   private final Consumer<CertifiedSnapshot> onCertified;
 
   /** For each cluster, the offers of its newest proved configuration. */
@@ -82,6 +83,7 @@ final class SnapshotLocator {
     this.importer = importer;
     this.client = client;
     this.network = network;
+    this.additions = new AdditionFollower(ledger, directory, importer, client, this::requestProofs);
     this.onCertified = onCertified;
   }
 
@@ -127,10 +129,13 @@ final class SnapshotLocator {
     if (!settings.bootstrapAddresses().isEmpty() && !isListedInLedger()) {
       network.connectToSeed(selectInRotation(settings.bootstrapAddresses(), roundIndex));
     }
-    List<Integer> remoteClusterIds = new ArrayList<>(ledger.getTopology().clusterIds());
+    List<Integer> remoteClusterIds = additions.listTrustedClusterIds();
     boolean ownClusterListed = remoteClusterIds.remove(Integer.valueOf(settings.clusterId()));
     if (ownClusterListed) {
       pollCluster(settings.clusterId(), roundIndex);
+    }
+    if (!ownClusterOnly) {
+      seedPeers.forEach(additions::pollPeer);
     }
     if (!remoteClusterIds.isEmpty() && !(ownClusterListed && ownClusterOnly)) {
       pollCluster(
@@ -167,7 +172,7 @@ final class SnapshotLocator {
     if (!votersPolledInRound.add(voter)) {
       return;
     }
-    Configuration executed = ledger.getConfiguration(configuration.clusterId());
+    Configuration executed = additions.getBaseConfiguration(configuration.clusterId());
     sendQuery(
         new PendingQuery(voter, SyncMessage.Type.GET_OFFER, configuration.clusterId()),
         new SyncRequest.GetOffer(schedule.getSequence()),
@@ -197,11 +202,7 @@ final class SnapshotLocator {
     if (epoch != proved.epoch() - 1 || epoch < executed.epoch()) {
       return Optional.empty();
     }
-    return epoch == executed.epoch()
-        ? Optional.of(executed)
-        : importer.store().read(proved.clusterId(), epoch - 1, 1).stream()
-            .map(ConfigurationProof::nextConfiguration)
-            .findFirst();
+    return importer.findConfiguration(executed, epoch);
   }
 
   /** An {@code offer} has been verified unless it is of a later epoch than the tally. */
@@ -278,7 +279,7 @@ final class SnapshotLocator {
   }
 
   private OfferTally getTally(int clusterId) {
-    Configuration executed = ledger.getConfiguration(clusterId);
+    Configuration executed = additions.getBaseConfiguration(clusterId);
     return tallies.compute(
         clusterId,
         (_, tally) ->

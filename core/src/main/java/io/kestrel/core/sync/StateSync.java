@@ -57,6 +57,7 @@ public final class StateSync implements ExecutionListener {
   private final SnapshotWriter writer;
   private final SnapshotRestorer restorer;
   private final SnapshotLocator locator;
+  private final AdditionCollector additionCollector;
   private final CatchUp catchUp;
   private final BackfillThrottle throttle;
   private final EntryBackfill entryBackfill;
@@ -103,7 +104,8 @@ public final class StateSync implements ExecutionListener {
         new SnapshotRestorer(
             storage, ledger, executor, schedule, archive, writer, indexer, environment);
     EpochKeys epochKeys = new EpochKeys(identityKey, storage.epochKeys());
-    OfferSigner offerSigner = new OfferSigner(signing, settings.clusterId(), ledger, epochKeys);
+    OfferSigner offerSigner =
+        new OfferSigner(signing, settings.clusterId(), identityKey, ledger, epochKeys);
     storedHistory =
         new StoredHistory(
             settings.clusterId(),
@@ -111,11 +113,21 @@ public final class StateSync implements ExecutionListener {
             ledger,
             () -> isCompleteVoter(ledger.findMember(settings.clusterId(), identityKey)),
             workers);
+    client = new SyncClient(environment);
+    ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
+    additionCollector =
+        new AdditionCollector(settings.clusterId(), ledger, directory, importer, client);
     server =
         new SyncServer(
-            storage, archive, offerSigner, storedHistory, directory, bytesPerSecond, environment);
+            storage,
+            archive,
+            offerSigner,
+            additionCollector,
+            storedHistory,
+            directory,
+            bytesPerSecond,
+            environment);
 
-    client = new SyncClient(environment);
     pendingRegionConnector = new PendingRegionConnector(ledger, directory, client);
     handover =
         new HistoryHandover(
@@ -124,7 +136,6 @@ public final class StateSync implements ExecutionListener {
     Supplier<PeerSelector> selectorFactory =
         () -> new PeerSelector(scheduler, environment.random(), client);
     fetcher = new SnapshotFetcher(archive, client, selectorFactory.get(), directory);
-    ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
     catchUp =
         new CatchUp(
             restorer,
@@ -176,6 +187,7 @@ public final class StateSync implements ExecutionListener {
   /** Starts after the replay of the log, once the network has started. */
   public void start() {
     locator.loadStoredProofs();
+    additionCollector.loadStoredProofs();
     entryBackfill.compareReplayedEntries();
     scrubber.start();
     proofScrubber.start();
@@ -290,6 +302,7 @@ public final class StateSync implements ExecutionListener {
     throttle.onTick(scheduler.getMonotonicNanos());
     catchUp.onTick(locator);
     pendingRegionConnector.onTick();
+    additionCollector.onTick();
     storedHistory.onTick();
     handover.requestConfirmations();
     continueBackfill();

@@ -40,6 +40,7 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case OFFER -> SyncResponse.Offer.decode(reader);
           case CHUNK -> SyncResponse.Chunk.decode(reader);
           case ENTRIES -> SyncResponse.Entries.decode(reader);
+          case ADDITIONS -> SyncResponse.Additions.decode(reader);
           case STORED -> new SyncResponse.Stored();
           case UNAVAILABLE -> new SyncResponse.Unavailable();
         };

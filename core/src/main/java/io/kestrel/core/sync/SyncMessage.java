@@ -18,7 +18,8 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     CHUNK,
     ENTRIES,
     STORED,
-    UNAVAILABLE;
+    UNAVAILABLE,
+    ADDITIONS;
 
     boolean isRequest() {
       return compareTo(PROOFS) < 0;

@@ -3,11 +3,14 @@ package io.kestrel.core.sync;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.receipt.AdditionStatement;
+import io.kestrel.protocol.receipt.Certified;
 import java.util.List;
 
 /** The answer to a {@link SyncRequest}. The requester verifies all of it and trusts no peer. */
@@ -67,6 +70,26 @@ public sealed interface SyncResponse extends SyncMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.write(offer).write(signature);
+    }
+  }
+
+  /** Statements of one cluster's addition: the peer's proofs, or its own signature alone. */
+  record Additions(List<Certified<AdditionStatement>> proofs) implements SyncResponse {
+    static Additions decode(ByteReader reader) {
+      return new Additions(
+          reader.readList(
+              ChainHeights.MAX_CLUSTER_COUNT,
+              source -> Certified.decode(source, AdditionStatement::decode)));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.ADDITIONS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeList(proofs);
     }
   }
 

@@ -7,14 +7,18 @@ import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
+import io.kestrel.protocol.receipt.AdditionStatement;
+import io.kestrel.protocol.receipt.Certified;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Answers sync requests. Configuration proofs are public. Snapshots and entries go only to replicas
- * in the {@link PeerDirectory}. Used on the replica thread; disk reads run on workers.
+ * Answers sync requests. Proofs of configurations and additions are public. Snapshots and entries
+ * go only to replicas in the {@link PeerDirectory}. Used on the replica thread; disk reads run on
+ * workers.
  */
 final class SyncServer {
   private static final int MAX_ENTRIES_BYTES = 1 << 20;
@@ -32,6 +36,7 @@ final class SyncServer {
   private final ReplicaStorage storage;
   private final SnapshotArchive archive;
   private final OfferSigner offerSigner;
+  private final AdditionCollector additions;
   private final StoredHistory storedHistory;
   private final PeerDirectory directory;
   private final ResponseQueue memberResponses;
@@ -42,6 +47,7 @@ final class SyncServer {
       ReplicaStorage storage,
       SnapshotArchive archive,
       OfferSigner offerSigner,
+      AdditionCollector additions,
       StoredHistory storedHistory,
       PeerDirectory directory,
       long bytesPerSecond,
@@ -49,6 +55,7 @@ final class SyncServer {
     this.storage = storage;
     this.archive = archive;
     this.offerSigner = offerSigner;
+    this.additions = additions;
     this.storedHistory = storedHistory;
     this.directory = directory;
     this.memberResponses = new ResponseQueue(environment, bytesPerSecond, MAX_PENDING_COUNT);
@@ -71,6 +78,7 @@ final class SyncServer {
     if (directory.findPeer(recipient.peer()) != null && (makesClaims || isVerifiable)) {
       memberResponses.submit(recipient, prepareResponse(request));
     } else if (request instanceof SyncRequest.GetProofs
+        || request instanceof SyncRequest.GetAdditions
         || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
             && storedHistory.isRetirementSize(ledgerSize))) {
@@ -84,6 +92,13 @@ final class SyncServer {
   private Supplier<SyncResponse> prepareResponse(SyncRequest request) {
     return switch (request) {
       case SyncRequest.GetProofs getProofs -> () -> readProofs(getProofs);
+      case SyncRequest.SignAddition(int clusterId) -> offerSigner.prepareAddition(clusterId);
+      case SyncRequest.GetAdditions(int firstClusterId) -> {
+        List<Certified<AdditionStatement>> proofs = additions.listProofs(firstClusterId);
+        yield proofs.isEmpty()
+            ? SyncResponse.Unavailable::new
+            : () -> new SyncResponse.Additions(limitSize(proofs));
+      }
       case SyncRequest.GetOffer(long afterSequence) ->
           offerSigner.prepareOffer(archive.listManifests(afterSequence));
       case SyncRequest.GetChunk(long sequence, int chunkIndex) -> {
@@ -112,18 +127,21 @@ final class SyncServer {
         storage
             .proofs()
             .read(request.clusterId(), request.firstEpoch(), SyncResponse.Proofs.MAX_PROOF_COUNT);
+    List<ConfigurationProof> page = limitSize(proofs);
+    return page.isEmpty() ? new SyncResponse.Unavailable() : new SyncResponse.Proofs(page);
+  }
+
+  private static <T extends Encodable> List<T> limitSize(List<T> proofs) {
     int proofCount = 0;
     int sizeBytes = 0;
-    for (ConfigurationProof proof : proofs) {
+    for (T proof : proofs) {
       sizeBytes += proof.toBytes().length;
       if (sizeBytes > MAX_PROOFS_BYTES) {
         break;
       }
       proofCount++;
     }
-    return proofCount == 0
-        ? new SyncResponse.Unavailable()
-        : new SyncResponse.Proofs(proofs.subList(0, proofCount));
+    return proofs.subList(0, proofCount);
   }
 
   private SyncResponse readChunk(SnapshotManifest manifest, int chunkIndex) {

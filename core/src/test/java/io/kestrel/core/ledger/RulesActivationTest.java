@@ -1,26 +1,26 @@
 package io.kestrel.core.ledger;
 
-import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.membership.Voter;
-import io.kestrel.protocol.command.ReplicaOperation.ReplaceEpochKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation.CancelChange;
 import io.kestrel.protocol.command.MemberOperation.ReplaceMember;
+import io.kestrel.protocol.command.ReplicaOperation.ReplaceEpochKeys;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.membership.Voter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -178,7 +178,8 @@ class RulesActivationTest {
     List<PublicKey> keys = driver.generateKeys(4);
     driver.runReport("f1", new ReplaceEpochKeys(keys, true));
     if (isRestored) {
-      driver.ledger.restore(ByteReader.decode(driver.ledger.captureSnapshot().toBytes(), LedgerSnapshot::decode));
+      driver.ledger.restore(
+          ByteReader.decode(driver.ledger.captureSnapshot().toBytes(), LedgerSnapshot::decode));
     }
     List<Voter> otherVoters = new ArrayList<>(decided.voters());
     otherVoters.set(3, new Voter(LedgerDriver.createMember("b"), keys.getLast(), true));

@@ -15,6 +15,8 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.AdditionStatement;
+import io.kestrel.protocol.receipt.Certified;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -72,8 +74,20 @@ public final class CorruptSyncNetwork extends LyingNetwork {
       case SyncResponse.Proofs(List<ConfigurationProof> proofs) ->
           new SyncResponse.Proofs(List.of(corruptProof(proofs.getFirst())));
       case SyncResponse.Offer offer -> forgeOffer(offer.offer());
+      case SyncResponse.Additions(List<Certified<AdditionStatement>> proofs) ->
+          new SyncResponse.Additions(List.of(corruptAddition(proofs.getFirst())));
       case SyncResponse.Stored _, SyncResponse.Unavailable _ -> new SyncResponse.Unavailable();
     };
+  }
+
+  private static Certified<AdditionStatement> corruptAddition(Certified<AdditionStatement> proof) {
+    AdditionStatement statement = proof.statement();
+    Configuration added = statement.firstConfiguration();
+    Configuration invented =
+        new Configuration(added.clusterId() + 1, 0, added.voters(), added.firstLeaderIndex());
+    return new Certified<>(
+        new AdditionStatement(statement.clusterId(), statement.epoch(), invented),
+        proof.signatures());
   }
 
   private SyncResponse corruptEntries(SyncResponse.Entries response) {

@@ -64,8 +64,7 @@ class RateLimitedReportTest extends ReviewScenario {
 
   private EncodedCommand createKeyReplacement(PrivateKey privateKey) {
     MemberState member = getMemberState(liar);
-    PublicKey key =
-        FastSignatureScheme.INSTANCE.derivePublicKey(privateKey);
+    PublicKey key = FastSignatureScheme.INSTANCE.derivePublicKey(privateKey);
     return SignedCommand.createSigned(
             new SigningContext(
                 FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId()),

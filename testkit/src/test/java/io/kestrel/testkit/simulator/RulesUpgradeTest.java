@@ -30,7 +30,9 @@ class RulesUpgradeTest extends ReviewScenario {
     SimulatedReplica queued = addMember(FRANKFURT);
     runUntil(
         "it is ready",
-        () -> getClusterState(FRANKFURT).getMembers().stream().filter(MemberState::isReady).count() == 6);
+        () ->
+            getClusterState(FRANKFURT).getMembers().stream().filter(MemberState::isReady).count()
+                == 6);
 
     activateRules();
 
