@@ -21,6 +21,7 @@ import io.kestrel.server.config.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -76,7 +77,9 @@ public final class EvidenceCommand {
               names = "--output-directory",
               required = true,
               paramLabel = "DIRECTORY",
-              description = "Where to write MEMBER-EPOCH.evidence.")
+              description =
+                  "Where to write MEMBER-EPOCH.evidence; with the prefix REGION. if another proof"
+                      + " has that name.")
           Path outputDirectory,
       @Mixin OperatorOptions options)
       throws IOException {
@@ -152,6 +155,10 @@ public final class EvidenceCommand {
         outputDirectory.resolve(
             "%s-%d.evidence"
                 .formatted(equivocator.voter().member().name(), proof.equivocation().getEpoch()));
+    if (Files.exists(file) && !Arrays.equals(Files.readAllBytes(file), proof.toBytes())) {
+      // Another region may have a member of the same name.
+      file = file.resolveSibling(equivocator.issuer().regionName() + "." + file.getFileName());
+    }
     Files.write(file, proof.toBytes());
     return createFinding(proof, equivocator, file);
   }

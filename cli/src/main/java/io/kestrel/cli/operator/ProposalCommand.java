@@ -1,6 +1,7 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.WithdrawCommand;
@@ -72,14 +73,14 @@ public final class ProposalCommand {
         files.stream().map(CommandProposal::read).reduce(CommandProposal::merge).orElseThrow();
     try (OperatorSession session = options.openSession()) {
       proposal.requireNetwork(session.getNetworkId());
+      Operators operators = session.getAdministrator().getOperators(proposal.getCommand().scope());
       // Under rules version 1, a dry run does not recognize a command that has executed.
       if (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
           ? session.getAdministrator().checkUnsigned(proposal.getCommand())
-          : session.getAdministrator().getOperators(proposal.getCommand().scope()).getNextSequence()
-              <= proposal.getCommand().sequence()) {
+          : operators.getNextSequence() <= proposal.getCommand().sequence()) {
         HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);
       }
-      submitter.submitAndFollow(session, proposal.signedCommand(), options);
+      submitter.submitAndFollow(session, proposal.selectSignatures(operators), options);
     }
   }
 

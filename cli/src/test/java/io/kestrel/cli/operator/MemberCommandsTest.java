@@ -110,6 +110,17 @@ class MemberCommandsTest extends OperatorTestBase {
   }
 
   @Test
+  void changeThatALaterOneHasUndoneIsNotCalledCancelled() throws IOException {
+    Path file = network.getFile("addition.proposal");
+    network.runApprovedCommand("member", "add", startLearner("lagos-5"), "--propose", file);
+    runCommand(network.addProfile("proposal", "submit", file));
+    network.runApprovedCommand("member", "remove", "lagos-5");
+
+    assertThat(runCommand(network.addProfile("proposal", "submit", file)))
+        .contains("lagos-5 became a voter, and has left since");
+  }
+
+  @Test
   void movesTheLeader() {
     assertThat(runCommand(network.addProfile("move", "leader")))
         .containsPattern("lagos-(\\d) leads lagos instead of lagos-(?!\\1)");

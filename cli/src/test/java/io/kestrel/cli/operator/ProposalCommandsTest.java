@@ -89,6 +89,15 @@ class ProposalCommandsTest extends OperatorTestBase {
   }
 
   @Test
+  void signatureOfAKeyThatIsNoOperatorDoesNotVoidAProposal() {
+    Path file = createSignedProposal("auditor", "1h");
+    network.createKey("former");
+    runCommand("proposal", "sign", file, "--key", network.getFile("former.key"));
+
+    assertThat(runCommand(network.addProfile("proposal", "submit", file))).startsWith("Recorded");
+  }
+
+  @Test
   void rotationNeedsTheNewKeyAndSucceedsWithoutTheProfilesKey() {
     String key = network.createKey("successor");
     Path file = network.getFile("rotation.toml");

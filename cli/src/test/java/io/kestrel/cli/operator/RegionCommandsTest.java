@@ -173,6 +173,9 @@ class RegionCommandsTest extends OperatorTestBase {
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
     assertFailure(1, "is not valid evidence", verify);
+
+    assertThat(runCommand(export)).contains("nairobi.nairobi-3-1.evidence");
+    assertThat(file).hasBinaryContent(bytes);
   }
 
   @Test

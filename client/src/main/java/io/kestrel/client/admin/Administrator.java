@@ -1,9 +1,12 @@
 package io.kestrel.client.admin;
 
+import io.kestrel.client.AgreedMembership;
 import io.kestrel.client.CommandReceipt;
+import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.client.Verified;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.Operators;
@@ -14,13 +17,16 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs operators' commands. Every method blocks, and throws {@link KestrelException} if the
@@ -31,6 +37,7 @@ public final class Administrator {
   public static final Duration DEFAULT_LIFETIME = Duration.ofMinutes(10);
 
   private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final int FIRST_HISTORY_ENTRY_COUNT = 16;
 
   private final RegionConnection connection;
   private final OperatorClient operator;
@@ -152,9 +159,7 @@ public final class Administrator {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     ChangeProgress previous = null;
     while (true) {
-      ChangeProgress progress =
-          ChangeAssessor.assessProgress(
-              command, minLedgerSize, Futures.joinUnwrapped(operator.readMembership()));
+      ChangeProgress progress = assessProgress(command, minLedgerSize);
       if (!progress.equals(previous)) {
         onProgress.accept(progress);
       }
@@ -164,6 +169,46 @@ public final class Administrator {
       }
       previous = progress;
       TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private ChangeProgress assessProgress(Command command, long minLedgerSize) {
+    Verified<AgreedMembership> answer = Futures.joinUnwrapped(operator.readMembership());
+    ChangeProgress progress =
+        ChangeAssessor.assessProgress(command, minLedgerSize, answer, List.of());
+    return progress.state() == ChangeProgress.State.CANCELLED
+            && minLedgerSize > 0
+            && command.scope() instanceof Scope.RegionScope scope
+        ? ChangeAssessor.assessProgress(
+            command,
+            minLedgerSize,
+            answer,
+            readConfigurations(
+                scope.clusterId(), minLedgerSize, answer.value().view().getLedgerSize()))
+        : progress;
+  }
+
+  /**
+   * Returns the configurations that entries from {@code startPosition} to before {@code
+   * endPosition} began.
+   */
+  private List<Configuration> readConfigurations(
+      int clusterId, long startPosition, long endPosition) {
+    for (int maxCount = FIRST_HISTORY_ENTRY_COUNT; ; maxCount *= 2) {
+      List<EntryReceipt> history =
+          Futures.joinUnwrapped(operator.getMembershipHistory(clusterId, maxCount)).value();
+      if (history.size() < maxCount || history.get(maxCount - 1).getPosition() < startPosition) {
+        return history.stream()
+            .filter(
+                receipt ->
+                    receipt.getPosition() >= startPosition && receipt.getPosition() < endPosition)
+            .flatMap(
+                receipt ->
+                    receipt.getEntry() instanceof MembershipEntry entry
+                        ? Stream.of(entry.nextConfiguration())
+                        : Stream.empty())
+            .toList();
+      }
     }
   }
 }

@@ -18,6 +18,7 @@ import io.kestrel.protocol.command.RegionOperation.AddRegion;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -29,21 +30,29 @@ import java.util.Optional;
  */
 public final class ChangeAssessor {
   private final AgreedMembership membership;
+  private final List<Configuration> laterConfigurations;
 
-  private ChangeAssessor(AgreedMembership membership) {
+  private ChangeAssessor(AgreedMembership membership, List<Configuration> laterConfigurations) {
+    this.laterConfigurations = laterConfigurations;
     this.membership = membership;
   }
 
   /**
    * Returns the progress of {@code command}, whose entry is among the first {@code minLedgerSize}.
+   *
+   * @param laterConfigurations those of its region since that entry. Without them, a change that a
+   *     later one has undone looks cancelled.
    */
   public static ChangeProgress assessProgress(
-      Command command, long minLedgerSize, Verified<AgreedMembership> answer) {
+      Command command,
+      long minLedgerSize,
+      Verified<AgreedMembership> answer,
+      List<Configuration> laterConfigurations) {
     if (answer.freshness().isStale() || answer.value().view().getLedgerSize() < minLedgerSize) {
       return new ChangeProgress(
           State.WAITING, "Waiting for the region to confirm its current members.");
     }
-    return new ChangeAssessor(answer.value()).assessCommand(command);
+    return new ChangeAssessor(answer.value(), laterConfigurations).assessCommand(command);
   }
 
   /** Returns whether all of {@code command} takes effect with its entry. */
@@ -89,40 +98,48 @@ public final class ChangeAssessor {
     return ChangeProgress.IMMEDIATE;
   }
 
-  private static ChangeProgress assessAddition(ClusterMembership cluster, Member member) {
+  private ChangeProgress assessAddition(ClusterMembership cluster, Member member) {
     String name = member.name();
-    if (findMember(cluster, name)
-        .filter(listed -> listed.identityKey().equals(member.identityKey()))
-        .isEmpty()) {
-      return new ChangeProgress(
-          State.CANCELLED, "The admission of " + name + " was cancelled, or it has left since.");
+    boolean isListed =
+        findMember(cluster, name)
+            .filter(listed -> listed.identityKey().equals(member.identityKey()))
+            .isPresent();
+    if (isListed && hasRole(cluster, name, MemberRole.MEMBER_ROLE_LEARNER)) {
+      return describeWait(cluster, name);
     }
-    return hasRole(cluster, name, MemberRole.MEMBER_ROLE_LEARNER)
-        ? describeWait(cluster, name)
-        : hasRole(cluster, name, MemberRole.MEMBER_ROLE_VOTER)
-            ? new ChangeProgress(State.COMPLETED, name + " is a voter.")
-            : new ChangeProgress(State.COMPLETED, name + " became a voter, and has left since.");
+    if (isListed && hasRole(cluster, name, MemberRole.MEMBER_ROLE_VOTER)) {
+      return new ChangeProgress(State.COMPLETED, name + " is a voter.");
+    }
+    return isListed
+            || laterConfigurations.stream()
+                .anyMatch(later -> later.findVoter(member.identityKey()) != null)
+        ? new ChangeProgress(State.COMPLETED, name + " became a voter, and has left since.")
+        : new ChangeProgress(State.CANCELLED, "The admission of " + name + " was cancelled.");
   }
 
-  private static ChangeProgress assessAddresses(ClusterMembership cluster, Member member) {
+  private ChangeProgress assessAddresses(ClusterMembership cluster, Member member) {
     String name = member.name();
     if (findMember(cluster, name).filter(member::equals).isPresent()) {
       return new ChangeProgress(State.COMPLETED, name + " has its new addresses.");
     }
-    return findRequest(cluster, name).isPresent()
-        ? describeWait(cluster, name)
+    if (findRequest(cluster, name).isPresent()) {
+      return describeWait(cluster, name);
+    }
+    return laterConfigurations.stream().anyMatch(later -> later.hasMember(member))
+        ? new ChangeProgress(
+            State.COMPLETED, name + " got these addresses, and has moved or left since.")
         : new ChangeProgress(State.CANCELLED, "The change of " + name + " was cancelled.");
   }
 
   private ChangeProgress assessRemoval(ClusterMembership cluster, String name) {
-    if (hasRole(cluster, name, MemberRole.MEMBER_ROLE_VOTER)) {
+    boolean isVoter = hasRole(cluster, name, MemberRole.MEMBER_ROLE_VOTER);
+    if (isVoter && laterConfigurations.stream().allMatch(later -> hasVoter(later, name))) {
       return findRequest(cluster, name).isPresent() || cluster.getHasDecidedConfiguration()
           ? describeWait(cluster, name)
-          : new ChangeProgress(
-              State.CANCELLED, "The removal of " + name + " was cancelled or reversed.");
+          : new ChangeProgress(State.CANCELLED, "The removal of " + name + " was cancelled.");
     }
-    if (hasRole(cluster, name, MemberRole.MEMBER_ROLE_LEARNER)) {
-      return new ChangeProgress(State.CANCELLED, name + " has been admitted again.");
+    if (isVoter || hasRole(cluster, name, MemberRole.MEMBER_ROLE_LEARNER)) {
+      return new ChangeProgress(State.CANCELLED, name + " left, and has been admitted again.");
     }
     Configuration source = membership.source();
     if (source.clusterId() != cluster.getClusterId()) {
@@ -176,6 +193,10 @@ public final class ChangeAssessor {
                   ? ""
                   : " Each must now reach the peer and API addresses of the others."));
     }
+    if (cluster.getState() == ClusterMembership.State.STATE_RETIRED) {
+      return new ChangeProgress(
+          State.COMPLETED, "Region " + name + " became active, and has been retired since.");
+    }
     return cluster.getState() == ClusterMembership.State.STATE_ACTIVE
         ? new ChangeProgress(State.COMPLETED, "Region " + name + " is active.")
         : new ChangeProgress(State.CANCELLED, "The addition of region " + name + " was cancelled.");
@@ -183,6 +204,10 @@ public final class ChangeAssessor {
 
   private static Optional<Member> findMember(ClusterMembership cluster, String name) {
     return MembershipViews.findMember(cluster, name).map(MembershipViews::decodeMember);
+  }
+
+  private static boolean hasVoter(Configuration configuration, String name) {
+    return configuration.voters().stream().anyMatch(voter -> voter.member().name().equals(name));
   }
 
   private static boolean hasRole(ClusterMembership cluster, String name, MemberRole role) {

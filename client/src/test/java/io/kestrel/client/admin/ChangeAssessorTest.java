@@ -61,7 +61,10 @@ class ChangeAssessorTest {
 
     ChangeProgress progress =
         ChangeAssessor.assessProgress(
-            removal, 0, new Verified<>(new AgreedMembership(view, source, storingCount), null));
+            removal,
+            0,
+            new Verified<>(new AgreedMembership(view, source, storingCount), null),
+            List.of());
 
     assertThat(progress.state()).isEqualTo(expectedState);
     assertThat(progress.description()).contains(expectedText);

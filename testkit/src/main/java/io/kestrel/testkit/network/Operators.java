@@ -61,7 +61,7 @@ public final class Operators {
     ClientPool.retryUntil(
         () -> clients.getOperator(removed.region()).readMembership(),
         answer ->
-            ChangeAssessor.assessProgress(removal, 0, answer).state()
+            ChangeAssessor.assessProgress(removal, 0, answer, List.of()).state()
                     == ChangeProgress.State.COMPLETED
                 && MembershipViews.findCluster(answer.value().view(), removed.clusterId())
                     .flatMap(cluster -> MembershipViews.findMember(cluster, removed.getName()))

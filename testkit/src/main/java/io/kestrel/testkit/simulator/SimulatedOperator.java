@@ -82,7 +82,7 @@ public final class SimulatedOperator {
     return clientByClusterId
         .computeIfAbsent(viaClusterId, this::openClient)
         .readMembership()
-        .thenApply(answer -> ChangeAssessor.assessProgress(command, 0, answer))
+        .thenApply(answer -> ChangeAssessor.assessProgress(command, 0, answer, List.of()))
         .exceptionally(
             failure -> new ChangeProgress(ChangeProgress.State.WAITING, failure.toString()));
   }
