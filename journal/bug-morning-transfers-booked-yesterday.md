@@ -10,6 +10,8 @@
 The leader defers the requests, and the voters reject a batch that breaks the rule. An import of an earlier day counts if it has itself imported a batch of the new day from the last 5 s.
 The clocks then differ, and a region with a wrong clock must still commit.
 
+A new network is exempt until a majority of its chains has a batch. Without that, its first transfers waited 120 ms, and `FailoverDeadlineTest` failed.
+
 Dating a cut differently would have changed execution, and needed a new version of the rules. A rule for the coordinator alone would miss a second region that returns with it, in a network of five.
 
 A transfer that a cut covered before midnight stays in that day, even if the cut commits later. Its `time` is of that day too. Nothing in the chains says when a cut committed, so no deterministic rule can move it.

@@ -99,16 +99,23 @@ public final class ImportRules {
     long dayStartMillis = TimeUnit.DAYS.toMillis(TimeUnit.MILLISECONDS.toDays(timestampMillis));
     long recentMillis = Math.max(dayStartMillis, timestampMillis - MAX_IMPORT_AGE_MILLIS);
     int currentCount = 1;
+    int startedCount = 1;
     for (int index = 0; index < imports.getCount(); index++) {
       BatchHeader imported =
           getHeldHeader(imports.getClusterIdAt(index), imports.getHeightAt(index));
+      startedCount += imports.getHeightAt(index) > 0 ? 1 : 0;
       if (imported.timestampMillis() >= dayStartMillis
           || getHeldHeader(clusterId, imported.imports().getHeight(clusterId)).timestampMillis()
               >= recentMillis) {
         currentCount++;
       }
     }
-    return 2 * currentCount > imports.getCount() + 1;
+    int majoritySize = (imports.getCount() + 1) / 2 + 1;
+    // A new network has no earlier day.
+    boolean isNewNetwork =
+        startedCount < majoritySize
+            && chains.getChain(clusterId).getTip().header().merge().networkEpoch() == 0;
+    return currentCount >= majoritySize || isNewNetwork;
   }
 
   private BatchHeader getHeldHeader(int clusterId, long height) {

@@ -102,10 +102,14 @@ public final class BatchPacer {
     double stretchPerExcess =
         Math.min(
             MIN_STRETCH_PER_EXCESS * directory.getClusterCountFactor(), MAX_STRETCH_PER_EXCESS);
-    return Math.clamp(
-        configuredIntervalNanos + Math.round(stretchPerExcess * excessNanos),
-        baseNanos,
-        getMaxIntervalNanos());
+    long intervalNanos =
+        Math.clamp(
+            configuredIntervalNanos + Math.round(stretchPerExcess * excessNanos),
+            baseNanos,
+            getMaxIntervalNanos());
+    // Otherwise back-to-back batches would take all the CPU that a recovering voter needs.
+    long lagNanos = workers.hasIdleCores() ? 0 : getEventLoopLagNanos();
+    return Math.max(intervalNanos, Math.min(2 * lagNanos, heartbeatIntervalNanos * 3 / 4));
   }
 
   /**
