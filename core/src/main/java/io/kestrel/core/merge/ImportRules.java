@@ -20,8 +20,11 @@ import java.util.concurrent.TimeUnit;
  * batch that the cut covers.
  */
 public final class ImportRules {
-  /** Covers both clusters' heartbeats and a round trip. */
-  private static final long MAX_IMPORT_AGE_MILLIS = 5_000;
+  /** After an outage, a cluster continues its old time until its voters have compared clocks. */
+  private static final long CLOCK_AGREEMENT_MILLIS = 2_000;
+
+  /** Leaves time for both clusters' heartbeats and a round trip, also when CPU is short. */
+  private static final long MAX_IMPORT_AGE_MILLIS = 10_000;
 
   private final ChainStore chains;
 
@@ -92,8 +95,8 @@ public final class ImportRules {
   /**
    * Returns whether a batch of {@code clusterId} may hold requests. A cut's day is that of a
    * majority of its chains, so a majority of the batch's imports must have reached the batch's day.
-   * An import of an earlier day counts if it was made after a recent batch of that day, since the
-   * clocks then differ.
+   * A chain also counts if it has followed this one for a while without reaching that day, since
+   * the clocks then differ.
    */
   public boolean importsCurrentDay(int clusterId, long timestampMillis, ChainHeights imports) {
     long dayStartMillis = TimeUnit.DAYS.toMillis(TimeUnit.MILLISECONDS.toDays(timestampMillis));
@@ -101,11 +104,10 @@ public final class ImportRules {
     int currentCount = 1;
     int startedCount = 1;
     for (int index = 0; index < imports.getCount(); index++) {
-      BatchHeader imported =
-          getHeldHeader(imports.getClusterIdAt(index), imports.getHeightAt(index));
+      int otherId = imports.getClusterIdAt(index);
       startedCount += imports.getHeightAt(index) > 0 ? 1 : 0;
-      if (imported.timestampMillis() >= dayStartMillis
-          || getHeldHeader(clusterId, imported.imports().getHeight(clusterId)).timestampMillis()
+      if (getHeldHeader(otherId, imports.getHeightAt(index)).timestampMillis() >= dayStartMillis
+          || findFollowedMillis(clusterId, otherId, timestampMillis - CLOCK_AGREEMENT_MILLIS)
               >= recentMillis) {
         currentCount++;
       }
@@ -116,6 +118,26 @@ public final class ImportRules {
         startedCount < majoritySize
             && chains.getChain(clusterId).getTip().header().merge().networkEpoch() == 0;
     return currentCount >= majoritySize || isNewNetwork;
+  }
+
+  /**
+   * Returns the timestamp up to which {@code otherId} had imported a chain, as that chain knew at
+   * {@code atMillis}.
+   */
+  private long findFollowedMillis(int clusterId, int otherId, long atMillis) {
+    Chain chain = chains.getChain(clusterId);
+    long low = chain.getBaseHeight();
+    long high = chain.getHeight();
+    while (low < high) {
+      long probe = (low + high + 1) >>> 1;
+      if (chain.getHeader(probe).timestampMillis() <= atMillis) {
+        low = probe;
+      } else {
+        high = probe - 1;
+      }
+    }
+    BatchHeader other = getHeldHeader(otherId, chain.getHeader(low).imports().getHeight(otherId));
+    return getHeldHeader(clusterId, other.imports().getHeight(clusterId)).timestampMillis();
   }
 
   private BatchHeader getHeldHeader(int clusterId, long height) {

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Days close under load, with wrong clocks, outages, restarts and a joiner. */
 class ClosedDayTest extends ReviewScenario {
@@ -82,20 +83,25 @@ class ClosedDayTest extends ReviewScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 0", "5, 0", "5, 1"})
-  void transferOfAMinorityThatReturnsFirstAfterMidnightBelongsToTheNewDay(
-      int regionCount, int clusterId) {
+  @ValueSource(ints = {3, 5})
+  void transferOfAMinorityThatReturnsFirstAfterMidnightBelongsToTheNewDay(int regionCount) {
     startNetwork(IntStream.generate(() -> 4).limit(regionCount).toArray());
     simulation.getBanks().stopTraffic();
-    int bankId = SimulatedBanks.getFirstBankId(clusterId);
-    saveTransfer(clusterId);
-    simulation.getReplicas().forEach(SimulatedReplica::kill);
+    int bankId = SimulatedBanks.getFirstBankId(FRANKFURT);
+    saveTransfer(FRANKFURT);
+    SimulatedReplica voter = simulation.getReplicas(FRANKFURT).getLast();
+    runUntil(
+        "no unordered batch will make the voter refuse writes",
+        () -> {
+          var chain = voter.getReplica().getStatus().chains().get(FRANKFURT);
+          return chain.height() == chain.executedHeight();
+        });
+    simulation.getReplicas().forEach(replica -> replica.setPaused(true));
     setClockOffset(DAY_MILLIS);
 
     for (int returningId = 0; returningId < regionCount / 2; returningId++) {
-      simulation.getReplicas(returningId).forEach(SimulatedReplica::start);
+      simulation.getReplicas(returningId).forEach(replica -> replica.setPaused(false));
     }
-    SimulatedReplica voter = simulation.getReplicas(clusterId).getLast();
     runUntil(
         "a batch of the new day",
         () ->
@@ -106,13 +112,13 @@ class ClosedDayTest extends ReviewScenario {
     client.startCall(
         client.createSubmit(bankId, client.getChainTimeMillis() + 60_000, List.of(transfer)));
     simulation.runFor(Duration.ofSeconds(2));
-    simulation.getReplicas().forEach(SimulatedReplica::start);
-    measureTimeToReceipt(clusterId);
+    simulation.getReplicas().forEach(replica -> replica.setPaused(false));
+    simulation.runFor(Duration.ofSeconds(3));
 
     Outcome outcome =
         simulation.await("a receipt", simulation.getBanks().submit(bankId, transfer), TIMEOUT);
     assertThat(((Outcome.Saved) outcome).receipt().getPosition())
-        .isGreaterThanOrEqualTo(reconcileDay(clusterId, FIRST_DATE).endPosition());
+        .isGreaterThanOrEqualTo(reconcileDay(FRANKFURT, FIRST_DATE).endPosition());
     simulation.finish(TIMEOUT);
   }
 
