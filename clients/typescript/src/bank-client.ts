@@ -1,14 +1,14 @@
-import { once, setMaxListeners } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "./cluster.js";
-import { requireValid } from "./codec.js";
 import type { Configuration } from "./configuration.js";
 import { SigningContext } from "./crypto.js";
 import type { Genesis } from "./genesis.js";
-import { lookUpTransfers } from "./lookup.js";
+import { LookupQueue } from "./lookup.js";
+import { OpenSubmissions } from "./open-submissions.js";
+import { Sender } from "./sender.js";
 import { SentIds } from "./sent-ids.js";
 import { Submission, type Outcome } from "./submission.js";
-import { signRequest, type BankKey, type Transfer } from "./transfer.js";
+import { awaitWithTimeout } from "./timing.js";
+import type { BankKey, Transfer } from "./transfer.js";
 
 export interface BankClientOptions extends BankKey {
   genesis: Genesis;
@@ -18,37 +18,50 @@ export interface BankClientOptions extends BankKey {
   seedAddresses?: string[];
   /** An earlier result of `getConfiguration`, which saves verifying the epochs before it. */
   trustedConfiguration?: Configuration;
+  /**
+   * Keeps the sent IDs across restarts. Processes of one machine may share it. The default is a file
+   * per network and bank in `$XDG_STATE_HOME/kestrel`, or else in `~/.local/state/kestrel`.
+   */
+  stateFile?: string;
 }
 
-const ATTEMPT_TIMEOUT_MILLIS = 3_000;
-const LOOKUP_TIMEOUT_MILLIS = 1_000;
-const MIN_RETRY_DELAY_MILLIS = 100;
-const MAX_RETRY_DELAY_MILLIS = 1_000;
-const REQUEST_LIFETIME_MILLIS = 30_000n;
+/** How long after its timeout a call waits for the state file, before it says "unknown". */
+const STATE_TIMEOUT_MILLIS = 1_000;
+const CLOSED_DETAIL = "CONNECTION_CLOSED: the application closed the client";
+const CANCELLED_DETAIL = "another call was refused this ID, so this call stopped sending it";
 
 /** Submits one bank's transfers, and trusts no single replica. */
 export class BankClient {
-  private readonly context: SigningContext;
   private readonly cluster: Cluster;
-  private readonly openSubmissions = new Set<Submission>();
-  private readonly sentIds = new SentIds();
-  /** The confirmation in progress, which concurrent submissions share. */
-  private confirmation: Promise<void> | undefined;
-  private isConfirmed = false;
+  private readonly sentIds: SentIds;
+  private readonly openSubmissions: OpenSubmissions;
+  private readonly sender: Sender;
+  private readonly calls = new Map<Submission, Promise<Outcome[]>>();
   private isClosed = false;
-  private voterIndex: number;
 
-  constructor(private readonly options: BankClientOptions) {
-    const { genesis, region, seedAddresses = [], trustedConfiguration } = options;
+  constructor(options: BankClientOptions) {
+    const { genesis, region, bankId, seedAddresses = [], trustedConfiguration } = options;
     const configuration = trustedConfiguration ?? genesis.regions.get(region);
     if (configuration === undefined) {
       throw new RangeError(
         `region="${region}", expected one of ${[...genesis.regions.keys()].join(", ")}`,
       );
     }
-    this.context = new SigningContext(genesis.networkId);
-    this.cluster = new Cluster(this.context, options, seedAddresses, configuration);
-    this.voterIndex = options.bankId;
+    const { networkId } = genesis;
+    const { clusterId } = configuration;
+    const context = new SigningContext(networkId);
+    this.cluster = new Cluster(context, options, seedAddresses, configuration);
+    this.sentIds = new SentIds({ networkId, bankId, clusterId }, options.stateFile);
+    this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds);
+    const lookups = new LookupQueue(bankId, this.cluster, this.sentIds, this.openSubmissions);
+    this.sender = new Sender(
+      context,
+      options,
+      this.cluster,
+      this.sentIds,
+      this.openSubmissions,
+      lookups,
+    );
   }
 
   /** Returns the newest verified configuration of the home region. */
@@ -57,113 +70,75 @@ export class BankClient {
   }
 
   /** Submits `transfers` under one signature, trying one voter after another until the timeout. */
-  async submitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
-    const submission = new Submission(this.options.bankId, transfers);
-    this.openSubmissions.add(submission);
-    const detail = await this.retrySubmission(submission, performance.now() + timeoutMillis);
-    this.openSubmissions.delete(submission);
-    submission.recorded.forEach((_, id) => this.sentIds.markUnrefusable(id));
+  submitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
+    return this.runCall(transfers, timeoutMillis, false);
+  }
+
+  /** Like `submitTransfers`, for IDs that another client may have sent. It never says "refused". */
+  resubmitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
+    return this.runCall(transfers, timeoutMillis, true);
+  }
+
+  /** Ends the open calls, and returns once they have their outcomes. */
+  async close(): Promise<void> {
+    this.isClosed = true;
+    for (const submission of this.calls.keys()) {
+      submission.detail = CLOSED_DETAIL;
+      submission.stopSending();
+    }
+    await Promise.allSettled([...this.calls.values(), this.sentIds.close(STATE_TIMEOUT_MILLIS)]);
+    this.cluster.close();
+  }
+
+  private async runCall(
+    transfers: Transfer[],
+    timeoutMillis: number,
+    isResubmission: boolean,
+  ): Promise<Outcome[]> {
+    const deadlineMillis = performance.now() + timeoutMillis;
+    const submission = new Submission(transfers, deadlineMillis, this.sentIds.getLogOffset());
+    const outcomes = this.awaitOutcomes(submission, timeoutMillis, isResubmission);
+    this.calls.set(submission, outcomes);
+    return outcomes.finally(() => this.calls.delete(submission));
+  }
+
+  private async awaitOutcomes(
+    submission: Submission,
+    timeoutMillis: number,
+    isResubmission: boolean,
+  ): Promise<Outcome[]> {
+    const reportError = (error: unknown) => void (submission.detail += `; ${String(error)}`);
+    const marking = isResubmission
+      ? this.sentIds.markUnrefusable(submission.ids).catch(reportError)
+      : undefined;
+    if (this.isClosed) {
+      submission.detail = CLOSED_DETAIL;
+    } else if (submission.isActive()) {
+      this.openSubmissions.addSubmission(submission);
+      this.sender.addSubmission(submission);
+      await awaitWithTimeout(submission.completion, timeoutMillis);
+      submission.stopSending();
+      this.openSubmissions.removeSubmission(submission);
+      this.sender.removeSubmission(submission);
+    }
+    const decision: Promise<Set<string> | void> =
+      marking ?? this.refusePendingIds(submission).catch(reportError);
+    const refusedIds = await awaitWithTimeout(decision, STATE_TIMEOUT_MILLIS);
     return submission.ids.map(
       (id) =>
         submission.recorded.get(id) ?? {
-          status: this.mayBeRecorded(id) ? "unknown" : "refused",
-          detail,
+          status: refusedIds?.has(id) && !this.openSubmissions.hasId(id) ? "refused" : "unknown",
+          detail: submission.cancelledIds.has(id) ? CANCELLED_DETAIL : submission.detail,
         },
     );
   }
 
-  /** Like `submitTransfers`, for IDs that another process may have sent. It never says "refused". */
-  async resubmitTransfers(transfers: Transfer[], timeoutMillis?: number): Promise<Outcome[]> {
-    new Submission(this.options.bankId, transfers).ids.forEach((id) =>
-      this.sentIds.markUnrefusable(id),
+  private async refusePendingIds({ pending, absentIds }: Submission): Promise<Set<string>> {
+    // The home of a suspended bank is healthy, so it can tell whether another client paid the ID.
+    const needsAbsence = pending.size > 0 && this.cluster.isBankSuspended();
+    const ids = [...pending.keys()].filter(
+      (id) => !this.openSubmissions.hasId(id) && (!needsAbsence || absentIds.has(id)),
     );
-    return this.submitTransfers(transfers, timeoutMillis);
+    return ids.length === 0 ? new Set() : this.sentIds.refuseIds(ids);
   }
-
-  close(): Promise<void> {
-    this.isClosed = true;
-    this.cluster.close();
-    return Promise.resolve();
-  }
-
-  private mayBeRecorded(id: string): boolean {
-    return (
-      this.sentIds.hasId(id) ||
-      [...this.openSubmissions].some(({ pending, recorded }) => pending.has(id) || recorded.has(id))
-    );
-  }
-
-  /** Returns the reason why transfers are still pending. */
-  private async retrySubmission(submission: Submission, deadline: number): Promise<string> {
-    let detail = this.isClosed ? "CONNECTION_CLOSED: the application closed the client" : "";
-    let delayMillis = MIN_RETRY_DELAY_MILLIS;
-    const limitToDeadline = (millis: number) =>
-      Math.max(0, Math.ceil(Math.min(millis, deadline - performance.now())));
-    const mayRetry = () =>
-      submission.pending.size > 0 && performance.now() < deadline && !this.isClosed;
-    while (mayRetry()) {
-      const { voterIndex } = this;
-      try {
-        await this.attemptSubmission(
-          submission,
-          voterIndex,
-          createTimeout(limitToDeadline(ATTEMPT_TIMEOUT_MILLIS)),
-        );
-      } catch (error) {
-        // An attempt that the deadline cuts short says less than the failure before it.
-        detail = detail !== "" && performance.now() >= deadline - 1 ? detail : String(error);
-        this.isConfirmed = false;
-        // Concurrent failures of one voter advance by one, and so cannot cycle back to it.
-        this.voterIndex = Math.max(this.voterIndex, voterIndex + 1);
-        await lookUpTransfers(
-          this.cluster,
-          submission,
-          this.sentIds,
-          createTimeout(limitToDeadline(LOOKUP_TIMEOUT_MILLIS)),
-        );
-        if (mayRetry()) {
-          await sleep(limitToDeadline(delayMillis * (0.5 + Math.random())));
-          delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
-        }
-      }
-    }
-    return detail;
-  }
-
-  private async attemptSubmission(
-    submission: Submission,
-    voterIndex: number,
-    signal: AbortSignal,
-  ): Promise<void> {
-    if (!this.isConfirmed || !this.cluster.hasConnectedQuorum()) {
-      this.confirmation ??= this.cluster
-        .confirmConfiguration(createTimeout(ATTEMPT_TIMEOUT_MILLIS - MIN_RETRY_DELAY_MILLIS))
-        .finally(() => (this.confirmation = undefined));
-      await Promise.race([this.confirmation, once(signal, "abort")]);
-      signal.throwIfAborted();
-      this.isConfirmed = true;
-    }
-    const { sessions, chainTimeMillis } = this.cluster.requireWritable();
-    const session = sessions[voterIndex % sessions.length]!;
-    const { clusterId } = this.getConfiguration();
-    const expiryMillis = chainTimeMillis + REQUEST_LIFETIME_MILLIS;
-    const request = signRequest(this.context, this.options, { clusterId, expiryMillis }, [
-      ...submission.pending.values(),
-    ]);
-    submission.pending.forEach((_, id) => this.sentIds.markSent(id, expiryMillis));
-    for await (const { receipts } of session.startCall({ submit: { request } }, signal)) {
-      requireValid(receipts !== undefined, "the answer has no receipt");
-      submission.addReceipts(await this.cluster.verifyEntries(session, receipts, signal));
-      if (submission.pending.size === 0) {
-        return;
-      }
-    }
-  }
-}
-
-/** Returns a signal to which one call per voter may listen. */
-function createTimeout(timeoutMillis: number): AbortSignal {
-  const signal = AbortSignal.timeout(timeoutMillis);
-  setMaxListeners(0, signal);
-  return signal;
 }

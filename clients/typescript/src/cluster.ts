@@ -12,16 +12,10 @@ import {
 } from "./configuration.js";
 import { Domain, type SigningContext } from "./crypto.js";
 import { convertFailure, type ProvenEntries } from "./frames.js";
-import {
-  decodeCheckpoint,
-  decodeRange,
-  verifyCheckpoint,
-  verifyRange,
-  type Checkpoint,
-  type ProvenRange,
-} from "./receipt.js";
+import { decodeCheckpoint, decodeRange, verifyCheckpoint, verifyRange } from "./receipt.js";
 import { Session } from "./session.js";
-import type { BankKey } from "./transfer.js";
+import type { Receipt } from "./submission.js";
+import { decodeTransferEntry, getTransferId, type BankKey } from "./transfer.js";
 
 const NONCE_BYTES = 32;
 
@@ -83,6 +77,12 @@ export class Cluster {
     return { sessions, chainTimeMillis: this.getChainTimeMillis() };
   }
 
+  /** Returns whether f + 1 voters say that the bank is suspended. */
+  isBankSuspended(): boolean {
+    const claims = this.listClaims().filter(({ refusal }) => refusal?.code === "BANK_SUSPENDED");
+    return claims.length > getFaultTolerance(this.configuration);
+  }
+
   /** Returns a time that some correct voter's chain has reached, or 0. */
   getChainTimeMillis(): bigint {
     const times = this.listClaims().map(({ chainTimeMillis }) => chainTimeMillis);
@@ -101,12 +101,12 @@ export class Cluster {
     this.closeSessions((id) => !voterIds.includes(id));
   }
 
-  /** Verifies what `session` sent under the newest epoch, and returns one receipt per entry. */
+  /** Verifies what `session` sent under the newest epoch, and returns a receipt per entry of the bank. */
   async verifyEntries(
     session: Session,
     entries: ProvenEntries,
     signal: AbortSignal,
-  ): Promise<{ checkpoint: Checkpoint; range: ProvenRange }[]> {
+  ): Promise<Receipt[]> {
     const checkpoint = decodeCheckpoint(entries.checkpoint);
     if (checkpoint.epoch > this.configuration.epoch) {
       await this.followProofs(session, signal);
@@ -114,7 +114,11 @@ export class Cluster {
     verifyCheckpoint(this.context, this.configuration, checkpoint);
     return entries.ranges
       .flatMap(({ range }) => verifyRange(checkpoint, decodeRange(range)))
-      .map((range) => ({ checkpoint, range }));
+      .map((range) => {
+        const entry = decodeTransferEntry(range.entries[0]!);
+        return { ...entry, id: getTransferId(entry.transfer), checkpoint, range };
+      })
+      .filter(({ bankId }) => bankId === this.key.bankId);
   }
 
   /** Verifies that one voter of the newest configuration signed `statement`. */

@@ -44,8 +44,15 @@ export class ByteReader {
     return this.readRaw(8).readBigUInt64BE();
   }
 
-  skipVarint(): void {
-    while (this.readU8() >= 0x80);
+  readVarint(): bigint {
+    for (let value = 0n, shift = 0n; shift < 63n; shift += 7n) {
+      const byte = this.readU8();
+      value |= BigInt(byte & 0x7f) << shift;
+      if (byte < 0x80) {
+        return value;
+      }
+    }
+    throw new VerificationError(`the varint before offset=${this.offset} has over 63 bits`);
   }
 
   readString(): string {

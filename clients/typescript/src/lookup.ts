@@ -1,37 +1,153 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Cluster } from "./cluster.js";
 import { requireValid } from "./codec.js";
-import { getFaultTolerance } from "./configuration.js";
+import { getFaultTolerance, getQuorumSize } from "./configuration.js";
 import { Domain } from "./crypto.js";
-import type { SentIds } from "./sent-ids.js";
+import type { OpenSubmissions } from "./open-submissions.js";
+import type { SentIds, SentState } from "./sent-ids.js";
 import type { Session } from "./session.js";
-import type { Submission } from "./submission.js";
-import { ID_BYTES } from "./transfer.js";
+import { awaitWithTimeout, createTimeout } from "./timing.js";
+import { ID_BYTES, MAX_TRANSFER_COUNT } from "./transfer.js";
 
-/** Asks every connected voter for a receipt of each pending ID, or else to sign its absence. */
-export async function lookUpTransfers(
-  cluster: Cluster,
-  submission: Submission,
-  sentIds: SentIds,
-  signal: AbortSignal,
-): Promise<void> {
-  const { bankId } = submission;
-  const ids = [...submission.pending.keys()];
-  const chainTimeMillis = cluster.getChainTimeMillis();
-  const beforeMillis =
-    1n +
-    ids
-      .map((id) => sentIds.getExpiryMillis(id))
-      .filter((expiryMillis) => expiryMillis < chainTimeMillis)
-      .reduce((a, b) => (a > b ? a : b), 0n);
-  /** By epoch and ID: each epoch may have f liars of its own. */
-  const signers = new Map<string, Set<number>>();
+const LOOKUP_TIMEOUT_MILLIS = 5_000;
+/** IDs that arrive within this time share a look-up. */
+const LINGER_MILLIS = 20;
+/** How long the next look-up waits for the voters beyond a quorum. Later answers still count. */
+const STRAGGLER_TIMEOUT_MILLIS = 100;
+/** Every chain has reached this time, so a voter that signs no absence before it holds the ID. */
+const EARLIEST_MILLIS = 1n;
 
-  /** How many voters hold each ID in a batch that has not executed. */
-  const holderCounts = new Map<string, number>();
+/** Looks up the pending IDs of all calls of a client, one batch at a time. */
+export class LookupQueue {
+  private readonly queuedIds = new Set<string>();
+  private isRunning = false;
 
-  const addAbsence = (statement: Buffer): string[] => {
-    const configuration = cluster.getConfiguration();
-    const { fields, voterIndex } = cluster.verifyStatement(
+  constructor(
+    private readonly bankId: number,
+    private readonly cluster: Cluster,
+    private readonly sentIds: SentIds,
+    private readonly openSubmissions: OpenSubmissions,
+  ) {}
+
+  addIds(ids: Iterable<string>): void {
+    for (const id of ids) {
+      this.queuedIds.add(id);
+    }
+    if (!this.isRunning) {
+      void this.drainQueue();
+    }
+  }
+
+  private async drainQueue(): Promise<void> {
+    this.isRunning = true;
+    while (this.queuedIds.size > 0) {
+      await sleep(LINGER_MILLIS);
+      const ids = this.takeBatch();
+      if (ids.length > 0 && this.cluster.listClaims().length > 0) {
+        await this.lookUpBatch(ids);
+      }
+    }
+    this.isRunning = false;
+  }
+
+  private takeBatch(): string[] {
+    const ids: string[] = [];
+    for (const id of this.queuedIds) {
+      this.queuedIds.delete(id);
+      if (this.isPending(id) && ids.push(id) === MAX_TRANSFER_COUNT) {
+        break;
+      }
+    }
+    return ids;
+  }
+
+  private isPending(id: string): boolean {
+    return this.openSubmissions.listWaiting(id).length > 0;
+  }
+
+  private async lookUpBatch(ids: string[]): Promise<void> {
+    // A refusal reads the state file itself, and reports its errors.
+    const states = await this.sentIds.findStates(ids).catch(() => new Map<string, SentState>());
+    const chainTimeMillis = this.cluster.getChainTimeMillis();
+    const expiredIds = new Set<string>();
+    let beforeMillis = EARLIEST_MILLIS;
+    for (const [id, state] of states) {
+      if (state !== "unrefusable" && state < chainTimeMillis) {
+        expiredIds.add(id);
+        beforeMillis = state < beforeMillis ? beforeMillis : state + 1n;
+      }
+    }
+    const otherIds = ids.filter((id) => !expiredIds.has(id));
+    const unsentIds = ids.filter((id) => !states.has(id));
+    await Promise.all([
+      this.lookUpTransfers([...expiredIds], beforeMillis, []),
+      this.lookUpTransfers(otherIds, EARLIEST_MILLIS, unsentIds),
+    ]);
+  }
+
+  /** Asks every connected voter for a receipt of each ID, or else to sign its absence. */
+  private async lookUpTransfers(
+    ids: string[],
+    beforeMillis: bigint,
+    unsentIds: string[],
+  ): Promise<void> {
+    if (ids.length === 0) {
+      return;
+    }
+    const { bankId, cluster } = this;
+    const signal = createTimeout(LOOKUP_TIMEOUT_MILLIS);
+    const transferIds = ids.map((id) => Buffer.from(id, "hex"));
+    /** By epoch and ID: each epoch may have f liars of its own. */
+    const signers = new Map<string, Set<number>>();
+    /** How many voters hold each ID in a batch that has not executed. */
+    const holderCounts = new Map<string, number>();
+    const addHolder = (id: string) => {
+      holderCounts.set(id, (holderCounts.get(id) ?? 0) + 1);
+      return holderCounts.get(id) === getFaultTolerance(cluster.getConfiguration()) + 1;
+    };
+
+    const askVoter = async (session: Session) => {
+      const { transferStatuses } = await session.makeCall(
+        { findTransfers: { bankId, transferIds, absentBeforeMillis: String(beforeMillis) } },
+        signal,
+      );
+      requireValid(transferStatuses !== undefined, "the answer has no transfer statuses");
+      const { recorded, absence } = transferStatuses;
+      const pendingIds = ids.filter((id) => this.isPending(id));
+      if (recorded?.ranges.length && pendingIds.length > 0) {
+        const receipts = await cluster.verifyEntries(session, recorded, signal);
+        const hasProgress = receipts.some(({ id }) => this.isPending(id));
+        await this.openSubmissions.deliverReceipts(receipts);
+        if (hasProgress) {
+          // The answer may have ended at its size limit.
+          this.addIds(pendingIds);
+        }
+      }
+      const absentIds = new Set(
+        absence.length > 0 ? this.addAbsence(absence, beforeMillis, signers) : [],
+      );
+      await this.sentIds.markUnrefusable(
+        unsentIds.filter((id) => !absentIds.has(id) && this.isPending(id) && addHolder(id)),
+      );
+    };
+
+    const answers = cluster.listClaims().map(({ session }) => askVoter(session));
+    const allAnswers = Promise.allSettled(answers);
+    await Promise.race([
+      allAnswers,
+      awaitFulfilled(answers, getQuorumSize(cluster.getConfiguration())),
+    ]);
+    await awaitWithTimeout(allAnswers, STRAGGLER_TIMEOUT_MILLIS);
+  }
+
+  /** Counts one voter's signed statement in `signers`, and returns its IDs. */
+  private addAbsence(
+    statement: Buffer,
+    beforeMillis: bigint,
+    signers: Map<string, Set<number>>,
+  ): string[] {
+    const configuration = this.cluster.getConfiguration();
+    const { fields, voterIndex } = this.cluster.verifyStatement(
       statement,
       Domain.AbsenceStatement,
       (reader) => ({
@@ -41,40 +157,28 @@ export async function lookUpTransfers(
       }),
     );
     requireValid(
-      fields.bankId === bankId &&
+      fields.bankId === this.bankId &&
         fields.beforeMillis === beforeMillis &&
         configuration.voters[voterIndex]?.complete === true,
-      `the absence is not that of bankId=${bankId} and beforeMillis=${beforeMillis} by a complete voter`,
+      `the absence is not that of bankId=${this.bankId} and beforeMillis=${beforeMillis} by a complete voter`,
     );
     for (const id of fields.ids) {
       const key = `${configuration.epoch}/${id}`;
       signers.set(key, (signers.get(key) ?? new Set<number>()).add(voterIndex));
       if (signers.get(key)!.size > getFaultTolerance(configuration)) {
-        sentIds.markAbsent(id, beforeMillis);
+        this.sentIds.markAbsent(id, beforeMillis);
+        this.openSubmissions.listWaiting(id).forEach(({ absentIds }) => absentIds.add(id));
       }
     }
     return fields.ids;
-  };
+  }
+}
 
-  const askVoter = async (session: Session) => {
-    const transferIds = ids.map((id) => Buffer.from(id, "hex"));
-    const { transferStatuses } = await session.makeCall(
-      { findTransfers: { bankId, transferIds, absentBeforeMillis: String(beforeMillis) } },
-      signal,
-    );
-    requireValid(transferStatuses !== undefined, "the answer has no transfer statuses");
-    const { recorded, absence } = transferStatuses;
-    if (recorded?.ranges.length) {
-      submission.addReceipts(await cluster.verifyEntries(session, recorded, signal));
+/** Resolves once `count` of `promises` are fulfilled, which may be never. */
+function awaitFulfilled(promises: Promise<unknown>[], count: number): Promise<void> {
+  return new Promise((resolve) => {
+    for (const promise of promises) {
+      promise.then(() => --count === 0 && resolve()).catch(() => {});
     }
-    const absentIds = new Set(absence.length > 0 ? addAbsence(absence) : []);
-    for (const id of ids.filter((id) => !absentIds.has(id) && !sentIds.hasId(id))) {
-      holderCounts.set(id, (holderCounts.get(id) ?? 0) + 1);
-      if (holderCounts.get(id)! > getFaultTolerance(cluster.getConfiguration())) {
-        sentIds.markUnrefusable(id);
-      }
-    }
-  };
-
-  await Promise.allSettled(cluster.listClaims().map(({ session }) => askVoter(session)));
+  });
 }

@@ -1,72 +1,253 @@
 import { createHash } from "node:crypto";
+import { homedir } from "node:os";
+import { join } from "node:path";
+import { Batcher } from "./batcher.js";
+import { IdIndex } from "./id-index.js";
+import {
+  addMark,
+  BLOCK_BYTES,
+  encodeSentMark,
+  findExpiryMillis,
+  IdLog,
+  KEY_DIGITS,
+  REFUSAL_MARK,
+  UNREFUSABLE_MARK,
+  type IdRecord,
+} from "./id-log.js";
+import { awaitWithTimeout } from "./timing.js";
 
+/** The limit of each collection in memory. An overflow never turns "unknown" into "refused". */
 const MAX_ID_COUNT = 100_000;
-const FILTER_BYTES = 1 << 22;
-const FILTER_HASH_COUNT = 3;
+/** With these errors a restart finds no default state file either. */
+const UNWRITABLE_CODES = ["EACCES", "EPERM", "EROFS", "ENOENT", "ENOTDIR", "ERR_SYSTEM_ERROR"];
+
+export interface IdScope {
+  networkId: Buffer;
+  bankId: number;
+  /** The cluster whose chain time the expiries and absences use. */
+  clusterId: number;
+}
+
+/** An ID to send, and the size that the log had when its submission began. */
+export interface SendIntent {
+  id: string;
+  logOffset: number;
+}
+
+/** The latest expiry of the requests that carried an ID, unless no absence can make it refused. */
+export type SentState = bigint | "unrefusable";
 
 /**
  * The IDs that a client must not call refused: those that are recorded or were sent elsewhere, and
- * those that it has sent without a proof of absence. The oldest move to a Bloom filter, whose false
- * positives turn "refused" into "unknown", never the reverse.
+ * those that any process of its state file has sent without a proof of absence.
+ *
+ * A sender and a refuser each append their mark, and then read the log. So at least one sees the
+ * other's mark, and yields.
  */
 export class SentIds {
-  /** The latest expiry of the requests that carried each ID, or "unrefusable". */
-  private readonly states = new Map<string, bigint | "unrefusable">();
-  private filter: Uint8Array | undefined;
+  private readonly files: { log: IdLog; index: IdIndex } | undefined;
+  private readonly keyPrefix: string;
+  /** The chain time before which each ID is proved absent. A restart needs a new proof. */
+  private readonly absences = new Map<string, bigint>();
+  /** Unrefusable IDs whose marks are not durable. */
+  private readonly unsavedIds = new Set<string>();
+  private hasLostIds = false;
+  private readonly writes = new Batcher((records: IdRecord[]) => this.writeRecords(records));
+  private readonly refusals = new Batcher((ids: string[]) => this.decideRefusals(ids));
+  private readonly closure = new AbortController();
+  /** The last refusal of each key in a range of the log, so that a long queue reads it once. */
+  private scanned = { start: 0, end: 0, refusalOffsets: new Map<string, number>() };
+  private indexing: Promise<void> | undefined;
+  private indexedBlockCount = 0;
 
-  constructor(private readonly maxIdCount = MAX_ID_COUNT) {}
-
-  hasId(id: string): boolean {
-    const { filter } = this;
-    return (
-      this.states.has(id) ||
-      (filter !== undefined &&
-        listFilterBits(id).every((bit) => (filter[bit >> 3]! >> (bit & 7)) & 1))
-    );
-  }
-
-  /** Returns the chain time after which no request of this client can record `id`, or 0. */
-  getExpiryMillis(id: string): bigint {
-    const state = this.states.get(id);
-    return typeof state === "bigint" ? state : 0n;
-  }
-
-  markSent(id: string, expiryMillis: bigint): void {
-    // The expiry of an ID in the filter is lost, and `hasId` stays true for it.
-    if (this.states.get(id) !== "unrefusable" && expiryMillis > this.getExpiryMillis(id)) {
-      this.setState(id, expiryMillis);
+  constructor(
+    private readonly scope: IdScope,
+    stateFile: string | undefined,
+  ) {
+    this.keyPrefix = `${scope.networkId.toString("hex")}-bank-${scope.bankId}`;
+    try {
+      const log = new IdLog(stateFile ?? getDefaultPath(this.keyPrefix));
+      this.files = { log, index: new IdIndex(log) };
+    } catch (error) {
+      const { code = "" } = error as NodeJS.ErrnoException;
+      if (stateFile !== undefined || !UNWRITABLE_CODES.includes(code)) {
+        throw error;
+      }
+      process.emitWarning(
+        `The default state file is unwritable (${String(error)}), so a transfer without a ` +
+          'receipt is "unknown", never "refused". Set stateFile to a writable path.',
+      );
     }
   }
 
-  /** Notes an ID that is recorded, or that another client may have sent with any expiry. */
-  markUnrefusable(id: string): void {
-    this.setState(id, "unrefusable");
+  /** Returns the `logOffset` of a submission that begins now. */
+  getLogOffset(): number {
+    try {
+      return this.files?.log.getSize() ?? 0;
+    } catch {
+      // A lower offset is safe, and `markSent` reports the error.
+      return 0;
+    }
+  }
+
+  /**
+   * Makes the IDs durable. Returns the intents whose ID was refused after their `logOffset`, which
+   * must not be sent. One call may be open at a time.
+   */
+  async markSent<T extends SendIntent>(intents: T[], expiryMillis: bigint): Promise<T[]> {
+    const mark = encodeSentMark(this.scope.clusterId, expiryMillis);
+    const records = intents.map(({ id }) => ({ key: this.computeKey(id), mark }));
+    await this.writes.addItems(records);
+    await this.scanRefusals(Math.min(...intents.map(({ logOffset }) => logOffset)));
+    return intents.filter(
+      ({ logOffset }, index) =>
+        (this.scanned.refusalOffsets.get(records[index]!.key) ?? -1) >= logOffset,
+    );
+  }
+
+  /** Notes IDs that are recorded, or that another client may have sent with any expiry. */
+  async markUnrefusable(ids: string[]): Promise<void> {
+    if (ids.length === 0) {
+      return;
+    }
+    ids.forEach((id) => this.unsavedIds.add(id));
+    try {
+      await this.writes.addItems(
+        ids.map((id) => ({ key: this.computeKey(id), mark: UNREFUSABLE_MARK })),
+      );
+      ids.forEach((id) => this.unsavedIds.delete(id));
+    } catch (error) {
+      if (this.unsavedIds.size > MAX_ID_COUNT) {
+        this.hasLostIds = true;
+        this.unsavedIds.clear();
+      }
+      throw error;
+    }
   }
 
   /** Applies a proof that no request that expires before `beforeMillis` records `id`. */
   markAbsent(id: string, beforeMillis: bigint): void {
-    if (this.states.get(id) !== "unrefusable" && this.getExpiryMillis(id) < beforeMillis) {
-      this.states.delete(id);
+    if (beforeMillis > (this.absences.get(id) ?? 1n)) {
+      this.absences.set(id, beforeMillis);
+    }
+    if (this.absences.size > MAX_ID_COUNT) {
+      // A Map finds its oldest key in time linear in the deleted ones, so a tenth leaves at once.
+      [...this.absences.keys()]
+        .slice(0, MAX_ID_COUNT / 10)
+        .forEach((oldestId) => this.absences.delete(oldestId));
     }
   }
 
-  private setState(id: string, state: bigint | "unrefusable"): void {
-    this.states.set(id, state);
-    if (this.states.size > this.maxIdCount) {
-      const filter = (this.filter ??= new Uint8Array(FILTER_BYTES));
-      // A Map finds its oldest key in time linear in the deleted ones, so a tenth leaves at once.
-      for (const oldestId of [...this.states.keys()].slice(0, Math.ceil(this.maxIdCount / 10))) {
-        listFilterBits(oldestId).forEach((bit) => (filter[bit >> 3]! |= 1 << (bit & 7)));
-        this.states.delete(oldestId);
-      }
+  /** Returns the state of each of `ids` that may be recorded. */
+  async findStates(ids: string[]): Promise<Map<string, SentState>> {
+    const idsByKey = this.mapByKey(ids);
+    const result = await this.files?.index.findMarks(new Set(idsByKey.keys()));
+    return new Map(
+      [...idsByKey].flatMap(([key, id]) => {
+        const state = this.findState(id, result?.marks.get(key));
+        return state === undefined ? [] : [[id, state]];
+      }),
+    );
+  }
+
+  /** Returns a set with those of `ids` that no submission that began before this call can record. */
+  refuseIds(ids: string[]): Promise<Set<string>> {
+    return this.refusals.addItems(ids);
+  }
+
+  /** Stops the indexing after at most `timeoutMillis`. All other methods keep working. */
+  async close(timeoutMillis: number): Promise<void> {
+    await (this.indexing && awaitWithTimeout(this.indexing, timeoutMillis));
+    this.closure.abort();
+  }
+
+  private async scanRefusals(start: number): Promise<void> {
+    if (start < this.scanned.start || start >= this.scanned.end) {
+      this.scanned = { start, end: start, refusalOffsets: new Map() };
     }
+    const { refusalOffsets } = this.scanned;
+    if (refusalOffsets.size > MAX_ID_COUNT) {
+      refusalOffsets.forEach((offset, key) => offset < start && refusalOffsets.delete(key));
+      this.scanned.start = start;
+    }
+    const end = this.files?.log.getSize() ?? 0;
+    await this.files?.log.scanRecords(this.scanned.end, end, ({ key, mark }, offset) => {
+      if (mark === REFUSAL_MARK) {
+        refusalOffsets.set(key, offset);
+      }
+    });
+    this.scanned.end = end;
+  }
+
+  private async decideRefusals(ids: string[]): Promise<Set<string>> {
+    if (!this.files) {
+      return new Set();
+    }
+    const { log, index } = this.files;
+    const idsByKey = this.mapByKey(ids);
+    const { marks, logSize } = await index.findMarks(new Set(idsByKey.keys()));
+    const isRefusable = ([key, id]: [string, string]) =>
+      this.findState(id, marks.get(key)) === undefined;
+    const candidates = [...idsByKey].filter(isRefusable);
+    const records = candidates.map(([key]) => ({ key, mark: REFUSAL_MARK }));
+    if (records.length > 0) {
+      // These marks address running processes only, so they need no sync.
+      await log.appendRecords(records, { isDurable: false });
+      await log.scanRecords(logSize, log.getSize(), (record) => {
+        if (idsByKey.has(record.key)) {
+          addMark(marks, record);
+        }
+      });
+      this.startIndexing();
+    }
+    return new Set(candidates.filter(isRefusable).map(([, id]) => id));
+  }
+
+  private findState(id: string, mark: string | undefined): SentState | undefined {
+    if (!this.files || this.hasLostIds || this.unsavedIds.has(id)) {
+      return "unrefusable";
+    }
+    if (mark === undefined) {
+      return undefined;
+    }
+    const state = findExpiryMillis(mark, this.scope.clusterId) ?? "unrefusable";
+    return state !== "unrefusable" && state < (this.absences.get(id) ?? 0n) ? undefined : state;
+  }
+
+  private async writeRecords(records: IdRecord[]): Promise<void> {
+    try {
+      await this.files?.log.appendRecords(records, { isDurable: true });
+    } catch (error) {
+      throw new Error(`STATE_NOT_SAVED: stateFile="${this.files?.log.path}": ${String(error)}`);
+    }
+    this.startIndexing();
+  }
+
+  private startIndexing(): void {
+    const blockCount = Math.floor(this.getLogOffset() / BLOCK_BYTES);
+    if (!this.indexing && blockCount > this.indexedBlockCount) {
+      this.indexedBlockCount = blockCount;
+      this.indexing = this.files?.index
+        .updateRuns(this.closure.signal)
+        // Searches read unindexed blocks from the log, and the next block starts another attempt.
+        .catch(() => {})
+        .finally(() => (this.indexing = undefined));
+    }
+  }
+
+  private mapByKey(ids: string[]): Map<string, string> {
+    return new Map(ids.map((id) => [this.computeKey(id), id]));
+  }
+
+  private computeKey(id: string): string {
+    return createHash("sha256")
+      .update(`${this.keyPrefix}-${id}`)
+      .digest("hex")
+      .slice(0, KEY_DIGITS);
   }
 }
 
-function listFilterBits(id: string): number[] {
-  const hash = createHash("sha256").update(id).digest();
-  return Array.from(
-    { length: FILTER_HASH_COUNT },
-    (_, index) => hash.readUInt32BE(4 * index) % (8 * FILTER_BYTES),
-  );
+function getDefaultPath(name: string): string {
+  const stateHome = process.env.XDG_STATE_HOME || join(homedir(), ".local", "state");
+  return join(stateHome, "kestrel", `${name}.sent-ids`);
 }

@@ -1,10 +1,10 @@
 import type { Checkpoint, ProvenRange } from "./receipt.js";
 import {
-  decodeTransferEntry,
   encodeTransfer,
   getTransferId,
   MAX_TRANSFER_COUNT,
   type Transfer,
+  type TransferEntry,
 } from "./transfer.js";
 
 /** A verified entry. With "conflict" it is that of another transfer with the same ID. */
@@ -19,7 +19,7 @@ export interface Recorded {
 }
 
 /**
- * "refused" means that nothing that this client has sent with the ID will be recorded. After
+ * "refused" means that no submission of the ID by this client so far will be recorded. After
  * "unknown", submit the same ID again.
  */
 export interface Unrecorded {
@@ -29,16 +29,35 @@ export interface Unrecorded {
 
 export type Outcome = Recorded | Unrecorded;
 
+/** A verified range of one entry, and that entry's fields. */
+export interface Receipt extends TransferEntry {
+  id: string;
+  checkpoint: Checkpoint;
+  range: ProvenRange;
+}
+
 /** The transfers of one call, and the receipts that they have so far. */
 export class Submission {
   readonly ids: string[];
   /** The encoded transfers without a receipt, by ID. */
   readonly pending: Map<string, Buffer>;
   readonly recorded = new Map<string, Recorded>();
+  /** The IDs that were refused to another caller after this call began. It must not send them. */
+  readonly cancelledIds = new Set<string>();
+  /** The IDs that f + 1 voters have called absent during this call. */
+  readonly absentIds = new Set<string>();
+  /** Why transfers are still pending. */
+  detail = "DEADLINE_EXCEEDED: the call had no receipt within its timeout";
+  private resolveCompletion!: () => void;
+  /** Resolves at `stopSending`. */
+  readonly completion = new Promise<void>((resolve) => (this.resolveCompletion = resolve));
 
   constructor(
-    readonly bankId: number,
     transfers: Transfer[],
+    /** On the clock of `performance.now`. */
+    private deadlineMillis: number,
+    /** The size of the state file when the call began. */
+    readonly logOffset: number,
   ) {
     this.pending = new Map(
       transfers.map(encodeTransfer).map((bytes) => [getTransferId(bytes), bytes]),
@@ -52,23 +71,40 @@ export class Submission {
     }
   }
 
-  /** Matches verified receipts of one entry each with the pending transfers. */
-  addReceipts(receipts: { checkpoint: Checkpoint; range: ProvenRange }[]): void {
-    for (const { checkpoint, range } of receipts) {
-      const { bankId, transfer, resultCode } = decodeTransferEntry(range.entries[0]!);
-      const id = getTransferId(transfer);
-      const submitted = this.pending.get(id);
-      if (bankId === this.bankId && submitted !== undefined) {
-        const status = submitted.equals(transfer) ? "saved" : "conflict";
-        this.recorded.set(id, {
-          status,
-          position: range.firstPosition,
-          resultCode,
-          checkpoint,
-          range,
-        });
-        this.pending.delete(id);
-      }
+  isActive(): boolean {
+    return this.pending.size > 0 && performance.now() < this.deadlineMillis;
+  }
+
+  maySend(id: string): boolean {
+    return this.pending.has(id) && !this.cancelledIds.has(id) && this.isActive();
+  }
+
+  cancelId(id: string): void {
+    if (this.cancelledIds.add(id).size === this.ids.length) {
+      this.stopSending();
+    }
+  }
+
+  stopSending(): void {
+    this.deadlineMillis = -Infinity;
+    this.resolveCompletion();
+  }
+
+  addReceipt({ id, transfer, resultCode, checkpoint, range }: Receipt): void {
+    const submitted = this.pending.get(id);
+    if (submitted !== undefined) {
+      const status = submitted.equals(transfer) ? "saved" : "conflict";
+      this.recorded.set(id, {
+        status,
+        position: range.firstPosition,
+        resultCode,
+        checkpoint,
+        range,
+      });
+      this.pending.delete(id);
+    }
+    if (this.pending.size === 0) {
+      this.stopSending();
     }
   }
 }

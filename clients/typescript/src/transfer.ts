@@ -34,12 +34,12 @@ const FIXED_TRANSFER_BYTES = 43;
 const TRANSFER_ENTRY_KIND = 1;
 
 export function encodeTransfer(transfer: Transfer): Buffer {
-  const id = transfer.id.replaceAll("-", "");
+  const id = String(transfer.id).replaceAll("-", "");
   const reference = transfer.reference ?? Buffer.of();
   if (!/^[0-9a-f]{32}$/i.test(id)) {
     throw new RangeError(`id="${transfer.id}", expected a UUID`);
   }
-  if (!/^[A-Z]{3}$/.test(transfer.currency)) {
+  if (typeof transfer.currency !== "string" || !/^[A-Z]{3}$/.test(transfer.currency)) {
     throw new RangeError(`currency="${transfer.currency}", expected three letters A-Z such as EUR`);
   }
   if (reference.length > MAX_REFERENCE_BYTES) {
@@ -84,15 +84,23 @@ export function signRequest(
   ]);
 }
 
-/** Reads the fields of a proved entry that decide a submission's outcome. */
-export function decodeTransferEntry(entry: Buffer): TransferEntry {
-  const reader = new ByteReader(entry);
+/** Returns the cluster and the chain time of the batch that recorded a transfer entry. */
+export function readEntryHeader(reader: ByteReader): {
+  clusterId: number;
+  timestampMillis: bigint;
+} {
   reader.expectVersion("entry");
   const kind = reader.readU8();
   requireValid(kind === TRANSFER_ENTRY_KIND, `entry kind=${kind}, expected a transfer`);
-  reader.readU16(); // clusterId
-  reader.skipVarint(); // epoch
-  reader.skipVarint(); // timestampMillis
+  const clusterId = reader.readU16();
+  reader.readVarint(); // epoch
+  return { clusterId, timestampMillis: reader.readVarint() };
+}
+
+/** Reads the fields of a proved entry that decide a submission's outcome. */
+export function decodeTransferEntry(entry: Buffer): TransferEntry {
+  const reader = new ByteReader(entry);
+  readEntryHeader(reader);
   const bankId = reader.readU32();
   const [, transfer] = reader.capture(() => {
     reader.readRaw(FIXED_TRANSFER_BYTES);

@@ -49,6 +49,7 @@ function openClient(overrides: Partial<BankClientOptions> = {}): BankClient {
     bankId: 1,
     keyId: 0,
     privateKey: createPrivateKey(readSandboxFile("clients/bank-1.key")),
+    stateFile: join(directory, `clients/typescript-${clients.length}.state`),
     ...overrides,
   });
   clients.push(client);

@@ -1,26 +1,146 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { SentIds } from "../src/sent-ids.js";
+import {
+  appendFileSync,
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, beforeEach, test } from "node:test";
+import { IdLog } from "../src/id-log.js";
+import { SentIds, type IdScope } from "../src/sent-ids.js";
 
-test("forgets an ID only by an absence after its latest expiry", () => {
-  const sentIds = new SentIds();
-  sentIds.markSent("a", 200n);
-  sentIds.markSent("a", 100n);
+const directory = mkdtempSync(join(tmpdir(), "kestrel-sent-ids-"));
+let stateFile: string;
+
+beforeEach(() => void (stateFile = join(mkdtempSync(join(directory, "test-")), "new/state")));
+after(() => rmSync(directory, { recursive: true }));
+
+function openSentIds(overrides: Partial<IdScope> = {}): SentIds {
+  return new SentIds({ networkId: Buffer.of(1), bankId: 1, clusterId: 0, ...overrides }, stateFile);
+}
+
+function markSent(sentIds: SentIds, ids: string[], expiryMillis = 200n) {
+  const logOffset = sentIds.getLogOffset();
+  return sentIds.markSent(
+    ids.map((id) => ({ id, logOffset })),
+    expiryMillis,
+  );
+}
+
+async function listRefused(sentIds: SentIds, ids: string[]): Promise<string[]> {
+  return [...(await sentIds.refuseIds(ids))];
+}
+
+function createIds(prefix: string, length: number): string[] {
+  return Array.from({ length }, (_, index) => prefix + index);
+}
+
+async function sendAndIndex(ids: string[], expiryMillis?: bigint): Promise<void> {
+  const sentIds = openSentIds();
+  await markSent(sentIds, ids, expiryMillis);
+  await sentIds.close(Infinity);
+}
+
+test("forgets an ID only by an absence after its latest expiry", async () => {
+  const sentIds = openSentIds();
+  await markSent(sentIds, ["a"], 200n);
+  await markSent(sentIds, ["a"], 100n);
 
   sentIds.markAbsent("a", 200n);
-  assert.ok(sentIds.hasId("a"));
+  assert.deepEqual(await listRefused(sentIds, ["a"]), []);
   sentIds.markAbsent("a", 201n);
-  assert.ok(!sentIds.hasId("a"));
+  assert.deepEqual(await listRefused(sentIds, ["a"]), ["a"]);
 });
 
-test("keeps IDs beyond its limit, even after an absence for a later request", () => {
-  const sentIds = new SentIds(10);
-  const ids = Array.from({ length: 100 }, (_, index) => String(index));
-  ids.forEach((id) => sentIds.markSent(id, 200n));
+test("tells sent IDs from new ones exactly, after concurrent writers have merged runs", async () => {
+  const batches = ["a", "b", "c"].map((prefix) => createIds(prefix, 40_000));
+  await Promise.all(batches.map((ids) => sendAndIndex(ids)));
+  await sendAndIndex(batches.flat().slice(0, 60_000), 100n);
+  const sentIds = openSentIds();
+  const newIds = createIds("new", 10_000);
 
-  sentIds.markSent("0", 100n);
-  sentIds.markAbsent("0", 101n);
+  sentIds.markAbsent("a0", 101n);
+  sentIds.markAbsent("a1", 201n);
 
-  assert.ok(ids.every((id) => sentIds.hasId(id)));
-  assert.ok(!sentIds.hasId("unsent"));
+  assert.deepEqual(readdirSync(join(`${stateFile}.index`, new IdLog(stateFile).logId)), [
+    "0-32",
+    "32-33",
+  ]);
+  assert.deepEqual(await listRefused(sentIds, [...batches.flat(), ...newIds]), ["a1", ...newIds]);
+  await sentIds.close(Infinity);
+});
+
+test("applies no absence to a request that went to another home", async () => {
+  const [oldHome, newHome] = [openSentIds({ clusterId: 1 }), openSentIds()];
+  await markSent(oldHome, ["a"], 900n);
+  oldHome.markAbsent("a", 901n);
+
+  await markSent(newHome, ["a"], 100n);
+
+  assert.deepEqual(await listRefused(oldHome, ["a"]), []);
+  assert.deepEqual(await listRefused(newHome, ["a"]), []);
+});
+
+test("keeps the IDs of two banks apart", async () => {
+  await markSent(openSentIds(), ["a"]);
+
+  assert.deepEqual(await listRefused(openSentIds({ bankId: 2 }), ["a"]), ["a"]);
+});
+
+test("reads the records that follow a torn one of any length", async () => {
+  const [sentIds, ids] = [openSentIds(), createIds("a", 49)];
+  for (const [length, id] of ids.entries()) {
+    appendFileSync(stateFile, "7".repeat(length));
+    await markSent(sentIds, [id]);
+  }
+
+  assert.deepEqual(await listRefused(openSentIds(), [...ids, "new"]), ["new"]);
+});
+
+test("refuses no ID that another process sends between the search and the mark", async (context) => {
+  const { mock } = context.mock.method(IdLog.prototype, "appendRecords");
+  mock.mockImplementationOnce(async function (this: IdLog, records, options) {
+    mock.restore();
+    assert.deepEqual(await markSent(openSentIds(), ["a"]), []);
+    await this.appendRecords(records, options);
+  });
+
+  assert.deepEqual(await listRefused(openSentIds(), ["a", "b"]), ["b"]);
+});
+
+test("refuses nothing while the file is missing, and keeps a mark that it could not write", async () => {
+  const sentIds = openSentIds();
+  renameSync(stateFile, `${stateFile}.moved`);
+  await assert.rejects(sentIds.markUnrefusable(["a"]), /STATE_NOT_SAVED/);
+  await assert.rejects(sentIds.refuseIds(["b"]), /ENOENT/);
+  renameSync(`${stateFile}.moved`, stateFile);
+
+  assert.deepEqual(await listRefused(sentIds, ["a", "b"]), ["b"]);
+});
+
+for (const isRestored of [false, true]) {
+  test(`ignores the index of a ${isRestored ? "restored" : "deleted"} file`, async () => {
+    openSentIds();
+    const backup = readFileSync(stateFile);
+    await sendAndIndex(createIds("old", 6_000));
+    writeFileSync(stateFile, isRestored ? backup : "");
+    const ids = createIds("new", 6_000);
+
+    await sendAndIndex(ids);
+
+    assert.deepEqual(await listRefused(openSentIds(), ids), []);
+  });
+}
+
+test("rejects a file of another format, and leaves it unchanged", () => {
+  openSentIds();
+  writeFileSync(stateFile, "other");
+
+  assert.throws(() => openSentIds(), /expected a new path or a state file/);
+  assert.equal(readFileSync(stateFile, "utf8"), "other");
 });

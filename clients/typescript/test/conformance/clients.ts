@@ -45,7 +45,12 @@ export function createClients(sandbox: Sandbox, label: string): Client[] {
   ];
 }
 
-export function createBankClient(sandbox: Sandbox, bankId: number, region: string): BankClient {
+export function createBankClient(
+  sandbox: Sandbox,
+  bankId: number,
+  region: string,
+  name = "typescript",
+): BankClient {
   return new BankClient({
     genesis: parseGenesis(sandbox.readFile("genesis.toml")),
     seedAddresses: parseBootstrapList(sandbox.readFile("bootstrap.txt")),
@@ -53,6 +58,7 @@ export function createBankClient(sandbox: Sandbox, bankId: number, region: strin
     bankId,
     keyId: 0,
     privateKey: createPrivateKey(sandbox.readFile(`clients/bank-${bankId}.key`)),
+    stateFile: join(sandbox.directory, `clients/${name}.state`),
   });
 }
 
@@ -153,20 +159,15 @@ function findNewestBuild(): string {
     .sort((left, right) => statSync(right).mtimeMs - statSync(left).mtimeMs)[0]!;
 }
 
-/** This client has no state file, so its application resubmits the IDs of its earlier processes. */
 function createTypeScriptClient(sandbox: Sandbox, name: string): Client {
-  const storedIds = new Set<string>();
-  let earlierIds = new Set<string>();
   let client: BankClient | undefined;
   return {
     name,
     async submitTransfer(id, euros) {
-      client ??= createBankClient(sandbox, 1, HOME_REGION);
-      storedIds.add(id);
+      client ??= createBankClient(sandbox, 1, HOME_REGION, name);
       const amount = BigInt(euros) * 100n;
       const transfers = [{ id, payerAccount: 1n, payeeAccount: 3n, amount, currency: "EUR" }];
-      const method = earlierIds.has(id) ? "resubmitTransfers" : "submitTransfers";
-      const outcome = (await client[method](transfers, TIMEOUT_SECONDS * 1_000))[0]!;
+      const outcome = (await client.submitTransfers(transfers, TIMEOUT_SECONDS * 1_000))[0]!;
       if (!("position" in outcome)) {
         return outcome;
       }
@@ -176,7 +177,6 @@ function createTypeScriptClient(sandbox: Sandbox, name: string): Client {
     async killProcess() {
       await client?.close();
       client = undefined;
-      earlierIds = new Set(storedIds);
     },
   };
 }

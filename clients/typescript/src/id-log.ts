@@ -1,0 +1,191 @@
+import { randomBytes } from "node:crypto";
+import {
+  appendFileSync,
+  closeSync,
+  constants,
+  fstatSync,
+  fsyncSync,
+  mkdirSync,
+  openSync,
+  readSync,
+  realpathSync,
+  statSync,
+} from "node:fs";
+import { open, type FileHandle } from "node:fs/promises";
+import { dirname, resolve } from "node:path";
+
+export const KEY_DIGITS = 32;
+export const RECORD_DIGITS = 48;
+export const BLOCK_BYTES = 256 << 10;
+const CLUSTER_DIGITS = 4;
+const EXPIRY_DIGITS = 12;
+const HEADER_PREFIX = "kestrel-sent-ids 1 ";
+const HEADER_PATTERN = new RegExp(`^${HEADER_PREFIX}([0-9a-f]{16})\n`);
+
+/** The mark of an ID that is recorded, or was sent with an unknown expiry. */
+export const UNREFUSABLE_MARK = "f".repeat(CLUSTER_DIGITS + EXPIRY_DIGITS);
+/** Forbids the submissions that began before this mark to send its ID. */
+export const REFUSAL_MARK = "0".repeat(CLUSTER_DIGITS + EXPIRY_DIGITS);
+
+/** Both fields are hexadecimal. Any other mark is the cluster ID and the expiry of a request. */
+export interface IdRecord {
+  key: string;
+  mark: string;
+}
+
+export function encodeSentMark(clusterId: number, expiryMillis: bigint): string {
+  const expiry = expiryMillis.toString(16).padStart(EXPIRY_DIGITS, "0");
+  return expiry.length > EXPIRY_DIGITS
+    ? UNREFUSABLE_MARK
+    : clusterId.toString(16).padStart(CLUSTER_DIGITS, "0") + expiry;
+}
+
+/** Returns the expiry in `mark`, if it is a chain time of `clusterId`. */
+export function findExpiryMillis(mark: string, clusterId: number): bigint | undefined {
+  const expiryMillis = BigInt(`0x${mark.slice(CLUSTER_DIGITS)}`);
+  return mark === encodeSentMark(clusterId, expiryMillis) ? expiryMillis : undefined;
+}
+
+/** Returns the mark with the later expiry. The chain times of two clusters have no order. */
+export function mergeMarks(left: string, right: string = left): string {
+  if (!left.startsWith(right.slice(0, CLUSTER_DIGITS))) {
+    return UNREFUSABLE_MARK;
+  }
+  return left > right ? left : right;
+}
+
+export function addMark(marks: Map<string, string>, { key, mark }: IdRecord): void {
+  if (mark !== REFUSAL_MARK) {
+    marks.set(key, mergeMarks(mark, marks.get(key)));
+  }
+}
+
+export function formatRecord({ key, mark }: IdRecord): string {
+  return key + mark;
+}
+
+export function parseRecord(digits: string): IdRecord {
+  return { key: digits.slice(0, KEY_DIGITS), mark: digits.slice(KEY_DIGITS) };
+}
+
+export async function useFile<T>(
+  path: string,
+  flags: string | number,
+  operation: (file: FileHandle) => Promise<T>,
+): Promise<T> {
+  const file = await open(path, flags);
+  try {
+    return await operation(file);
+  } finally {
+    await file.close();
+  }
+}
+
+export async function readBytes(file: FileHandle, start: number, end: number): Promise<Buffer> {
+  const { buffer, bytesRead } = await file.read(Buffer.alloc(end - start), 0, end - start, start);
+  if (bytesRead < buffer.length) {
+    throw new Error(`bytesRead=${bytesRead} at offset=${start}, expected ${buffer.length}`);
+  }
+  return buffer;
+}
+
+/**
+ * The state file: a header, and one record per line. It is only appended to, so processes share it
+ * without a lock and see the same order. Each append starts a new line, so a torn record affects no
+ * other.
+ */
+export class IdLog {
+  readonly path: string;
+  /** Random, so that the index of a deleted log is not used for its replacement. */
+  readonly logId: string;
+
+  /** Creates the file if it is missing, and makes its name durable. */
+  constructor(path: string) {
+    const directory = dirname(resolve(path));
+    const firstCreated = mkdirSync(directory, { recursive: true });
+    this.logId = readOrWriteHeader(path);
+    this.path = realpathSync(path);
+    syncDirectory(dirname(this.path));
+    for (let child = directory; firstCreated && child.startsWith(firstCreated);) {
+      child = dirname(child);
+      syncDirectory(child);
+    }
+  }
+
+  getSize(): number {
+    return statSync(this.path).size;
+  }
+
+  /** Throws unless all `records` are in the file. With `isDurable` they survive a power loss. */
+  async appendRecords(records: IdRecord[], { isDurable }: { isDurable: boolean }): Promise<void> {
+    const lines = new Set(records.map(formatRecord));
+    const start = this.getSize();
+    await useFile(this.path, constants.O_WRONLY | constants.O_APPEND, async (file) => {
+      await file.write(`\n${[...lines].join("\n")}\n`);
+      if (isDurable) {
+        await file.datasync();
+      }
+    });
+    // Node continues a short write, and another process may append in between.
+    await this.scanRecords(start, this.getSize(), (record) => lines.delete(formatRecord(record)));
+    if (lines.size > 0) {
+      throw new Error(`a short write lost recordCount=${lines.size}; check the free disk space`);
+    }
+  }
+
+  syncFile(): Promise<void> {
+    return useFile(this.path, "r+", (file) => file.datasync());
+  }
+
+  /** Visits each record whose last byte has an offset from `start` to below `end`. */
+  async scanRecords(
+    start: number,
+    end: number,
+    visitRecord: (record: IdRecord, lastOffset: number) => void,
+  ): Promise<void> {
+    await useFile(this.path, "r", async (file) => {
+      for (let chunkStart = start; chunkStart < end; chunkStart += BLOCK_BYTES) {
+        const offset = Math.max(0, chunkStart - RECORD_DIGITS + 1);
+        const bytes = await readBytes(file, offset, Math.min(end, chunkStart + BLOCK_BYTES));
+        for (const match of bytes.toString("latin1").matchAll(/[0-9a-f]{48}/g)) {
+          visitRecord(parseRecord(match[0]), offset + match.index + RECORD_DIGITS - 1);
+        }
+      }
+    });
+  }
+}
+
+/** Returns the log ID. If two processes write a header, the first one counts. */
+function readOrWriteHeader(path: string): string {
+  const descriptor = openSync(path, "a+");
+  try {
+    if (fstatSync(descriptor).size === 0) {
+      appendFileSync(descriptor, `${HEADER_PREFIX}${randomBytes(8).toString("hex")}\n`);
+      fsyncSync(descriptor);
+    }
+    const header = Buffer.alloc(64);
+    readSync(descriptor, header, { position: 0 });
+    const logId = HEADER_PATTERN.exec(header.toString("latin1"))?.[1];
+    if (logId === undefined) {
+      throw new Error(
+        `stateFile="${path}" has no header "${HEADER_PREFIX}LOG_ID", expected a new path or a ` +
+          "state file of the TypeScript client",
+      );
+    }
+    return logId;
+  } finally {
+    closeSync(descriptor);
+  }
+}
+
+function syncDirectory(path: string): void {
+  // Windows cannot sync a directory.
+  if (process.platform !== "win32") {
+    const descriptor = openSync(path, "r");
+    try {
+      fsyncSync(descriptor);
+    } finally {
+      closeSync(descriptor);
+    }
+  }
+}

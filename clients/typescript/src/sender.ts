@@ -1,0 +1,213 @@
+import type { Cluster } from "./cluster.js";
+import { requireValid } from "./codec.js";
+import type { SigningContext } from "./crypto.js";
+import type { LookupQueue } from "./lookup.js";
+import type { OpenSubmissions } from "./open-submissions.js";
+import type { SendIntent, SentIds } from "./sent-ids.js";
+import type { Session } from "./session.js";
+import type { Submission } from "./submission.js";
+import { awaitWithTimeout, createTimeout } from "./timing.js";
+import { MAX_TRANSFER_COUNT, signRequest, type BankKey } from "./transfer.js";
+
+const ATTEMPT_TIMEOUT_MILLIS = 3_000;
+const MIN_RETRY_DELAY_MILLIS = 100;
+const MAX_RETRY_DELAY_MILLIS = 1_000;
+const REQUEST_LIFETIME_MILLIS = 30_000n;
+/** At either limit, submissions wait unsigned, and then share requests. */
+const MAX_OPEN_REQUEST_COUNT = 32;
+const MAX_OPEN_TRANSFER_COUNT = 8_192;
+
+interface QueuedTransfer extends SendIntent {
+  submission: Submission;
+}
+
+/**
+ * Sends the submissions of one client. They share one queue, one window of open requests and one
+ * retry delay, so the cost of a failure does not grow with the number of open calls.
+ */
+export class Sender {
+  private readonly queue = new Set<Submission>();
+  private readonly inFlightIds = new Set<string>();
+  private openRequestCount = 0;
+  private isRunning = false;
+  private isConfirmed = false;
+  private voterIndex: number;
+  /** The last failure, until a request succeeds or no call is open. */
+  private failureDetail: string | undefined;
+  private retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private retryDelay: Promise<void> | undefined;
+  private endRetryDelay = () => {};
+
+  constructor(
+    private readonly context: SigningContext,
+    private readonly key: BankKey,
+    private readonly cluster: Cluster,
+    private readonly sentIds: SentIds,
+    private readonly openSubmissions: OpenSubmissions,
+    private readonly lookups: LookupQueue,
+  ) {
+    this.voterIndex = key.bankId;
+  }
+
+  addSubmission(submission: Submission): void {
+    this.queue.add(submission);
+    if (this.failureDetail !== undefined) {
+      submission.detail = this.failureDetail;
+      this.lookups.addIds(submission.ids);
+    }
+    void this.drainQueue();
+  }
+
+  removeSubmission(submission: Submission): void {
+    this.queue.delete(submission);
+    if (this.openSubmissions.isEmpty()) {
+      this.clearFailure();
+      this.endRetryDelay();
+    }
+  }
+
+  private async drainQueue(): Promise<void> {
+    if (this.isRunning) {
+      return;
+    }
+    this.isRunning = true;
+    for (await this.retryDelay; this.canStartRequest(); await this.retryDelay) {
+      const { voterIndex } = this;
+      try {
+        await this.startRequest(voterIndex);
+      } catch (error) {
+        this.handleFailure(error, voterIndex);
+        this.queue.forEach(({ pending }) => this.lookups.addIds(pending.keys()));
+      }
+    }
+    this.isRunning = false;
+  }
+
+  private canStartRequest(): boolean {
+    return (
+      this.queue.size > 0 &&
+      this.openRequestCount < MAX_OPEN_REQUEST_COUNT &&
+      this.inFlightIds.size < MAX_OPEN_TRANSFER_COUNT
+    );
+  }
+
+  /** Returns once the next request has left, without waiting for its receipts. */
+  private async startRequest(voterIndex: number): Promise<void> {
+    if (!this.isConfirmed || !this.cluster.hasConnectedQuorum()) {
+      await this.cluster.confirmConfiguration(
+        createTimeout(ATTEMPT_TIMEOUT_MILLIS - MIN_RETRY_DELAY_MILLIS),
+      );
+      this.isConfirmed = true;
+    }
+    const { sessions, chainTimeMillis } = this.cluster.requireWritable();
+    const { clusterId } = this.cluster.getConfiguration();
+    const expiryMillis = chainTimeMillis + REQUEST_LIFETIME_MILLIS;
+    const batch = this.takeBatch();
+    const unsentIds = new Set(batch.map(({ id }) => id));
+    try {
+      const sendable = batch.length === 0 ? [] : await this.saveBatch(batch, expiryMillis);
+      if (sendable.length > 0) {
+        const transfers = sendable.map(({ id, submission }) => submission.pending.get(id)!);
+        const request = signRequest(this.context, this.key, { clusterId, expiryMillis }, transfers);
+        const ids = sendable.map(({ id }) => id);
+        ids.forEach((id) => unsentIds.delete(id));
+        void this.runRequest(sessions[voterIndex % sessions.length]!, voterIndex, request, ids);
+      }
+    } finally {
+      this.releaseIds(unsentIds);
+    }
+  }
+
+  /** Takes whole submissions from the queue. An ID that is in flight waits for its request. */
+  private takeBatch(): QueuedTransfer[] {
+    const batch: QueuedTransfer[] = [];
+    for (const submission of this.queue) {
+      if (batch.length + submission.pending.size > MAX_TRANSFER_COUNT) {
+        break;
+      }
+      this.queue.delete(submission);
+      for (const id of submission.pending.keys()) {
+        if (submission.maySend(id) && !this.inFlightIds.has(id)) {
+          this.inFlightIds.add(id);
+          batch.push({ id, submission, logOffset: submission.logOffset });
+        }
+      }
+    }
+    return batch;
+  }
+
+  /** Makes the IDs durable, and returns the transfers that may still be sent after that. */
+  private async saveBatch(
+    batch: QueuedTransfer[],
+    expiryMillis: bigint,
+  ): Promise<QueuedTransfer[]> {
+    for (const { id, submission } of await this.sentIds.markSent(batch, expiryMillis)) {
+      submission.cancelId(id);
+    }
+    batch.forEach(({ id }) => this.openSubmissions.setDurableExpiry(id, expiryMillis));
+    return batch.filter(({ id, submission }) => submission.maySend(id));
+  }
+
+  private async runRequest(
+    session: Session,
+    voterIndex: number,
+    request: Buffer,
+    ids: string[],
+  ): Promise<void> {
+    const signal = createTimeout(ATTEMPT_TIMEOUT_MILLIS);
+    const unansweredIds = new Set(ids);
+    this.openRequestCount++;
+    try {
+      for await (const frame of session.startCall({ submit: { request } }, signal)) {
+        requireValid(frame.receipts !== undefined, "the answer has no receipt");
+        const entries = await this.cluster.verifyEntries(session, frame.receipts, signal);
+        const receipts = entries.filter(({ id }) => unansweredIds.delete(id));
+        requireValid(receipts.length > 0, "the answer has no receipt of an unanswered ID");
+        await this.openSubmissions.deliverReceipts(receipts);
+        if (unansweredIds.size === 0) {
+          break;
+        }
+      }
+      this.clearFailure();
+    } catch (error) {
+      for (const id of unansweredIds) {
+        this.openSubmissions.listWaiting(id).forEach((waiting) => (waiting.detail = String(error)));
+      }
+      this.handleFailure(error, voterIndex);
+      this.lookups.addIds(unansweredIds);
+    }
+    this.openRequestCount--;
+    this.releaseIds(ids);
+    void this.drainQueue();
+  }
+
+  private releaseIds(ids: Iterable<string>): void {
+    for (const id of ids) {
+      this.inFlightIds.delete(id);
+      this.openSubmissions.listWaiting(id).forEach((submission) => this.queue.add(submission));
+    }
+  }
+
+  private handleFailure(error: unknown, voterIndex: number): void {
+    // Concurrent failures of one voter count once, and so cannot cycle back to it.
+    if (voterIndex !== this.voterIndex) {
+      return;
+    }
+    this.voterIndex++;
+    this.isConfirmed = false;
+    if (!this.openSubmissions.isEmpty()) {
+      const detail = (this.failureDetail = String(error));
+      this.queue.forEach((submission) => (submission.detail = detail));
+      this.retryDelay = awaitWithTimeout(
+        new Promise<void>((resolve) => (this.endRetryDelay = resolve)),
+        this.retryDelayMillis * (0.5 + Math.random()),
+      );
+      this.retryDelayMillis = Math.min(2 * this.retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
+    }
+  }
+
+  private clearFailure(): void {
+    this.failureDetail = undefined;
+    this.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  }
+}

@@ -1,0 +1,195 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { open, type FileHandle } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, beforeEach, test, type TestContext } from "node:test";
+import type { Outcome, Transfer } from "../src/index.js";
+import { encodeTransfer } from "../src/transfer.js";
+import { ScriptedRegion } from "./scripted-region.js";
+
+const OUTAGE = { code: "NO_QUORUM", message: "injected by the test" };
+const SUSPENSION = { ...OUTAGE, code: "BANK_SUSPENDED" };
+const directory = mkdtempSync(join(tmpdir(), "kestrel-bank-client-"));
+
+beforeEach(() => void (process.env.XDG_STATE_HOME = mkdtempSync(join(directory, "test-"))));
+after(() => rmSync(directory, { recursive: true }));
+
+function createTransfer(): Transfer {
+  const id = randomBytes(16).toString("hex");
+  return { id, payerAccount: 1n, payeeAccount: 3n, amount: 1n, currency: "EUR" };
+}
+
+async function assertStatuses(outcomes: Promise<Outcome[]>, ...expected: string[]): Promise<void> {
+  assert.deepEqual(
+    (await outcomes).map(({ status }) => status),
+    expected,
+  );
+}
+
+async function mockSync(context: TestContext, datasync: () => Promise<void>) {
+  const file = await open(directory);
+  await file.close();
+  return context.mock.method(Object.getPrototypeOf(file) as FileHandle, "datasync", datasync).mock;
+}
+
+for (const stateFile of [undefined, join(directory, "state")]) {
+  test(`refuses only new IDs after a restart with ${stateFile ? "a" : "no"} stateFile`, async (context) => {
+    const region = new ScriptedRegion(context);
+    const [sent, found, resubmitted] = [createTransfer(), createTransfer(), createTransfer()];
+    const client = region.openClient({ stateFile });
+    await assertStatuses(client.submitTransfers([sent]), "saved");
+    region.refusal = OUTAGE;
+    region.ledger.set(found.id, encodeTransfer(found));
+    await assertStatuses(client.submitTransfers([found]), "saved");
+    await assertStatuses(client.resubmitTransfers([resubmitted], 10), "unknown");
+    await client.close();
+    region.isSilent = true;
+
+    const transfers = [sent, found, resubmitted, createTransfer()];
+    const outcomes = region.openClient({ stateFile }).submitTransfers(transfers, 10);
+
+    await assertStatuses(outcomes, "unknown", "unknown", "unknown", "refused");
+  });
+}
+
+test("pays, and refuses nothing, if the default state file is unwritable", async (context) => {
+  const region = new ScriptedRegion(context);
+  const warnings = context.mock.method(process, "emitWarning", () => {}).mock;
+  writeFileSync((process.env.XDG_STATE_HOME = join(directory, "regular-file")), "");
+  const client = region.openClient();
+
+  await assertStatuses(client.submitTransfers([createTransfer()]), "saved");
+  region.refusal = OUTAGE;
+  await assertStatuses(client.submitTransfers([createTransfer()], 10), "unknown");
+  assert.match(String(warnings.calls[0]?.arguments[0]), /Set stateFile/);
+  assert.throws(() => region.openClient({ stateFile: join(directory, "regular-file/state") }));
+});
+
+test("refuses no ID that another call of the client still holds", async (context) => {
+  const region = new ScriptedRegion(context);
+  const [client, transfer] = [region.openClient(), createTransfer()];
+  region.refusal = OUTAGE;
+  const earlier = client.submitTransfers([transfer], Infinity);
+
+  await assertStatuses(client.submitTransfers([transfer], 10), "unknown");
+  region.refusal = null;
+  await assertStatuses(earlier, "saved");
+});
+
+test("sends no queued ID that another process of the state file has refused", async (context) => {
+  const region = new ScriptedRegion(context);
+  const [client, transfer] = [region.openClient(), createTransfer()];
+  region.refusal = OUTAGE;
+  const earlier = client.submitTransfers([transfer], Infinity);
+
+  await assertStatuses(region.openClient().submitTransfers([transfer], 10), "refused");
+  region.refusal = null;
+  await assertStatuses(client.submitTransfers([createTransfer()]), "saved");
+  await client.close();
+
+  await assertStatuses(earlier, "unknown");
+  assert.ok(!region.requests.flat().includes(transfer.id));
+  await assertStatuses(region.openClient().submitTransfers([{ ...transfer, amount: 2n }]), "saved");
+});
+
+test("sends nothing while the sync fails, and recovers", async (context) => {
+  const region = new ScriptedRegion(context);
+  const sync = await mockSync(context, () => {
+    region.emit("sync");
+    return Promise.reject(new Error("EIO"));
+  });
+  const outcomes = region.openClient().submitTransfers([createTransfer()]);
+
+  await Promise.race([outcomes, once(region, "sync").then(() => once(region, "sync"))]);
+
+  assert.deepEqual(region.requests, []);
+  sync.restore();
+  await assertStatuses(outcomes, "saved");
+});
+
+test("ends a call whose sync hangs, and does not send its transfer afterwards", async (context) => {
+  const region = new ScriptedRegion(context);
+  const [client, later] = [region.openClient(), createTransfer()];
+  const resumption = once(region, "resume");
+  await mockSync(context, async () => void (await resumption));
+
+  await assertStatuses(client.resubmitTransfers([createTransfer()], 200), "unknown");
+  region.emit("resume");
+
+  await assertStatuses(client.submitTransfers([later]), "saved");
+  assert.deepEqual(region.requests, [[later.id]]);
+});
+
+test("refuses a suspended bank's ID only after its own look-up", async (context) => {
+  const region = new ScriptedRegion(context);
+  const paid = Array.from({ length: 20 }, createTransfer);
+  paid.forEach((transfer) => region.ledger.set(transfer.id, encodeTransfer(transfer)));
+  region.refusal = SUSPENSION;
+  region.isSilent = true;
+  await assertStatuses(region.openClient().submitTransfers([paid[0]!], 200), "unknown");
+
+  region.isSilent = false;
+  const client = region.openClient();
+  const unpaid = client.submitTransfers([createTransfer()]);
+  await assertStatuses(client.submitTransfers(paid), ...paid.map(() => "saved"));
+  await client.close();
+  await assertStatuses(unpaid, "refused");
+});
+
+test("shares look-ups and requests among the calls that wait in an outage", async (context) => {
+  const region = new ScriptedRegion(context);
+  const client = region.openClient();
+  region.refusal = OUTAGE;
+  const calls = Array.from({ length: 200 }, () => client.submitTransfers([createTransfer()]));
+  await once(region, "lookup");
+
+  region.refusal = null;
+
+  await Promise.all(calls.map((outcomes) => assertStatuses(outcomes, "saved")));
+  assert.ok(region.requests.length < 10, `requestCount=${region.requests.length}`);
+  assert.ok(region.lookupCount < 10, `lookupCount=${region.lookupCount}`);
+});
+
+test("has at most 32 requests open, and recovers after they time out", async (context) => {
+  const region = new ScriptedRegion(context);
+  const client = region.openClient();
+  const { mock } = context.mock.method(region, "startCall");
+  const calls = [];
+  region.isSilent = true;
+  while (region.requests.length <= 32) {
+    calls.push(client.submitTransfers([createTransfer()]));
+    await once(region, "request");
+  }
+
+  assert.ok(mock.calls.filter(({ arguments: [, signal] }) => !signal.aborted).length <= 32);
+  region.isSilent = false;
+  await Promise.all(calls.map((outcomes) => assertStatuses(outcomes, "saved")));
+});
+
+test("gives concurrent calls of one ID its one entry", async (context) => {
+  const region = new ScriptedRegion(context);
+  const [client, transfer] = [region.openClient(), createTransfer()];
+
+  await Promise.all([
+    assertStatuses(client.submitTransfers([transfer]), "saved"),
+    assertStatuses(client.submitTransfers([{ ...transfer, amount: 2n }]), "conflict"),
+  ]);
+
+  assert.deepEqual(region.requests, [[transfer.id]]);
+});
+
+test("rejects an invalid transfer in its own call alone", async (context) => {
+  const client = new ScriptedRegion(context).openClient();
+  const valid = client.submitTransfers([createTransfer()]);
+
+  for (const fields of [{ id: null }, { currency: ["EUR"] }]) {
+    const transfer = { ...createTransfer(), ...fields } as unknown as Transfer;
+    await assert.rejects(client.submitTransfers([transfer]), RangeError);
+  }
+
+  await assertStatuses(valid, "saved");
+  await assertStatuses(client.submitTransfers([]));
+});

@@ -1,0 +1,108 @@
+import { generateKeyPairSync } from "node:crypto";
+import { EventEmitter, once } from "node:events";
+import type { TestContext } from "node:test";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { Cluster } from "../src/cluster.js";
+import { ByteReader, encodeI64, encodeList, encodeUnsigned, VERSION } from "../src/codec.js";
+import { encodeEpochId } from "../src/configuration.js";
+import { computeHash, Domain, SigningContext } from "../src/crypto.js";
+import type { ClientFrame, Failure, ProvenEntries } from "../src/frames.js";
+import { BankClient, type BankClientOptions } from "../src/index.js";
+import { getTransferId } from "../src/transfer.js";
+
+const EPOCH_ID = { clusterId: 0, epoch: 0n };
+const REQUEST_COUNT_OFFSET = 19;
+const TRANSFER_BYTES = 44;
+
+/** A region of one voter in place of the sessions. Transfers must have no reference. */
+export class ScriptedRegion extends EventEmitter {
+  /** The IDs of each request so far. Each emits "request". */
+  readonly requests: string[][] = [];
+  readonly ledger = new Map<string, Buffer>();
+  lookupCount = 0;
+  refusal: Failure | null = null;
+  /** Whether it leaves requests and look-ups unanswered. */
+  isSilent = false;
+  private readonly signing = new SigningContext(Buffer.alloc(32));
+  private readonly keys = generateKeyPairSync("ed25519");
+
+  constructor(private readonly context: TestContext) {
+    super();
+    context.mock.method(Cluster.prototype, "confirmConfiguration", () => yieldToEventLoop());
+    context.mock.method(Cluster.prototype, "listClaims", () => [
+      { session: this, chainTimeMillis: 1n, refusal: this.refusal },
+    ]);
+  }
+
+  openClient(overrides: Partial<BankClientOptions> = {}): BankClient {
+    const key = this.keys.publicKey.export({ type: "spki", format: "der" }).subarray(-32);
+    const voters = [{ identityKey: key, signingKey: key, apiAddress: "", complete: true }];
+    const regions = new Map([["home", { ...EPOCH_ID, voters }]]);
+    const client = new BankClient({
+      genesis: { networkId: this.signing.networkId, regions },
+      region: "home",
+      bankId: 1,
+      keyId: 0,
+      privateKey: this.keys.privateKey,
+      ...overrides,
+    });
+    this.context.after(() => client.close());
+    return client;
+  }
+
+  async *startCall({ submit }: ClientFrame, signal: AbortSignal) {
+    const reader = new ByteReader(submit!.request.subarray(REQUEST_COUNT_OFFSET));
+    const transfers = Array.from({ length: reader.readU16() }, () =>
+      reader.readRaw(TRANSFER_BYTES),
+    );
+    this.requests.push(transfers.map(getTransferId));
+    this.emit("request");
+    await this.delayAnswer(signal);
+    for (const transfer of transfers) {
+      const id = getTransferId(transfer);
+      this.ledger.set(id, this.ledger.get(id) ?? transfer);
+      yield { receipts: this.proveEntry(id) };
+    }
+  }
+
+  /** Answers a look-up. Its size limit is one entry. */
+  async makeCall({ findTransfers }: ClientFrame, signal: AbortSignal) {
+    this.lookupCount++;
+    this.emit("lookup");
+    await this.delayAnswer(signal);
+    const ids = findTransfers!.transferIds.map((id) => id.toString("hex"));
+    const recordedId = ids.find((id) => this.ledger.has(id));
+    const message = Buffer.concat([
+      encodeEpochId(EPOCH_ID),
+      encodeUnsigned(1, 4),
+      encodeI64(BigInt(findTransfers!.absentBeforeMillis)),
+      encodeList(ids.filter((id) => !this.ledger.has(id)).map((id) => Buffer.from(id, "hex"))),
+    ]);
+    const absence = Buffer.concat([message, this.signMessage(Domain.AbsenceStatement, message)]);
+    return { transferStatuses: { recorded: recordedId && this.proveEntry(recordedId), absence } };
+  }
+
+  private async delayAnswer(signal: AbortSignal): Promise<void> {
+    await (this.isSilent ? once(signal, "abort") : yieldToEventLoop());
+    signal.throwIfAborted();
+  }
+
+  /** Returns the entry of `id` as the only one of a ledger. */
+  private proveEntry(id: string): ProvenEntries {
+    const header = Buffer.of(1, 1, 0, 0, 0, 1);
+    const entry = Buffer.concat([header, encodeUnsigned(1, 4), this.ledger.get(id)!, Buffer.of(0)]);
+    const root = computeHash(Domain.MerkleLeaf, entry);
+    const message = Buffer.concat([encodeEpochId(EPOCH_ID), encodeI64(1n), root]);
+    const signatures = encodeList([this.signMessage(Domain.Checkpoint, message)]);
+    const entries = encodeList([Buffer.concat([encodeUnsigned(entry.length, 4), entry])]);
+    const range = Buffer.concat([VERSION, encodeI64(0n), entries, encodeList([])]);
+    return { checkpoint: Buffer.concat([message, signatures]), ranges: [{ callId: "1", range }] };
+  }
+
+  private signMessage(domain: Domain, message: Buffer): Buffer {
+    return Buffer.concat([
+      encodeUnsigned(0, 2),
+      this.signing.sign(this.keys.privateKey, domain, message),
+    ]);
+  }
+}
