@@ -15,7 +15,12 @@ import { convertFailure, type ProvenEntries } from "./frames.js";
 import { decodeCheckpoint, decodeRange, verifyCheckpoint, verifyRange } from "./receipt.js";
 import { Session } from "./session.js";
 import type { Receipt } from "./submission.js";
-import { decodeTransferEntry, getTransferId, type BankKey } from "./transfer.js";
+import {
+  decodeTransferEntry,
+  getTransferId,
+  MAX_TRANSFER_COUNT,
+  type BankKey,
+} from "./transfer.js";
 
 const NONCE_BYTES = 32;
 
@@ -107,13 +112,23 @@ export class Cluster {
     entries: ProvenEntries,
     signal: AbortSignal,
   ): Promise<Receipt[]> {
+    let entryCount = 0;
+    const ranges = entries.ranges.map(({ range: bytes }) => {
+      const range = decodeRange(bytes);
+      entryCount += range.entries.length;
+      requireValid(
+        entryCount <= MAX_TRANSFER_COUNT,
+        `entryCount=${entryCount}, expected at most ${MAX_TRANSFER_COUNT}`,
+      );
+      return range;
+    });
     const checkpoint = decodeCheckpoint(entries.checkpoint);
     if (checkpoint.epoch > this.configuration.epoch) {
       await this.followProofs(session, signal);
     }
     verifyCheckpoint(this.context, this.configuration, checkpoint);
-    return entries.ranges
-      .flatMap(({ range }) => verifyRange(checkpoint, decodeRange(range)))
+    return ranges
+      .flatMap((range) => verifyRange(checkpoint, range))
       .map((range) => {
         const entry = decodeTransferEntry(range.entries[0]!);
         return { ...entry, id: getTransferId(entry.transfer), checkpoint, range };

@@ -1,3 +1,6 @@
+/** Above the number of voters in a configuration, and of IDs in a call. */
+const MAX_LIST_LENGTH = 4_096;
+
 /** Thrown for an answer that does not decode or verify. */
 export class VerificationError extends Error {}
 
@@ -60,11 +63,12 @@ export class ByteReader {
   }
 
   readList<T>(readElement: () => T): T[] {
-    const elements: T[] = [];
-    for (let count = this.readU32(); count > 0; count--) {
-      elements.push(readElement());
-    }
-    return elements;
+    const length = this.readU32();
+    requireValid(
+      length <= MAX_LIST_LENGTH,
+      `list length=${length}, expected at most ${MAX_LIST_LENGTH}`,
+    );
+    return Array.from({ length }, readElement);
   }
 
   readOptionalRaw(length: number): Buffer | undefined {

@@ -71,6 +71,11 @@ export function verifySignatures(
   threshold: number,
 ): void {
   requireValid(
+    Array.isArray(configuration.voters) && configuration.voters.length > 0,
+    "the configuration's voters are not an array of at least one voter",
+  );
+  requireValid(Array.isArray(signed.signatures), "signatures is not an array");
+  requireValid(
     signed.clusterId === configuration.clusterId && signed.epoch === configuration.epoch,
     `clusterId=${signed.clusterId} epoch=${signed.epoch}, ` +
       `expected clusterId=${configuration.clusterId} epoch=${configuration.epoch}`,

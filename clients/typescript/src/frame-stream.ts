@@ -2,7 +2,7 @@ import type { X509Certificate } from "node:crypto";
 import { connect as connectHttp2, type ClientHttp2Stream } from "node:http2";
 import { connect as connectTls, type TLSSocket } from "node:tls";
 import { encodeUnsigned, requireValid } from "./codec.js";
-import { OPEN_SESSION, type ClientFrame, type ServerFrame } from "./frames.js";
+import { decodeServerFrame, OPEN_SESSION, type ClientFrame, type ServerFrame } from "./frames.js";
 
 /** A gRPC message starts with a compression flag and its length. */
 const PREFIX_BYTES = 5;
@@ -12,9 +12,11 @@ const PREFIX_BYTES = 5;
  * times its size once parsed.
  */
 const MAX_FRAME_BYTES = 1 << 20;
+/** Over four times what the open requests of a client can take. */
+const MAX_UNSENT_BYTES = 8 << 20;
 
 export interface FrameListener {
-  onFrame(frame: ServerFrame): void;
+  onFrame(frame: ServerFrame, sizeBytes: number): void;
   onEnd(reason: Error): void;
 }
 
@@ -36,7 +38,10 @@ export class FrameStream {
   private readonly socket: TLSSocket;
   private readonly stream: ClientHttp2Stream;
 
-  constructor(address: string, listener: FrameListener) {
+  constructor(
+    address: string,
+    private readonly listener: FrameListener,
+  ) {
     const reportEnd = (reason: Error) => listener.onEnd(reason);
     this.socket = connectTls({
       ...parseAddress(address),
@@ -57,7 +62,9 @@ export class FrameStream {
       .on("end", () => reportEnd(new Error("the replica has ended the session")))
       .on("data", (chunk: Buffer) => {
         try {
-          this.decoder.decodeFrames(chunk).forEach((frame) => listener.onFrame(frame));
+          this.decoder
+            .decodeFrames(chunk)
+            .forEach(({ frame, sizeBytes }) => listener.onFrame(frame, sizeBytes));
         } catch (error) {
           reportEnd(error as Error);
         }
@@ -71,6 +78,14 @@ export class FrameStream {
   sendFrame(frame: ClientFrame): void {
     const message = OPEN_SESSION.requestSerialize(frame);
     this.stream.write(Buffer.concat([encodeUnsigned(message.length, PREFIX_BYTES), message]));
+    const unsentBytes = this.stream.writableLength;
+    if (unsentBytes > MAX_UNSENT_BYTES) {
+      const error = new Error(
+        `UNREACHABLE: unsentBytes=${unsentBytes}, expected at most ${MAX_UNSENT_BYTES}`,
+      );
+      this.listener.onEnd(error);
+      throw error;
+    }
   }
 
   close(): void {
@@ -84,8 +99,8 @@ export class FrameDecoder {
   private chunks: Buffer[] = [];
   private missingBytes = PREFIX_BYTES;
 
-  decodeFrames(chunk: Buffer): ServerFrame[] {
-    const frames: ServerFrame[] = [];
+  decodeFrames(chunk: Buffer): { frame: ServerFrame; sizeBytes: number }[] {
+    const frames: { frame: ServerFrame; sizeBytes: number }[] = [];
     this.chunks.push(chunk);
     this.missingBytes -= chunk.length;
     if (this.missingBytes > 0) {
@@ -104,7 +119,10 @@ export class FrameDecoder {
         this.missingBytes = end - bytes.length;
         return frames;
       }
-      frames.push(OPEN_SESSION.responseDeserialize(bytes.subarray(PREFIX_BYTES, end)));
+      frames.push({
+        frame: decodeServerFrame(bytes.subarray(PREFIX_BYTES, end)),
+        sizeBytes: length,
+      });
       bytes = bytes.subarray(end);
     }
   }

@@ -68,6 +68,11 @@ export function parseBootstrapList(text: string): string[] {
 }
 
 function parseKey(hex: string): Buffer {
+  if (typeof hex !== "string" || !/^[0-9a-f]{64}$/i.test(hex)) {
+    throw new Error(
+      `key="${hex}", expected 64 hexadecimal digits; use an unedited copy of the genesis file`,
+    );
+  }
   return Buffer.from(hex, "hex");
 }
 

@@ -1,3 +1,4 @@
+import { isUint8Array } from "node:util/types";
 import { ByteReader, requireValid } from "./codec.js";
 import {
   getFaultTolerance,
@@ -80,6 +81,10 @@ export function verifyRange(checkpoint: Checkpoint, range: ProvenRange): ProvenR
   const { size } = checkpoint;
   const { firstPosition, entries } = range;
   requireValid(typeof firstPosition === "bigint", "firstPosition is not a bigint");
+  requireValid(
+    isByteArrayList(entries) && isByteArrayList(range.proof),
+    "entries or proof is not a plain array of byte arrays",
+  );
   const rangeEnd = firstPosition + BigInt(entries.length);
   requireValid(
     firstPosition >= 0n && firstPosition < rangeEnd && rangeEnd <= size,
@@ -120,6 +125,14 @@ interface Subtree {
   hash: Buffer;
   /** The range's entries in the subtree, each with its proof up to `hash`. */
   leaves: ProvenRange[];
+}
+
+function isByteArrayList(list: unknown): boolean {
+  return (
+    Array.isArray(list) &&
+    Object.keys(list).length === list.length &&
+    Array.from(list).every((element) => isUint8Array(element))
+  );
 }
 
 function joinSubtrees(left: Subtree, right: Subtree): Subtree {

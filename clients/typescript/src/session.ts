@@ -17,6 +17,9 @@ const MAX_PUSH_INTERVAL_MILLIS = 2_500;
 /** How long a state may be overdue before the connection counts as half-open. */
 const SILENCE_MARGIN_MILLIS = 2_500;
 const AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
+/** Of one call. Each answer counts with its whole frame, which it keeps in memory. */
+const MAX_UNREAD_BYTES = 8 << 20;
+const ANSWER_OVERHEAD_BYTES = 512;
 
 /** What one replica says about the bank's writes. */
 export interface WriteClaim {
@@ -31,6 +34,8 @@ export class Session {
   private readonly stream: FrameStream;
   /** Emits each frame under its call ID, and "error" when the stream ends. */
   private readonly frames = new EventEmitter().setMaxListeners(0).on("error", () => {});
+  /** By the ID of each call whose answers are being read. */
+  private readonly unreadBytes = new Map<string, number>();
   private lastCallId = 0;
   private state: ReplicaState | undefined;
   private authentication: { call: ClientFrame; refusal: Failure | null } | undefined;
@@ -45,7 +50,7 @@ export class Session {
     expectedIdentityKey: Buffer | undefined,
   ) {
     this.stream = new FrameStream(address, {
-      onFrame: (frame) => this.dispatchFrame(frame),
+      onFrame: (frame, sizeBytes) => this.dispatchFrame(frame, sizeBytes),
       onEnd: (reason) => this.close(reason),
     });
     this.restartSilenceTimer();
@@ -127,19 +132,25 @@ export class Session {
     callId: string,
     signal: AbortSignal,
   ): AsyncGenerator<ServerFrame, never> {
-    for await (const [frame] of on(this.frames, callId, { signal }) as AsyncIterable<
-      [ServerFrame]
-    >) {
-      if (frame.failure) {
-        throw convertFailure(frame.failure);
+    this.unreadBytes.set(callId, 0);
+    try {
+      for await (const [frame, chargedBytes] of on(this.frames, callId, {
+        signal,
+      }) as AsyncIterable<[ServerFrame, number]>) {
+        this.unreadBytes.set(callId, this.unreadBytes.get(callId)! - chargedBytes);
+        if (frame.failure) {
+          throw convertFailure(frame.failure);
+        }
+        yield frame;
       }
-      yield frame;
+    } finally {
+      this.unreadBytes.delete(callId);
     }
     throw new Error(`callId=${callId} ended without an answer`);
   }
 
-  /** A receipts frame serves many calls, so each gets a copy with one of its ranges. */
-  private dispatchFrame(frame: ServerFrame): void {
+  /** A receipts frame serves many calls, so each gets a copy with its own ranges. */
+  private dispatchFrame(frame: ServerFrame, sizeBytes: number): void {
     if (!this.isOpen()) {
       return;
     }
@@ -147,13 +158,29 @@ export class Session {
       this.state = frame.state;
     } else if (frame.receipts) {
       const { checkpoint, ranges } = frame.receipts;
-      for (const range of ranges) {
-        this.frames.emit(range.callId, { receipts: { checkpoint, ranges: [range] } });
+      const rangesByCall = new Map(ranges.map(({ callId }) => [callId, [] as typeof ranges]));
+      ranges.forEach((range) => rangesByCall.get(range.callId)!.push(range));
+      for (const [callId, ranges] of rangesByCall) {
+        this.emitAnswer({ callId, receipts: { checkpoint, ranges } }, sizeBytes);
       }
     } else {
-      this.frames.emit(frame.callId, frame);
+      this.emitAnswer(frame, sizeBytes);
     }
     this.restartSilenceTimer();
+  }
+
+  private emitAnswer(frame: ServerFrame, sizeBytes: number): void {
+    const { callId } = frame;
+    if (this.unreadBytes.has(callId)) {
+      const chargedBytes = sizeBytes + ANSWER_OVERHEAD_BYTES;
+      const unreadBytes = this.unreadBytes.get(callId)! + chargedBytes;
+      requireValid(
+        unreadBytes <= MAX_UNREAD_BYTES,
+        `callId=${callId} has unreadBytes=${unreadBytes}, expected at most ${MAX_UNREAD_BYTES}`,
+      );
+      this.unreadBytes.set(callId, unreadBytes);
+      this.frames.emit(callId, frame, chargedBytes);
+    }
   }
 
   private restartSilenceTimer(): void {

@@ -113,3 +113,31 @@ test("rejects an entry at a negative position, which no proof covers", () => {
     VerificationError,
   );
 });
+
+test("rejects an unsigned checkpoint under a configuration without voters", () => {
+  assert.throws(
+    () =>
+      verifyReceipt(
+        context,
+        { ...configuration, voters: [] },
+        { ...checkpoint, signatures: [] },
+        range,
+      ),
+    VerificationError,
+  );
+});
+
+test("rejects array-like entries with a hidden element, and array-like signatures", () => {
+  const { length } = range.entries;
+  const entries = { ...range.entries, length, [length]: Buffer.from("forged") };
+  const signatures = Object.assign(new Set(), { length: 4 }) as unknown as [];
+
+  assert.throws(
+    () => verifyReceipt(context, configuration, checkpoint, { ...range, entries }),
+    VerificationError,
+  );
+  assert.throws(
+    () => verifyReceipt(context, configuration, { ...checkpoint, signatures }, range),
+    VerificationError,
+  );
+});

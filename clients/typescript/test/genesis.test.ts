@@ -1,0 +1,37 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { stringify } from "smol-toml";
+import { parseGenesis } from "../src/index.js";
+
+const KEY = "ab".repeat(32);
+
+function formatGenesis(networkId: string, signingKeys: string[]): string {
+  const operators = { threshold: 1, keys: [KEY] };
+  const voter = {
+    name: "home-1",
+    identity_key: KEY,
+    peer_address: "localhost:1",
+    api_address: "localhost:2",
+    signing_keys: signingKeys,
+  };
+  return stringify({
+    name: "test",
+    network_id: networkId,
+    snapshot_interval: { entries: 1, ms: 1 },
+    operators,
+    regions: [{ name: "home", engine: "pbft", operators, voters: [voter] }],
+  });
+}
+
+test("rejects a key of another length, although the file keeps its hash", () => {
+  const networkId = "20a6cf5f7f342469a6d3002e22fcd9d011eefd24c8d1ad8bf2b2446142636a06";
+  parseGenesis(formatGenesis(networkId, [KEY, KEY.toUpperCase()]));
+
+  for (const keys of [
+    [KEY.slice(2), `ab${KEY}`],
+    [KEY, `${KEY}a`],
+    [`${KEY}zz`, KEY],
+  ]) {
+    assert.throws(() => parseGenesis(formatGenesis(networkId, keys)), /64 hexadecimal digits/);
+  }
+});
