@@ -31,6 +31,8 @@ interface Run {
  */
 export class IdIndex {
   private readonly directory: string;
+  /** The lengths of the runs that this process is writing. */
+  private readonly busyLengths = new Set<number>();
 
   constructor(private readonly log: IdLog) {
     this.directory = join(`${log.path}.index`, log.logId);
@@ -71,27 +73,37 @@ export class IdIndex {
     return { marks, logSize };
   }
 
-  /** Indexes each full block, and merges runs of equal length, the shortest first. */
+  /**
+   * Indexes each full block, and merges runs of equal length. Concurrent calls write runs of
+   * different lengths, so a long merge leaves no growing part of the log to scan.
+   */
   async updateRuns(signal: AbortSignal): Promise<void> {
-    for (;;) {
-      signal.throwIfAborted();
-      const runs = this.listRuns();
-      await this.deleteCoveredFiles(runs);
-      const end = runs.at(-1)?.end ?? 0;
-      const pairIndex = runs.findLastIndex((left, index) => {
-        const mergedLength = 2 * (left.end - left.start);
-        return (
-          left.start % mergedLength === 0 && runs[index + 1]?.end === left.start + mergedLength
-        );
-      });
-      if (pairIndex >= 0) {
-        await this.mergeRuns(runs[pairIndex]!, runs[pairIndex + 1]!, signal);
-      } else if ((end + 1) * BLOCK_BYTES <= this.log.getSize()) {
-        await this.indexBlock(end, signal);
-      } else {
-        return;
+    for (let task; !signal.aborted && (task = this.findNextTask(signal));) {
+      this.busyLengths.add(task.length);
+      try {
+        await task.writeRun();
+      } finally {
+        this.busyLengths.delete(task.length);
       }
+      await this.deleteCoveredFiles(this.listRuns());
     }
+  }
+
+  private findNextTask(
+    signal: AbortSignal,
+  ): { length: number; writeRun: () => Promise<void> } | undefined {
+    const runs = this.listRuns();
+    const end = runs.at(-1)?.end ?? 0;
+    if (!this.busyLengths.has(1) && (end + 1) * BLOCK_BYTES <= this.log.getSize()) {
+      return { length: 1, writeRun: () => this.indexBlock(end, signal) };
+    }
+    const merges = runs.flatMap((left, index) => {
+      const [right, length] = [runs[index + 1], 2 * (left.end - left.start)];
+      return left.start % length === 0 && right?.end === left.start + length
+        ? [{ length, writeRun: () => this.mergeRuns(left, right, signal) }]
+        : [];
+    });
+    return merges.findLast(({ length }) => !this.busyLengths.has(length));
   }
 
   private async indexBlock(start: number, signal: AbortSignal): Promise<void> {

@@ -57,7 +57,7 @@ export class SentIds {
   private readonly closure = new AbortController();
   /** The last refusal of each key in a range of the log, so that a long queue reads it once. */
   private scanned = { start: 0, end: 0, refusalOffsets: new Map<string, number>() };
-  private indexing: Promise<void> | undefined;
+  private indexing = Promise.resolve();
   private indexedBlockCount = 0;
 
   constructor(
@@ -157,7 +157,7 @@ export class SentIds {
 
   /** Stops the indexing after at most `timeoutMillis`. All other methods keep working. */
   async close(timeoutMillis: number): Promise<void> {
-    await (this.indexing && awaitWithTimeout(this.indexing, timeoutMillis));
+    await awaitWithTimeout(this.indexing, timeoutMillis);
     this.closure.abort();
   }
 
@@ -225,13 +225,11 @@ export class SentIds {
 
   private startIndexing(): void {
     const blockCount = Math.floor(this.getLogOffset() / BLOCK_BYTES);
-    if (!this.indexing && blockCount > this.indexedBlockCount) {
+    if (blockCount > this.indexedBlockCount) {
       this.indexedBlockCount = blockCount;
-      this.indexing = this.files?.index
-        .updateRuns(this.closure.signal)
-        // Searches read unindexed blocks from the log, and the next block starts another attempt.
-        .catch(() => {})
-        .finally(() => (this.indexing = undefined));
+      // After an error, searches read the log, and the next block starts another attempt.
+      const update = this.files?.index.updateRuns(this.closure.signal).catch(() => {});
+      this.indexing = this.indexing.then(() => update);
     }
   }
 
