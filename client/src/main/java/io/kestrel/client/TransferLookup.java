@@ -89,6 +89,11 @@ final class TransferLookup implements VoterPoll.Counter {
   }
 
   @Override
+  public boolean hasLargeReplies() {
+    return signersByOpenId.size() > 1;
+  }
+
+  @Override
   public boolean addReply(ReplicaLink link, ServerFrame reply) {
     TransferStatuses statuses = reply.getTransferStatuses();
     if (statuses.getRecorded().getRangesCount() > 0) {

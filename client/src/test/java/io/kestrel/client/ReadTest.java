@@ -61,6 +61,17 @@ class ReadTest extends ScriptedTestBase {
   }
 
   @Test
+  void findsTransfersWhoseRepliesTakeSeconds() {
+    BankClient bank = openActiveBank();
+    Transfer transfer = createTransfer(2);
+    assertSaved(bank.submit(transfer), Duration.ofSeconds(1));
+    getHome().getVoters().forEach(voter -> voter.delayLookups(Duration.ofSeconds(4)));
+
+    assertThat(await(bank.findTransfers(List.of(transfer.id(), createTransfer(3).id()))).value())
+        .containsOnlyKeys(transfer.id());
+  }
+
+  @Test
   void readsBalanceDespiteFFalseAnswers() {
     BankClient bank = openActiveBank();
     ScriptedReplica liar = getPreferredVoter();

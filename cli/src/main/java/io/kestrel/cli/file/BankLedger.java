@@ -3,7 +3,6 @@ package io.kestrel.cli.file;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
@@ -42,11 +41,14 @@ final class BankLedger {
     };
   }
 
-  /** Throws {@link CommandFailure} if the ledger is stale. */
+  /**
+   * The caller has read a current head, and reads never go backward. So even a stale answer lacks
+   * only the entries of concurrent runs, which claims decide.
+   */
   Map<UUID, TransferReceipt> findTransfers(List<UUID> ids) {
     Map<UUID, TransferReceipt> receipts = new HashMap<>();
     for (List<UUID> page : splitIntoPages(ids)) {
-      receipts.putAll(Staleness.requireCurrent(bank.findTransfers(page).join()));
+      receipts.putAll(bank.findTransfers(page).join().value());
     }
     return receipts;
   }

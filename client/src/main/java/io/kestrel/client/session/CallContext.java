@@ -45,6 +45,10 @@ public final class CallContext {
     retryBudget = budget;
   }
 
+  boolean isOpenApplicationRead() {
+    return retryBudget != null && !isFinished();
+  }
+
   /** Returns whether one further call to a replica may be sent now. */
   boolean tryRetry() {
     return !isFinished && (retryBudget == null || retryBudget.tryAcquire());

@@ -20,9 +20,17 @@ public final class VoterPoll {
   public interface Counter {
     /** Returns whether the poll is decided, or throws as a {@link CallListener} may. */
     boolean addReply(ReplicaLink link, ServerFrame reply);
+
+    /** Returns whether a reply may take seconds on a slow link. */
+    default boolean hasLargeReplies() {
+      return false;
+    }
   }
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How many timeouts a poll with large replies may last. */
+  private static final int MAX_TIMEOUT_COUNT = 20;
 
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -39,6 +47,7 @@ public final class VoterPoll {
   private final FailureTally failures = new FailureTally();
   private final List<PollAttempt> attempts = new ArrayList<>();
   private int hedgeCount;
+  private int timeoutCount;
   private int retryCount;
   private Cancellable timer = () -> {};
 
@@ -101,7 +110,20 @@ public final class VoterPoll {
     timer =
         hasUnaskedVoters() && hedgeCount < MAX_HEDGE_COUNT
             ? scheduler.schedule(HEDGE_DELAY_NANOS << hedgeCount, this::sendHedgedCalls)
-            : scheduler.schedule(TIMEOUT_NANOS, () -> complete(false));
+            : scheduler.schedule(TIMEOUT_NANOS, this::handleTimeout);
+  }
+
+  /** While a correct voter still sends a large reply, a new poll would only queue behind it. */
+  private void handleTimeout() {
+    if (counter.hasLargeReplies()
+        && callContext.isOpenApplicationRead()
+        && ++timeoutCount < MAX_TIMEOUT_COUNT
+        && attempts.stream().filter(Attempt::isOpen).count()
+            >= session.getConfiguration().getWeakQuorumSize()) {
+      timer = scheduler.schedule(TIMEOUT_NANOS, this::handleTimeout);
+    } else {
+      complete(false);
+    }
   }
 
   private void sendHedgedCalls() {

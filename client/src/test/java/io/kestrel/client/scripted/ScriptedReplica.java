@@ -31,6 +31,7 @@ public final class ScriptedReplica {
   private Function<ServerFrame, @Nullable ServerFrame> outputFilter = frame -> frame;
   private Duration receiptDelay = Duration.ZERO;
   private Duration sessionDelay = Duration.ZERO;
+  private Duration lookupDelay = Duration.ZERO;
   private boolean isCrashed;
 
   ScriptedReplica(ScriptedNetwork network, ScriptedCluster cluster, String name, String address) {
@@ -69,6 +70,11 @@ public final class ScriptedReplica {
   /** Makes each later session start after {@code delay}, as after a slow handshake. */
   public void delaySessions(Duration delay) {
     sessionDelay = delay;
+  }
+
+  /** Delays each reply to a look-up of IDs, as a slow link does. */
+  public void delayLookups(Duration delay) {
+    lookupDelay = delay;
   }
 
   public void hang() {
@@ -114,6 +120,10 @@ public final class ScriptedReplica {
 
   List<ScriptedSession> getSessions() {
     return sessions;
+  }
+
+  Duration getLookupDelay() {
+    return lookupDelay;
   }
 
   Duration getReceiptDelay() {

@@ -152,7 +152,10 @@ public final class ScriptedSession {
     } catch (CallFailedException exception) {
       reply = ServerFrame.newBuilder().setFailure(exception.getFailure());
     }
-    if (reply.getBodyCase() != ServerFrame.BodyCase.BODY_NOT_SET) {
+    if (reply.hasTransferStatuses() && !replica.getLookupDelay().isZero()) {
+      ServerFrame.Builder delayed = reply.setCallId(call.getCallId());
+      network.getScheduler().schedule(replica.getLookupDelay().toNanos(), () -> sendFrame(delayed));
+    } else if (reply.getBodyCase() != ServerFrame.BodyCase.BODY_NOT_SET) {
       sendFrame(reply.setCallId(call.getCallId()));
     }
   }
