@@ -109,7 +109,8 @@ final class HandoverMutations {
             "client.OperatorClient",
             "|| entries.size() >= maxCount",
             "|| true",
-            createLiarDetector("shortPageDoesNotTruncateTheHistory"),
+            Detector.create(
+                "simulator.LyingVoterOperatorTest", "shortPageDoesNotTruncateTheHistory"),
             "history"));
   }
 

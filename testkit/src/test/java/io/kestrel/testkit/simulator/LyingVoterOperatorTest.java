@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
+import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.core.api.FrameSink;
 import io.kestrel.core.api.Session;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -118,10 +121,10 @@ class LyingVoterOperatorTest extends MembershipScenario {
     assertRemovalIsRejected();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3})
-  void shortPageDoesNotTruncateTheHistory(int liarIndex) {
-    startWithLiar(liarIndex);
+  /** Every voter shortens its page, since timing decides whose page the client takes. */
+  @Test
+  void shortPageDoesNotTruncateTheHistory() {
+    startWithLiar(0, 1, 2, 3);
     SimulatedReplica added = addMember(FRANKFURT);
     waitUntilVoting(added);
     simulation.runFor(Duration.ofSeconds(2));
@@ -135,11 +138,9 @@ class LyingVoterOperatorTest extends MembershipScenario {
                     .build()
                 : frame;
 
-    for (int count = 0; count < 8; count++) {
-      assertThat(await(openOperator().getMembershipHistory(FRANKFURT, 20)).value())
-          .as("history")
-          .hasSize(2);
-    }
+    assertThat(await(operator.getMembershipHistory(FRANKFURT, 20)).value())
+        .as("history")
+        .hasSize(2);
   }
 
   private void assertRemovalIsRejected() {
@@ -149,8 +150,12 @@ class LyingVoterOperatorTest extends MembershipScenario {
                 new Scope.RegionScope(FRANKFURT),
                 0,
                 List.of(new MemberOperation.RemoveMember("frankfurt-0", true))));
-    for (int count = 0; count < 8; count++) {
-      Throwable failure = await(openOperator().checkCommand(removal).handle((_, cause) -> cause));
+    for (int count = 0; count < 48; count++) {
+      // Each connection asks the voters in another order.
+      RegionConnection connection = simulation.openConnection("operator", FRANKFURT);
+      Throwable failure =
+          await(openOperator(connection).checkCommand(removal).handle((_, cause) -> cause));
+      connection.close();
       assertThat(
               failure instanceof KestrelException rejection
                   && rejection.isRejectedWith(ResultCode.TOO_FEW_VOTERS))
@@ -171,20 +176,18 @@ class LyingVoterOperatorTest extends MembershipScenario {
         };
   }
 
-  private void startWithLiar(int liarIndex) {
+  private void startWithLiar(int... liarIndexes) {
     createNetwork(UnaryOperator.identity(), 4);
-    simulation
-        .getReplicas()
-        .get(liarIndex)
-        .setHooks(
-            new ServerHooks() {
-              @Override
-              public SessionAcceptor decorateApi(SessionAcceptor api) {
-                return sink -> openLyingSession(api, sink);
-              }
-            });
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public SessionAcceptor decorateApi(SessionAcceptor api) {
+            return sink -> openLyingSession(api, sink);
+          }
+        };
+    IntStream.of(liarIndexes).forEach(index -> simulation.getReplicas().get(index).setHooks(hooks));
     simulation.start();
-    operator = openOperator();
+    operator = openOperator(simulation.openConnection("operator", FRANKFURT));
   }
 
   private Session openLyingSession(SessionAcceptor api, FrameSink sink) {
@@ -203,12 +206,9 @@ class LyingVoterOperatorTest extends MembershipScenario {
     };
   }
 
-  /** Each connection asks the voters in another order. */
-  private OperatorClient openOperator() {
+  private OperatorClient openOperator(RegionConnection connection) {
     PrivateKey key = simulation.getKeys().getOperatorKeys(Scope.NETWORK).getFirst();
-    return simulation
-        .openConnection("operator", FRANKFURT)
-        .openOperator(Signer.create(FastSignatureScheme.INSTANCE, key));
+    return connection.openOperator(Signer.create(FastSignatureScheme.INSTANCE, key));
   }
 
   private <T> T await(CompletableFuture<T> future) {
