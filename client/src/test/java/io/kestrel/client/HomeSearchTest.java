@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class HomeSearchTest extends ScriptedTestBase {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private enum Outage {
+  enum Outage {
     CRASHED,
     HUNG,
     /** The region answers, but has executed no change of topology. */
