@@ -6,8 +6,9 @@
 
 **Cause.** Only the snapshot shows how long a ledger must be. A directory without one was taken for that of a new replica.
 
-**Fix.** Export and audit need an intact snapshot, unless the directory is one that a replica has opened and has no snapshot file at all.
+**Fix.** Export and audit need an intact snapshot.
+The first fix exempted a directory with a log and no snapshot file, as that of a new replica. An independent, model-run test of the fix exported a part of a ledger from an interrupted restore, which looks the same.
 
-**Cost.** A copy of `entries/` alone is refused.
+**Cost.** A copy of `entries/` alone is refused, and so is the directory of a network that ran for under 2 s.
 
 **Tests.** `BackupCommandTest.exportAndAuditRefuseAnInterruptedBackup`.

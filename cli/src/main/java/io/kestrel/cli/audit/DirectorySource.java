@@ -28,36 +28,32 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
   }
 
   /**
-   * Returns the newest snapshot's head, whose entries were durable before the snapshot was. Only a
-   * new replica has none.
+   * Returns the newest snapshot's head, whose entries were durable before the snapshot was.
    *
    * @throws AuditFailure if the snapshot is lost, since nothing else shows a truncation
    */
-  List<TreeHead> listSnapshotHeads() {
-    if (FileStorage.awaitsFirstSnapshot(dataDirectory)) {
-      return List.of();
-    }
+  TreeHead getSnapshotHead() {
+
     try {
-      return List.of(Backup.open(dataDirectory).getSnapshot().frontier().getTreeHead());
+      return Backup.open(dataDirectory).getSnapshot().frontier().getTreeHead();
     } catch (IOException exception) {
       throw new AuditFailure(new Finding(0, String.valueOf(exception.getMessage())));
     }
   }
 
-  /** Visits the entries and returns their count, given the result of {@link #listSnapshotHeads}. */
-  long scanEntries(List<TreeHead> snapshotHeads, SegmentScanner.EntryVisitor visitor) {
+  /** Visits the entries and returns their count, given the result of {@link #getSnapshotHead}. */
+  long scanEntries(TreeHead snapshotHead, SegmentScanner.EntryVisitor visitor) {
     if (!FileStorage.hasLog(dataDirectory)) {
       return FileStorage.scanEntries(dataDirectory, visitor);
     }
-    CrashTailFilter filter =
-        new CrashTailFilter(snapshotHeads.isEmpty() ? 0 : snapshotHeads.getFirst().size(), visitor);
+    CrashTailFilter filter = new CrashTailFilter(snapshotHead.size(), visitor);
     return FileStorage.scanEntries(dataDirectory, filter) - filter.getWithheldCount();
   }
 
   @Override
   public void readEntries(LedgerAuditor auditor, ProgressBar progress) {
-    List<TreeHead> snapshotHeads = listSnapshotHeads();
-    snapshotHeads.forEach(auditor::expectPrefix);
+    TreeHead snapshotHead = getSnapshotHead();
+    auditor.expectPrefix(snapshotHead);
     long estimatedCount = FileStorage.estimateEntryCount(dataDirectory);
     SegmentScanner.EntryVisitor visitor =
         new SegmentScanner.EntryVisitor() {
@@ -80,7 +76,7 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
           }
         };
     try {
-      var _ = scanEntries(snapshotHeads, visitor);
+      var _ = scanEntries(snapshotHead, visitor);
     } catch (UncheckedIOException | DecodeException | VerificationException exception) {
       throw auditor.createFailure(String.valueOf(exception.getMessage()));
     }

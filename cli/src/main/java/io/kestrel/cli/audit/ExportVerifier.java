@@ -9,7 +9,6 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.config.InputException;
 import io.kestrel.storage.entries.SegmentScanner;
-import java.util.List;
 
 /** Passes on the entries of a scan, and fails unless they are the whole ledger of the genesis. */
 final class ExportVerifier implements SegmentScanner.EntryVisitor {
@@ -17,14 +16,14 @@ final class ExportVerifier implements SegmentScanner.EntryVisitor {
       "; let the replica run until it has fetched them again, or export from another replica";
 
   private final Genesis genesis;
-  private final List<TreeHead> snapshotHeads;
+  private final TreeHead snapshotHead;
   private final SegmentScanner.EntryVisitor output;
   private final MerkleFrontier frontier = new MerkleFrontier();
 
   private ExportVerifier(DirectorySource source, SegmentScanner.EntryVisitor output) {
     this.genesis = source.genesis();
     try {
-      this.snapshotHeads = source.listSnapshotHeads();
+      this.snapshotHead = source.getSnapshotHead();
     } catch (AuditFailure failure) {
       throw new CommandFailure(failure.getFinding().reason(), failure);
     }
@@ -34,13 +33,11 @@ final class ExportVerifier implements SegmentScanner.EntryVisitor {
   /** Returns the number of entries. */
   static long scanEntries(DirectorySource source, SegmentScanner.EntryVisitor output) {
     ExportVerifier verifier = new ExportVerifier(source, output);
-    long entryCount = source.scanEntries(verifier.snapshotHeads, verifier);
-    for (TreeHead head : verifier.snapshotHeads) {
-      if (entryCount < head.size()) {
-        throw new CommandFailure(
-            "the entries end at position=%d, expected at least the snapshot's size=%d%s"
-                .formatted(entryCount, head.size(), NEXT_ACTION));
-      }
+    long entryCount = source.scanEntries(verifier.snapshotHead, verifier);
+    if (entryCount < verifier.snapshotHead.size()) {
+      throw new CommandFailure(
+          "the entries end at position=%d, expected at least the snapshot's size=%d%s"
+              .formatted(entryCount, verifier.snapshotHead.size(), NEXT_ACTION));
     }
     return entryCount;
   }
@@ -51,12 +48,11 @@ final class ExportVerifier implements SegmentScanner.EntryVisitor {
       verifyNetwork(entry);
     }
     frontier.append(entry);
-    for (TreeHead head : snapshotHeads) {
-      if (head.size() == frontier.getSize() && !head.root().equals(frontier.getRoot())) {
-        throw new CommandFailure(
-            "the entries have %s, expected the snapshot's %s; export from another replica"
-                .formatted(frontier.getTreeHead(), head));
-      }
+    if (snapshotHead.size() == frontier.getSize()
+        && !snapshotHead.root().equals(frontier.getRoot())) {
+      throw new CommandFailure(
+          "the entries have %s, expected the snapshot's %s; export from another replica"
+              .formatted(frontier.getTreeHead(), snapshotHead));
     }
     output.visitEntry(position, entry);
   }

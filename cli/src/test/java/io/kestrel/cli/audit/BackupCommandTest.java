@@ -252,10 +252,15 @@ class BackupCommandTest {
         .contains("the ledger ends here");
   }
 
-  @Test
-  void exportAndAuditRefuseAnInterruptedBackup(@TempDir Path copy) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportAndAuditRefuseAnInterruptedBackup(boolean hasLog, @TempDir Path copy)
+      throws IOException {
     PathUtils.copyDirectory(backup, copy);
-    PathUtils.deleteDirectory(copy.resolve("snapshots"));
+    PathUtils.cleanDirectory(copy.resolve("snapshots"));
+    if (hasLog) {
+      Files.createDirectory(copy.resolve("log"));
+    }
     Path genesisFile = network.getGenesisFile();
     Path csv = copy.resolve("ledger.csv");
 

@@ -2,7 +2,9 @@ package io.kestrel.cli.audit;
 
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.sync.Snapshot;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -138,6 +140,14 @@ final class SampleLedger {
         FileStorage.open(directory.resolve("data"), Runnable::run, Assertions::fail)) {
       EntryStore store = storage.getStorage().entries();
       store.reset(new MerkleFrontier());
+      Snapshot first =
+          new Snapshot(
+              1,
+              TIMESTAMP_MILLIS,
+              ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()),
+              new MerkleFrontier(),
+              new Ledger(genesis, Ed25519.INSTANCE, (_, _, _) -> {}).captureSnapshot());
+      storage.getStorage().snapshots().write(first.sequence(), first.toBytes());
       entries.forEach(entry -> store.append(entry, 0, entry.length));
     }
   }
