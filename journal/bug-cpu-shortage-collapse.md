@@ -39,7 +39,7 @@ We did not bisect by runs: the profile and the history of the options named the 
 ## Cost
 
 - Methods that run once per batch are optimized up to a minute or two later, and many replicas may again compile them in the same second. Background work competes more with ordering. Neither was measured at peak load.
-- A replica that lags by 0.5 s replaces a silent leader after about 2 s, and a lost coordinator after 6 s. It has no parity against packet loss.
+- A replica that lags by 0.5 s replaces a silent leader after about 2 s, and a lost coordinator after 4 s. It has no parity against packet loss.
 
 ## Tests
 

@@ -58,6 +58,9 @@ public final class CoordinatorMonitor implements ChainListener {
   /** Ordering a batch takes two agreements, and several messages between them. */
   private static final int LAGS_PER_CUT = 10;
 
+  /** The change of coordinator is slow too when CPU is short. */
+  private static final long MAX_LAG_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
   private static final int TOLERATED_INTERVAL_COUNT = 10;
   private static final int MAX_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT * 3 / 4;
   private static final int MAX_EXTRA_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT / 6;
@@ -272,7 +275,7 @@ public final class CoordinatorMonitor implements ChainListener {
     long timeoutNanos =
         Math.min(
             (orderingTimeoutNanos << (termStarted ? 0 : backoffExponent))
-                + LAGS_PER_CUT * pacer.getEventLoopLagNanos(),
+                + Math.min(LAGS_PER_CUT * pacer.getEventLoopLagNanos(), MAX_LAG_EXTENSION_NANOS),
             MAX_TIMEOUT_NANOS);
     if (!termStarted) {
       timeoutNanos += pacer.getEventLoopLagNanos() * LAGS_PER_CUT * starvedTermCount;
