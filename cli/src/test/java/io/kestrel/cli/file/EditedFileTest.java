@@ -338,6 +338,28 @@ class EditedFileTest {
   }
 
   @Test
+  @ExpectedToFail("An entry of version 0.1.0 has no details, so it may be the new row's.")
+  void sendsNoEditedRowOfTheFirstReleaseWhoseOldAmountAnotherRowHas() {
+    recordFirstReleaseRow(5_00);
+    submitAmounts("6.00,Anna", "5.00,Mei");
+
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("A tag of version 0.2.0 is the same for 2027.1 and 2027.10.")
+  void neverPassesOtherTrailingZerosThanTheSecondReleasePaid() {
+    UUID id = TransferIds.deriveFromColumn("1");
+    long detailsHash =
+        FileTag.hashDetails(
+            id, FileTag.normalizeDetails(List.of(new FileTag.Detail("note", "2027.1"))));
+    FileTag tag = new FileTag(detailsHash, FileTag.addToFileHash(0, id));
+    nextClient.submit(tag.appendTo(new Transfer(id, 1, 3, 5_00, "EUR", new byte[0]))).join();
+
+    assertThat(submitRows("1,,2027.10")).startsWith("1");
+  }
+
+  @Test
   void keepsResultOfConcurrentRunThatFinished() {
     SimulatedLedger.Client client = nextClient;
     runBeforePayment(
