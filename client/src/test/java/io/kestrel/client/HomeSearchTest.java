@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new connection finds a healthy home at the first attempt, whichever other regions fail. */
 class HomeSearchTest extends ScriptedTestBase {
@@ -70,6 +71,17 @@ class HomeSearchTest extends ScriptedTestBase {
     seed.delaySessions(Duration.ofSeconds(3));
 
     assertSavedIn(2, createBuilder().seedAddresses(List.of(seed.getMember().apiAddress())));
+  }
+
+  @Test
+  @ExpectedToFail("Replicas serve clients no proof of an addition once its signers are retired")
+  void findsAnAddedSuccessorAfterEveryKnownRegionWasRetired() {
+    network = createNetwork(4);
+    ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);
+    network.retireCluster(0, 1);
+    startOutage(0, Outage.CRASHED);
+
+    assertSavedIn(1, createBuilder().seedAddresses(List.of(seed.getMember().apiAddress())));
   }
 
   @Test

@@ -24,7 +24,7 @@ final class PendingRemovals {
                 .formatted(names.getFirst()));
   }
 
-  /** Earlier removals count as done, and any number of the additions may take effect first. */
+  /** Earlier removals count as done, and any additions and later removals may take effect first. */
   private static List<String> listNamesAtRisk(ClusterState cluster) {
     int additionCount =
         (int)
@@ -32,12 +32,19 @@ final class PendingRemovals {
                 .filter(change -> change.addedName() != null && change.removedName() == null)
                 .count();
     int voterCount = cluster.listLatestVoters().size();
+    int minVoterCount =
+        voterCount
+            + 1
+            - (int)
+                cluster.pendingChanges.stream()
+                    .filter(change -> change.removedName() != null && change.addedName() == null)
+                    .count();
     List<String> names = new ArrayList<>();
     for (PendingChange change : cluster.pendingChanges) {
       String removedName = change.removedName();
       if (removedName != null && change.addedName() == null) {
         if (!change.allowLowerFaultTolerance()
-            && IntStream.rangeClosed(voterCount, voterCount + additionCount)
+            && IntStream.rangeClosed(minVoterCount, voterCount + additionCount)
                 .anyMatch(PendingRemovals::lowersFaultTolerance)) {
           names.add(removedName);
         }

@@ -77,6 +77,16 @@ class CommandRefusalTest extends ReviewScenario {
     assertResult(addition, ResultCode.OK);
   }
 
+  @Test
+  void removalThatCouldOvertakeOneThatMayNotLowerFaultToleranceIsRefused() {
+    startNetworkWithoutReadinessProofs(9);
+    assertResult(new MemberOperation.RemoveMember("frankfurt-8", false), ResultCode.OK);
+    assertResult(new MemberOperation.RemoveMember("frankfurt-7", false), ResultCode.OK);
+
+    assertResult(
+        new MemberOperation.RemoveMember("frankfurt-6", true), ResultCode.LOWERS_FAULT_TOLERANCE);
+  }
+
   /** Every change stays pending. */
   private void startNetworkWithoutReadinessProofs(int voterCount) {
     createNetwork(voterCount);
