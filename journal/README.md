@@ -123,3 +123,141 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
+
+## Bugs of release 0.2.0
+
+- [A backup lacked every configuration proof after a torn one](bug-backup-omits-proofs.md)
+- [A backup on a SquashFS image could not be read](bug-backup-on-read-only-image.md)
+- [A batch could be paid by version 0.1.0 and again in an edited form](bug-first-release-pays-again.md)
+- [A change that was queued under rules version 1 kept waiting under version 2](bug-activation-leaves-change-undecided.md)
+- [A command exited with 0 although its output was lost](bug-statement-write-error-exit-zero.md)
+- [A command that was rejected as expired executed later](bug-expired-command-executes.md)
+- [A command whose session closed early kept its operator's read quota](bug-command-quota-leak.md)
+- [A crash during a start lost the Merkle nodes of a jump](bug-crash-at-start-loses-nodes.md)
+- [A damaged configuration proof was never fetched again](bug-damaged-configuration-proof.md)
+- [A day was reported as open after other voters had closed it](bug-lagging-day-not-closed.md)
+- [A decided learner that lost its disk under rules version 1 was never promoted](bug-reopened-decision-lost-key.md)
+- [A disk error at the start exited with the code of a usage error](bug-read-only-volume-exit-code.md)
+- [A diverged replica excluded all its correct peers](bug-diverged-replica-excludes-peers.md)
+- [A failed transaction was a duplicate when resent without its UETR](bug-failed-resend-reported-duplicate.md)
+- [A feed skipped entries after a cancelled call](bug-cancelled-feed-read.md)
+- [A file saved as Windows-1252 had false conflicts](bug-windows-1252-false-conflict.md)
+- [A file with references exited with 0 although another file had paid it](bug-subset-file-reported-paid.md)
+- [A follower's padded bundles exhausted its peers' heaps](bug-padded-bundles-exhaust-heap.md)
+- [A gateway served retained feed entries after its key was revoked](bug-feed-cache-after-revocation.md)
+- [A log can hold a genuine batch that no peer can prove](bug-unprovable-logged-batch.md)
+- [A look-up of many IDs never completed on a slow link](bug-slow-link-lookup-never-completes.md)
+- [A lost region's DNS timeouts delayed the dials between healthy regions](bug-dns-timeouts-block-dials.md)
+- [A lying leader blocked its own replacement while another region's clocks were ahead](bug-key-reports-block-replacement.md)
+- [A member's identity key was accepted for a bank or an auditor](bug-member-key-as-bank-key.md)
+- [A mistyped currency was recorded if the limit was 0](bug-unknown-currency-accepted-with-zero-limit.md)
+- [A network that was short of CPU gave no receipts](bug-cpu-shortage-collapse.md)
+- [A new connection missed its home's successor while one other region was down](bug-successor-never-found.md)
+- [A newer configuration proof made a returning region ignore every snapshot](bug-newer-proof-blocks-snapshot.md)
+- [A process read behind a receipt of another process of its state file](bug-shared-state-read-behind.md)
+- [A profile that had listed a retirement still trusted the retired keys](bug-retirement-not-kept.md)
+- [A read through another region was current without the bank's own payment](bug-other-region-read-current.md)
+- [A read with a valid key failed after another key was revoked](bug-rotated-key-read.md)
+- [A region on a thin link did not recover from an outage of 3 s](bug-thin-link-never-recovers.md)
+- [A region with an unknown engine name halted the network](bug-unknown-engine.md)
+- [A removed auditor read a balance from after its removal](bug-read-after-removal.md)
+- [A repeat during an outage rejected paid rows, and replaced their result](bug-outage-rerun-rejects-paid-rows.md)
+- [A replacement that had taken effect was reported as cancelled](bug-resubmitted-proposal-reported-cancelled.md)
+- [A resend that added a UETR paid a rejected transaction](bug-failed-payment-paid-by-resend.md)
+- [A resend that kept only an added UETR was paid again](bug-added-uetr-paid-twice.md)
+- [A resend with its UETR and a new TxId was rejected, and then paid again](bug-resend-with-other-txid-rejected.md)
+- [A restart loop filled the disk](bug-failed-starts-grow-log.md)
+- [A restarted TypeScript client refused an ID that it had settled](bug-typescript-restart-refuses.md)
+- [A restored quorum gave no receipts until the returning voter had backfilled](bug-returning-voter-abstains.md)
+- [A retired home's proof of absence hid a payment at its successor](bug-absence-masks-later-send.md)
+- [A retired region confirmed reads as current](bug-retired-region-current-read.md)
+- [A retired region that ran again kept its banks from the successor](bug-retired-region-holds-banks.md)
+- [A retired region's replicas kept reading the ledger](bug-retired-region-still-served.md)
+- [A retired region's successor answered and acted in its name](bug-status-of-retired-region.md)
+- [A retirement counted a region that had just failed as live](bug-retirement-counts-dead-region.md)
+- [A returning region could not join a region that was added during its outage](bug-returning-region-stranded.md)
+- [A row added to a batch paid another invoice twice](bug-batch-reference-paid-twice.md)
+- [A saved and extended batch paid an old row again](bug-batch-saved-and-extended-paid-twice.md)
+- [A short pause of the old voter made `member replace` say to wipe its disk](bug-pause-skips-handover.md)
+- [A suspended bank's settled transfers were refused in large batches](bug-suspended-batch-refused.md)
+- [A transfer without an ID stopped all submissions of its connection](bug-null-id-hangs-connection.md)
+- [A truncated ledger_reference was recorded](bug-truncated-reference-recorded.md)
+- [A valid `open_accounts` command stopped each replica that received it](bug-accounts-exhaust-heap.md)
+- [A voter rejected a correct leader's barrier](bug-rejected-barrier.md)
+- [A voter that was removed and added again handed over nothing](bug-second-removal-skips-handover.md)
+- [A wrong clock and one lost disk stopped a region](bug-wrong-clock-and-lost-disk.md)
+- [A zero-padded UUID was paid again without its hyphens](bug-numeric-uuid-paid-twice.md)
+- [After a crash, a resend without UETRs rejected unpaid transactions](bug-interrupted-resend-rejected-unpaid.md)
+- [After a power loss, a client refused an ID that it had sent](bug-power-loss-forgets-sent-id.md)
+- [After an outage over midnight, new transfers were booked to the previous day](bug-morning-transfers-booked-yesterday.md)
+- [After two regions failed, the others never pruned their logs](bug-dead-regions-pin-log.md)
+- [An accepted removal waited without end after a cancellation or an addition](bug-cancelled-removal-strands-next.md)
+- [An added region became active without the history, and lost its only source](bug-stale-complete-region.md)
+- [An audit could miss a repeated ID after its temporary files were deleted](bug-audit-temporary-files.md)
+- [An edited batch row was paid again if a new row had its old amount](bug-batch-edited-row-paid-twice.md)
+- [An entry that changed between its hash and its checksum stayed on disk](bug-entry-changed-before-checksum.md)
+- [An epoch end that version 0.1.0 certified could stop every replica](bug-withdrawn-final-decision.md)
+- [An impaired region stalled the healthy ones, and made them replace their coordinator](bug-impaired-region-moves-coordinator.md)
+- [An outage during a resend rejected paid transactions](bug-failed-lookup-rejects-paid-rows.md)
+- [An unquoted 1,250.00 EUR was paid as 1.00](bug-unquoted-amount-misread.md)
+- [Chain time fell behind while one voter was down and another reported a wrong clock](bug-chain-time-falls-behind.md)
+- [Damage to the log's last sector went unreported](bug-last-log-sector-damage.md)
+- [Eight banks within their read quotas exhausted a replica's heap](bug-queued-reads-exhaust-heap.md)
+- [IDs with a French month were paid in two spellings](bug-month-name-ids-paid-twice.md)
+- [Idle connections exhausted a gateway's heap](bug-idle-connections-exhaust-heap.md)
+- [Large entries stopped every replica at each start](bug-oversized-segment.md)
+- [Learners that had once been complete were all promoted while they backfilled](bug-stale-complete-learners.md)
+- [Of two gateways that started without a token file, one exited](bug-token-file-race.md)
+- [Old damage in the log erased the vote state at every start](bug-repaired-log-damage.md)
+- [One bank's large entries blocked another bank's feed](bug-oversized-feed-scan.md)
+- [One faulty voter gave a stale read an age of 57 years](bug-stale-age-since-1970.md)
+- [One hung voter made a bootstrap address fail for some clients](bug-bootstrap-paused-voter.md)
+- [One lost disk kept a region pending for ever](bug-pending-region-lost-disk.md)
+- [One lying voter hid another region's outage from `kestrel status`](bug-false-view-hides-outage.md)
+- [One lying voter made `region cancel` cancel another region](bug-false-view-cancels-other-region.md)
+- [One lying voter made a refused retirement take effect](bug-refused-retirement-executes.md)
+- [One lying voter made a replacement look cancelled or finished](bug-false-view-ends-replacement.md)
+- [One lying voter obtained a command for a future sequence number](bug-false-sequence-outlives-next-command.md)
+- [One member's requests stalled a joiner](bug-sync-requests-starve-joiner.md)
+- [One operator could read the balance of any account in debt](bug-operator-reads-debt.md)
+- [One paused process made every submission of its profile hang](bug-paused-lock-holder.md)
+- [One short write hid all later sent IDs](bug-partial-sent-record.md)
+- [One unreadable sector stopped a replica at every start](bug-bad-sector-crash-loop.md)
+- [One valid read stopped every replica that it reached](bug-linked-entries-beyond-checkpoint.md)
+- [One voter could truncate the membership history](bug-truncated-member-history.md)
+- [Peers that did not read their answers filled a replica's heap](bug-unknown-peer-queues.md)
+- [Repeating `member remove` during a handover released the disk](bug-repeated-removal-skips-handover.md)
+- [Replaced replicas made an alert accuse healthy voters](bug-alert-after-replacements.md)
+- [The SDK refused an ID, and then paid its earlier submission](bug-refused-then-saved.md)
+- [The TypeScript client did not recover from an outage under load](bug-typescript-retry-storm.md)
+- [The TypeScript client trusted the shape and the size of its input](bug-typescript-unchecked-input.md)
+- [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
+- [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
+- [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
+- [The ledger of an empty feed page was not saved](bug-feed-end-not-saved.md)
+- [The resend of a corrected payment was rejected](bug-corrected-payment-resend-rejected.md)
+- [The result of payments.002 replaced that of payments.001](bug-result-file-overwritten.md)
+- [The survivors of a region without a quorum never pruned their logs](bug-lost-quorum-pins-log.md)
+- [Two concurrent runs both reported a row as settled](bug-concurrent-runs-both-settled.md)
+- [Two gateways rotated the log of sent IDs twice, and forgot a generation](bug-sent-log-rotation-race.md)
+- [Two invalid frames on one stream stopped a replica](bug-stream-close-race.md)
+- [Two runs of a file corrupted its result](bug-concurrent-runs-corrupt-result.md)
+- [Unfinished calls in small HTTP/2 frames exhausted a replica's heap](bug-small-data-frames.md)
+- [With a custom store, a restarted client refused an ID that it had settled](bug-custom-store-forgets-ids.md)
+- [With no genesis region left, no region could be added](bug-region-add-without-genesis.md)
+- [`audit` passed a segment with a wrong Merkle node, or without its trailer](bug-audit-ignores-stored-nodes.md)
+- [`audit` reported a finding after a replica was killed](bug-audit-after-crash.md)
+- [`backup create` succeeded with an outdated ledger](bug-backup-of-stale-replica.md)
+- [`backup verify` accepted a forged configuration proof](bug-backup-with-false-proof.md)
+- [`backup verify` cannot check a snapshot's chain positions (open)](bug-forged-chain-positions.md)
+- [`bank accounts --json` printed large account numbers as numbers](bug-account-list-number-not-string.md)
+- [`evidence export` exited with 0 when it could ask no voter](bug-evidence-export-without-answers.md)
+- [`genesis` accepted four voters with one address](bug-genesis-accepts-shared-address.md)
+- [`kestrel bench` passed a run in which regions gave no receipts](bug-bench-passes-stalled-run.md)
+- [`kestrel bootstrap` stopped following the membership without a word](bug-bootstrap-stale-after-key-rotation.md)
+- [`ledger export` wrote a part of a ledger and succeeded](bug-export-of-incomplete-backup.md)
+- [`member history` printed a stale answer as if it were current](bug-stale-member-history.md)
+- [`proposal submit` through another region skipped the handover](bug-proposal-skips-handover.md)
+- [`proposal withdraw HASH` succeeded without voiding a region's proposal](bug-withdraw-voids-nothing.md)
+- [`receipt verify` accepted a genuine file with a forged one appended](bug-appended-receipt-ignored.md)
+- [`status --wait` succeeded for a region that lacked saved entries](bug-status-wait-after-pause.md)

@@ -190,7 +190,8 @@ class WriteAheadLogTest {
     Directory directory = getLogDirectory(harness.disk);
     String name = directory.listFiles(".log").getLast();
     try (DiskFile file = directory.openForWriting(name)) {
-      file.write(appended.lastKey().intValue(), new byte[4096], 4096);
+      int fileOffset = appended.lastKey().intValue();
+      file.write(fileOffset, new byte[4096], 4096);
     }
     if (isFileLost) {
       directory.delete(name);
