@@ -9,6 +9,7 @@
 **Fix.** `BadSectorDirectory` repeats a failed read by sectors, and returns zeros for a sector that fails again. Zeros fail any frame's checksum, so each store's repair
 applies. The log also treats the rest of such a file as damaged, because the sector may have held the last vote together with its sync marker. A failed read of RocksDB
 rebuilds the ID index. A failed write still stops the replica.
+The first fix erased an unreadable epoch key at once, so a passing fault could have cost several voters their keys. Such a file stays until the next erasure.
 
 **Cost.** A disk that fails reads for a while and accepts writes loses the affected files, and counts toward f until it has recovered.
 

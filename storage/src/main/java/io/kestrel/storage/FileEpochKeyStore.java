@@ -9,6 +9,7 @@ import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,11 @@ final class FileEpochKeyStore implements EpochKeyStore {
   /** Oldest first. Replaced as a whole, so that signing never waits for a write. */
   private volatile Map<PublicKey, StoredKey> keys;
 
+  /**
+   * Files that a later start may read again. Their epoch is unknown, so any erasure includes them.
+   */
+  private final List<Long> unreadableSequences = new ArrayList<>();
+
   private long nextSequence;
 
   FileEpochKeyStore(Directory directory, SignatureScheme scheme) {
@@ -37,11 +43,11 @@ final class FileEpochKeyStore implements EpochKeyStore {
     Map<PublicKey, StoredKey> loadedKeys = new LinkedHashMap<>();
     for (long sequence : FileNames.listNumbers(directory, SUFFIX)) {
       PrivateKey privateKey = recoverKey(sequence);
-      if (privateKey == null) {
+      if (privateKey != null) {
+        loadedKeys.put(scheme.derivePublicKey(privateKey), new StoredKey(sequence, privateKey));
+      } else if (!unreadableSequences.contains(sequence)) {
         // A torn or damaged file may still reveal most of a key.
         eraseFile(sequence);
-      } else {
-        loadedKeys.put(scheme.derivePublicKey(privateKey), new StoredKey(sequence, privateKey));
       }
       nextSequence = sequence + 1;
     }
@@ -94,6 +100,8 @@ final class FileEpochKeyStore implements EpochKeyStore {
         eraseFile(key.sequence());
       }
     }
+    unreadableSequences.forEach(this::eraseFile);
+    unreadableSequences.clear();
     directory.sync();
     keys = newKeys;
   }
@@ -102,7 +110,11 @@ final class FileEpochKeyStore implements EpochKeyStore {
   private @Nullable PrivateKey recoverKey(long sequence) {
     try (DiskFile file = directory.openForWriting(getFileName(sequence))) {
       file.sync();
-      return readKey(file, sequence);
+      PrivateKey key = readKey(file, sequence);
+      if (key == null && file.hasReadFailed()) {
+        unreadableSequences.add(sequence);
+      }
+      return key;
     }
   }
 

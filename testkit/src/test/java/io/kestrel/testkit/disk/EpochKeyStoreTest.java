@@ -50,6 +50,20 @@ class EpochKeyStoreTest {
   }
 
   @Test
+  void keepsAnUnreadableKeyUntilAnotherIsErased() {
+    harness.openStorage().epochKeys().add(privateKeys);
+    harness.disk.makeUnreadable(harness.listPaths(".key").getLast(), 20);
+
+    EpochKeyStore store = harness.openStorage().epochKeys();
+    assertThat(store.listPublicKeys()).isEqualTo(publicKeys.subList(0, 3));
+    StorageHarness readable = new StorageHarness(harness.disk.copy(), 1);
+    assertThat(readable.openStorage().epochKeys().listPublicKeys()).isEqualTo(publicKeys);
+
+    store.erase(publicKeys.subList(0, 1));
+    assertThat(harness.listPaths(".key")).hasSize(2);
+  }
+
+  @Test
   void dropsOnlyADamagedKey() {
     harness.openStorage().epochKeys().add(privateKeys);
     harness.disk.flipBit(harness.listPaths(".key").getLast(), 20, 0);
