@@ -33,6 +33,10 @@ These are single runs of the workload's first 12 or 25 s on 3 cores. The machine
 | the same without the optimizing compiler | 705 | 13 |
 | the same with it, after 8,192 calls | 597 | 12 |
 
+With the whole fix, the full workload ran five times on 3 cores, while the machine's load average was over 100 on 32. It saved 618 to 823 transfers/s.
+**Three runs had no violation, and two missed the limit,** with stalls of 10.0 to 10.3 s. One run on 4 cores saved 806 without a violation. No run had an idle machine.
+Three runs with an ordering timeout of up to 6 s all missed it, by up to 1.3 s. A restarted voter still needs up to 20 s to vote, half of it for the JVM's start.
+
 **Wrong guesses.** The timers alone, which we suspected first, changed nothing on real processes. Safepoints that wait for background threads took 31 ms on average. Less inlining in the first compiler gained nothing.
 We did not bisect by runs: the profile and the history of the options named the commit.
 

@@ -18,3 +18,5 @@ Attesting every stalled round would need no query, but would add n² messages ju
 **Cost.** One small message per checking voter and batch, while a voter has a gap.
 
 **Test.** `ReturningVoterTest`, with 4 and 7 voters, cheap and costly checks, and each voter as leader.
+
+A test in `StateTransferSimulationTest` asserted the stall itself, with two voters that could check. It has a second voter with a gap instead, so that only f can check, and makes the same assertions.

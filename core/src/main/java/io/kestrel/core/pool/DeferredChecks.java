@@ -5,10 +5,13 @@ import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.verification.RelayBudgets;
 import io.kestrel.core.verification.RequestChecker;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,6 +40,8 @@ final class DeferredChecks {
    */
   private final Deque<PendingRequest> requests = new ArrayDeque<>();
 
+  private final Map<Integer, Long> lastExpiryMillisByBankId = new HashMap<>();
+
   private long suspensionEndNanos = Long.MIN_VALUE;
 
   DeferredChecks(RequestChecker<PendingRequest> checker, Scheduler scheduler) {
@@ -50,6 +55,7 @@ final class DeferredChecks {
   boolean tryDefer(PendingRequest pending) {
     boolean deferred =
         pending.keys.size() <= MAX_TRANSFER_COUNT
+            && !mayBeResent(pending.request.getHeader())
             && scheduler.getMonotonicNanos() >= suspensionEndNanos
             && uselessCheckBudget.getDelayNanos() == 0;
     if (deferred) {
@@ -57,6 +63,18 @@ final class DeferredChecks {
       requests.add(pending);
     }
     return deferred;
+  }
+
+  void recordCertified(RequestHeader header) {
+    lastExpiryMillisByBankId.put(header.bankId(), header.expiryMillis());
+  }
+
+  /**
+   * A request that is older than its bank's last certified one may be recorded, and then no leader
+   * proposes it.
+   */
+  private boolean mayBeResent(RequestHeader header) {
+    return header.expiryMillis() < lastExpiryMillisByBankId.getOrDefault(header.bankId(), 0L);
   }
 
   /** Starts the check of {@code pending}, if it is still deferred. */

@@ -358,6 +358,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       recentIds.addCertified(chain.getHeight(), payload);
       throttle.addCertified(chain.getHeight(), payload);
       for (MarkedRequest marked : payload.requests()) {
+        deferredChecks.recordCertified(marked.request().getHeader());
         PendingRequest certified = table.remove(marked.request());
         if (certified != null && certified.isSubmittedHere()) {
           Stage.CERTIFICATION.recordDuration(

@@ -111,17 +111,13 @@ class StateTransferSimulationTest extends MembershipScenario {
   }
 
   @Test
-  void completeVoterWithAnIndexGapAbstainsUntilItHasClosedIt() {
+  void completeVoterWithAnIndexGapAbstainsWhileAtMostFVotersCanCheck() {
     startNetwork(4, 4, 4);
     List<SimulatedReplica> followers = listFollowers(SINGAPORE);
     SimulatedReplica returning = followers.getFirst();
-    returning.kill();
-    TransferReceipt missed = saveTransfer(SINGAPORE);
-    simulation.runFor(LONG_OUTAGE);
     interceptor.blockBackfill();
-    returning.start();
-    waitUntilVoting(returning);
-    assertThat(getSyncStatus(returning).unindexedEntryCount()).isPositive();
+    TransferReceipt missed = createIndexGap(returning);
+    createIndexGap(followers.get(1));
 
     followers.getLast().kill();
     var outcome = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(SINGAPORE));
@@ -375,5 +371,16 @@ class StateTransferSimulationTest extends MembershipScenario {
             .findFirst()
             .orElseThrow();
     replica.getDisk().flipBit(segment, replica.getDisk().getFileSize(segment) / 4, 0);
+  }
+
+  /** Returns a transfer that {@code voter} has missed. */
+  private TransferReceipt createIndexGap(SimulatedReplica voter) {
+    voter.kill();
+    TransferReceipt missed = saveTransfer(voter.getClusterId());
+    simulation.runFor(LONG_OUTAGE);
+    voter.start();
+    waitUntilVoting(voter);
+    assertThat(getSyncStatus(voter).unindexedEntryCount()).isPositive();
+    return missed;
   }
 }
