@@ -10,6 +10,6 @@
 the one existing command that does so; a new command would have needed a new rules version. A first voter's proof carries the time of its last cut, so one that has yet to jump does not count.
 `member list` shows a voter as incomplete if the voter itself says so.
 
-**Cost.** A learner spends one of its key replacements. Under rules version 1 it waits for its backfill. A pending region that mixes 0.2.0 with later software waits until all its replicas are upgraded.
+**Cost.** A learner spends one of its key replacements. Under rules version 1 it waits for its backfill. A pending region that mixes 0.2.0 with later software waits until at most f of its replicas run 0.2.0. The first version allowed none, which an independent, model-run test of the fix found.
 
 **Test.** `HandoverTest`: `atMostOneOfTheLearnersThatFellBehindIsPromoted` and the two tests of a pending region; the `handover` scenario.

@@ -6,9 +6,10 @@
 
 **Cause.** Activation trusted [an outdated flag](bug-stale-complete-learners.md). Also, a backfill asks only active regions, and nothing kept operators from retiring the last one that held the history.
 
-**Fix.** The flag's fix keeps the region pending. `region retire` and `proposal submit` refuse to retire a region that confirms a whole history while no remaining region does. A lost region confirms nothing, so it can always be retired.
+**Fix.** The flag's fix keeps the region pending. `region retire` and `proposal submit` refuse to retire a region unless a remaining one confirms a whole history, or `--allow-incomplete-history` is set.
+The first version refused only if the retired region confirmed its own. An independent, model-run test of the fix passed it by pausing that region.
 Fetching from retired regions was not tried: they would have to stay known peers, and to prove entries against a tree that they never held. The check is the command line's; a program that submits its own retirement does not get it.
 
-**Cost.** A retirement opens a connection to each region. The check takes up to 20 s if no remaining region confirms, as with replicas of 0.2.0.
+**Cost.** A retirement opens a connection to each region. The check takes 10 s if no remaining region confirms.
 
 **Test.** `HandoverTest.pendingRegionWaitsForReplicasThatFellBehind`, and `RegionCommandsTest.onlyRegionWithTheWholeHistoryIsNotRetired`.

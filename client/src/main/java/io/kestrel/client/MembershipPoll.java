@@ -56,7 +56,7 @@ final class MembershipPoll {
             callContext,
             session,
             ClientFrame.newBuilder()
-                .setGetMembership(GetMembership.getDefaultInstance())
+                .setGetMembership(GetMembership.newBuilder().setChecksStoredHistory(true))
                 .setMinSize(minSize),
             session.getLinks().size(),
             (link, reply) -> poll.addReply(reply))

@@ -66,6 +66,10 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return Scope.NETWORK;
   }
 
+  boolean allowsIncompleteHistory() {
+    return false;
+  }
+
   /** Returns the keys that must sign besides those of the scope. */
   List<PublicKey> listNewKeys(OperatorSession session) {
     return List.of();
@@ -101,7 +105,9 @@ abstract class GovernanceCommand implements Callable<Integer> {
             "the new operator keys=%s have not signed, expected their signatures as proof of possession; add --sign-with KEY_FILE, or --propose FILE"
                 .formatted(unprovenKeys));
       } else {
-        HistorySourceCheck.checkCommand(session, command, options);
+        if (!allowsIncompleteHistory()) {
+          HistorySourceCheck.checkCommand(session, command, options);
+        }
         submitter.submitAndFollow(session, signed, options);
       }
     }

@@ -1,6 +1,7 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.client.OperatorClient;
 import io.kestrel.client.Verified;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ClusterMembership;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -51,60 +53,70 @@ final class HistorySourceCheck {
     if (MembershipViews.findMember(cluster, name)
             .filter(member -> member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING)
             .isPresent()
-        && !isHistoryStored(List.of(cluster), membership.getLedgerSize(), options)) {
+        && !awaitConfirmation(
+            List.of(cluster.getName()),
+            options,
+            (_, operator) ->
+                operator
+                    .readMembership()
+                    .thenApply(Verified::value)
+                    .thenApply(
+                        answer ->
+                            answer.source().clusterId() == clusterId
+                                && answer.view().getStoresHistory()
+                                && answer.view().getLedgerSize() >= membership.getLedgerSize()))) {
       throw new CommandFailure(
           "%s no longer votes, but may hold the last copies of some entries: fewer than f + 1 voters of %s confirm that they store the whole history. Keep its disk, and repeat the command after their backfill."
               .formatted(name, cluster.getName()));
     }
   }
 
-  /** A region that is lost is no source anyway, so its retirement is never refused here. */
+  /**
+   * The voters' status tells, because every release has it. Nothing is wiped yet, so no flush is
+   * needed.
+   */
   private static void checkRetirement(
       OperatorSession session, int clusterId, OperatorOptions options) throws InterruptedException {
     Membership membership = session.getAdministrator().getMembership();
-    List<ClusterMembership> active =
+    List<String> remaining =
         membership.getClustersList().stream()
-            .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
+            .filter(
+                cluster ->
+                    cluster.getState() == ClusterMembership.State.STATE_ACTIVE
+                        && cluster.getClusterId() != clusterId)
+            .map(ClusterMembership::getName)
             .toList();
-    List<ClusterMembership> retired =
-        active.stream().filter(cluster -> cluster.getClusterId() == clusterId).toList();
-    List<ClusterMembership> remaining =
-        active.stream().filter(cluster -> cluster.getClusterId() != clusterId).toList();
-    if (!retired.isEmpty()
-        && !isHistoryStored(remaining, membership.getLedgerSize(), options)
-        && isHistoryStored(retired, 0, options)) {
+    if (!awaitConfirmation(
+        remaining,
+        options,
+        (region, operator) ->
+            operator
+                .getStatus()
+                .thenApply(
+                    reports ->
+                        RegionStatus.summarize(region, reports)
+                            .holdsHistory(membership.getLedgerSize())))) {
       throw new CommandFailure(
-          "only region %s confirms that it stores the whole history; retire it once 'kestrel status --wait' succeeds"
-              .formatted(retired.getFirst().getName()));
+          "none of the remaining regions=%s confirms that it holds the whole history, and they cannot fetch from a retired region. Wait for their backfill; or add --allow-incomplete-history if the region is lost for good."
+              .formatted(remaining));
     }
   }
 
-  /**
-   * Returns whether f + 1 voters of one of {@code clusters} confirm a whole history of {@code
-   * minLedgerSize} entries.
-   */
-  private static boolean isHistoryStored(
-      List<ClusterMembership> clusters, long minLedgerSize, OperatorOptions options)
+  /** Repeats {@code question} until one of {@code regions} affirms it, or the timeout passes. */
+  private static boolean awaitConfirmation(
+      List<String> regions,
+      OperatorOptions options,
+      BiFunction<String, OperatorClient, CompletableFuture<Boolean>> question)
       throws InterruptedException {
     try (RegionSessions sessions = new RegionSessions(options.readProfile(), options.timeout)) {
-      Function<ClusterMembership, CompletableFuture<Boolean>> askVoters =
-          cluster ->
-              sessions
-                  .getOperator(cluster.getName())
-                  .readMembership()
-                  .thenApply(Verified::value)
-                  .thenApply(
-                      answer ->
-                          answer.source().clusterId() == cluster.getClusterId()
-                              && answer.view().getStoresHistory()
-                              && answer.view().getLedgerSize() >= minLedgerSize)
-                  .exceptionally(_ -> false);
-      Map<ClusterMembership, CompletableFuture<Boolean>> answers = new HashMap<>();
-      clusters.forEach(cluster -> answers.put(cluster, askVoters.apply(cluster)));
+      Function<String, CompletableFuture<Boolean>> askVoters =
+          region -> question.apply(region, sessions.getOperator(region)).exceptionally(_ -> false);
+      Map<String, CompletableFuture<Boolean>> answers = new HashMap<>();
+      regions.forEach(region -> answers.put(region, askVoters.apply(region)));
       return Polling.waitUntil(
           () -> {
             answers.replaceAll(
-                (cluster, answer) -> answer.getNow(true) ? answer : askVoters.apply(cluster));
+                (region, answer) -> answer.getNow(true) ? answer : askVoters.apply(region));
             return answers.values().stream().anyMatch(answer -> answer.getNow(false));
           },
           CONFIRMATION_TIMEOUT);

@@ -67,6 +67,7 @@ public final class ProposalCommand {
               description = "The proposal, or its signers' copies.")
           List<Path> files,
       @Mixin CommandSubmitter submitter,
+      @Mixin IncompleteHistoryOption incompleteHistory,
       @Mixin OperatorOptions options)
       throws IOException, InterruptedException {
     CommandProposal proposal =
@@ -75,9 +76,11 @@ public final class ProposalCommand {
       proposal.requireNetwork(session.getNetworkId());
       Operators operators = session.getAdministrator().getOperators(proposal.getCommand().scope());
       // Under rules version 1, a dry run does not recognize a command that has executed.
-      if (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
-          ? session.getAdministrator().checkUnsigned(proposal.getCommand())
-          : operators.getNextSequence() <= proposal.getCommand().sequence()) {
+      boolean mayExecute =
+          proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
+              ? session.getAdministrator().checkUnsigned(proposal.getCommand())
+              : operators.getNextSequence() <= proposal.getCommand().sequence();
+      if (mayExecute && !incompleteHistory.isAllowed) {
         HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);
       }
       submitter.submitAndFollow(session, proposal.selectSignatures(operators), options);

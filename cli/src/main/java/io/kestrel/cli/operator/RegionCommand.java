@@ -145,6 +145,13 @@ public final class RegionCommand {
         description = "The new home of its banks.")
     private String successorName;
 
+    @Mixin private IncompleteHistoryOption incompleteHistory;
+
+    @Override
+    boolean allowsIncompleteHistory() {
+      return incompleteHistory.isAllowed;
+    }
+
     @Override
     Operation createOperation(OperatorSession session) {
       if (name.equals(successorName)) {

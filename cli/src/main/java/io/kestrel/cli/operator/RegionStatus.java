@@ -224,6 +224,21 @@ public record RegionStatus(
     return acceptsWrites ? "accepted" : "refused";
   }
 
+  /**
+   * Returns whether f + 1 voters report a whole history of at least {@code minLedgerSize} entries.
+   */
+  boolean holdsHistory(long minLedgerSize) {
+    Set<String> backfillingNames = listBackfillingNames();
+    return voters.stream()
+            .filter(
+                voter ->
+                    voter.ledgerSize != null
+                        && voter.ledgerSize >= minLedgerSize
+                        && !backfillingNames.contains(voter.name))
+            .count()
+        > Configuration.computeFaultTolerance(voters.size());
+  }
+
   /** Returns the voters that report a gap in their history. */
   Set<String> listBackfillingNames() {
     return voters.stream()

@@ -51,15 +51,19 @@ abstract class OperatorTestBase {
    * Makes a region's first voters deny that they store the history, while the returned flag is set.
    */
   AtomicBoolean restartAsBackfilling(String region) throws IOException {
-    AtomicBoolean isBackfilling = new AtomicBoolean(true);
+    AtomicBoolean isBackfilling = new AtomicBoolean();
     restartWithEditedReplies(
         region,
         frame -> {
           if (frame.hasMembership() && isBackfilling.get()) {
             frame.getMembershipBuilder().clearStoresHistory();
           }
+          if (frame.hasOperatorStatus() && isBackfilling.get()) {
+            frame.getOperatorStatusBuilder().setDetailsJson("{}");
+          }
         });
     EmbeddedNetwork.runCommand(network.addProfile("status", "--wait=2m"));
+    isBackfilling.set(true);
     return isBackfilling;
   }
 

@@ -106,7 +106,7 @@ class RegionCommandsTest extends OperatorTestBase {
             () ->
                 network.runApprovedCommand(
                     "region", "retire", "lagos", "--successor=nairobi", "--region=nairobi"))
-        .hasMessageContaining("only region lagos confirms");
+        .hasMessageContaining("none of the remaining regions=[nairobi] confirms");
     isBackfilling.set(false);
     assertThat(
             network.runApprovedCommand(

@@ -50,7 +50,8 @@ public final class ChangeAssessor {
       List<Configuration> laterConfigurations) {
     if (answer.freshness().isStale() || answer.value().view().getLedgerSize() < minLedgerSize) {
       return new ChangeProgress(
-          State.WAITING, "Waiting for the region to confirm its current members.");
+          State.WAITING,
+          "Waiting for the region to confirm its current members; wipe no disk yet.");
     }
     return new ChangeAssessor(answer.value(), laterConfigurations).assessCommand(command);
   }
@@ -191,7 +192,8 @@ public final class ChangeAssessor {
                   .formatted(name, cluster.getClusterId(), syncedCount, cluster.getMembersCount())
               + (syncedCount < cluster.getMembersCount()
                   ? ""
-                  : " Each must now reach the peer and API addresses of the others."));
+                  : " Each must now reach the peer and API addresses of the others. In a mixed"
+                      + " region, at most f may run 0.2.0."));
     }
     if (cluster.getState() == ClusterMembership.State.STATE_RETIRED) {
       return new ChangeProgress(

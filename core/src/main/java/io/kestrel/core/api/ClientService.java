@@ -49,6 +49,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       EpochChangeRules epochChanges,
       IndexCoverage coverage,
       BooleanSupplier storesHistory,
+      BooleanSupplier clusterStoresHistory,
       RulesReport rulesReport) {}
 
   private final Scheduler scheduler;
@@ -105,7 +106,13 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 steps),
             new ProgressReads(state, backend.chains(), backend.agreement(), statements, steps),
             new ConfigurationReads(storage.proofs(), ledger, steps),
-            new OperatorCommands(state, ledger, store, backend.controlRecords(), steps),
+            new OperatorCommands(
+                backend.clusterStoresHistory(),
+                state,
+                ledger,
+                store,
+                backend.controlRecords(),
+                steps),
             new RoleMoves(
                 state.getClusterId(),
                 ledger,
@@ -119,6 +126,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 backend.evidence(),
                 backend.epochChanges(),
                 backend.storesHistory(),
+                backend.clusterStoresHistory(),
                 backend.rulesReport(),
                 steps));
     this.sessions =

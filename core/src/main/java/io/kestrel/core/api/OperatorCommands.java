@@ -2,8 +2,11 @@ package io.kestrel.core.api;
 
 import com.google.protobuf.ByteString;
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.CommandError;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.MemberRole;
+import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.ledger.OperatorState;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.store.EntryStore;
@@ -12,6 +15,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
@@ -24,6 +28,7 @@ import io.kestrel.protocol.membership.Member;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +40,7 @@ final class OperatorCommands {
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETIREMENT_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private final BooleanSupplier clusterStoresHistory;
   private final ExecutedState state;
   private final Ledger ledger;
   private final EntryStore store;
@@ -42,11 +48,13 @@ final class OperatorCommands {
   private final ReadSteps steps;
 
   OperatorCommands(
+      BooleanSupplier clusterStoresHistory,
       ExecutedState state,
       Ledger ledger,
       EntryStore store,
       ControlRecordPool pool,
       ReadSteps steps) {
+    this.clusterStoresHistory = clusterStoresHistory;
     this.state = state;
     this.ledger = ledger;
     this.store = store;
@@ -191,6 +199,7 @@ final class OperatorCommands {
                       Instant.ofEpochMilli(signed.command().expiryMillis()),
                       Instant.ofEpochMilli(chainTimeMillis))));
     }
+    requireHandover(signed.command());
     String refusal = pool.getLivenessCheck().findRefusal(signed.command());
     if (refusal != null) {
       throw new CallException(ErrorCode.COMMAND_REJECTED, refusal);
@@ -240,6 +249,31 @@ final class OperatorCommands {
           }
           page.addRange(call.getFrame().getCallId(), position, List.of(entry));
         });
+  }
+
+  /**
+   * Removing a retiring member ends its handover. The failure is temporary, since the first call
+   * only asks the voters.
+   */
+  private void requireHandover(Command command) {
+    ClusterState cluster = ledger.findCluster(state.getClusterId());
+    if (cluster == null || !command.scope().equals(new Scope.RegionScope(cluster.getClusterId()))) {
+      return;
+    }
+    for (Operation operation : command.operations()) {
+      MemberState member =
+          operation instanceof MemberOperation.RemoveMember removal
+              ? cluster.findMemberByName(removal.name())
+              : null;
+      if (member != null
+          && member.getRole() == MemberRole.RETIRING
+          && !clusterStoresHistory.getAsBoolean()) {
+        throw new CallException(
+            ErrorCode.CATCHING_UP,
+            "fewer than f + 1 voters confirm that they store the history of %s; keep its disk, and repeat the command after their backfill"
+                .formatted(member.getName()));
+      }
+    }
   }
 
   private static CallException createRejection(CommandError error) {

@@ -31,6 +31,7 @@ final class OperatorReads {
   private final EvidenceRecorder evidence;
   private final EpochChangeRules epochChanges;
   private final BooleanSupplier storesHistory;
+  private final BooleanSupplier clusterStoresHistory;
   private final RulesReport rulesReport;
   private final ReadSteps steps;
   private Supplier<Supplier<String>> statusDetails = () -> () -> "{}";
@@ -42,6 +43,7 @@ final class OperatorReads {
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
       BooleanSupplier storesHistory,
+      BooleanSupplier clusterStoresHistory,
       RulesReport rulesReport,
       ReadSteps steps) {
     this.state = state;
@@ -50,6 +52,7 @@ final class OperatorReads {
     this.evidence = evidence;
     this.epochChanges = epochChanges;
     this.storesHistory = storesHistory;
+    this.clusterStoresHistory = clusterStoresHistory;
     this.rulesReport = rulesReport;
     this.steps = steps;
   }
@@ -96,7 +99,24 @@ final class OperatorReads {
             .setStoresHistory(storesHistory.getAsBoolean())
             .setNetworkOperators(describeOperators(networkOperators));
     ledger.getClusters().forEach(cluster -> membership.addClusters(describeCluster(cluster)));
+    if (!call.getFrame().getGetMembership().getChecksStoredHistory()) {
+      membership.getClustersBuilderList().forEach(this::withholdSilence);
+    }
     call.reply(ServerFrame.newBuilder().setMembership(membership));
+  }
+
+  /**
+   * A client that does not check the stored history releases the disk of any silent retiring
+   * member.
+   */
+  private void withholdSilence(ClusterMembership.Builder cluster) {
+    for (MemberStatus.Builder member : cluster.getMembersBuilderList()) {
+      if (member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING
+          && !member.getResponsive()) {
+        member.setResponsive(
+            cluster.getClusterId() != state.getClusterId() || !clusterStoresHistory.getAsBoolean());
+      }
+    }
   }
 
   private ClusterMembership describeCluster(ClusterState cluster) {

@@ -300,6 +300,7 @@ public final class Replica {
         ordering.epochChanges,
         sync.getIndexCoverage(),
         sync::confirmStoredHistory,
+        sync::confirmClusterHistory,
         RulesReport.create(signing, clusterId, identityKey, RulesVersions.LATEST));
   }
 

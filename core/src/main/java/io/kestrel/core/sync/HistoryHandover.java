@@ -5,18 +5,11 @@ import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
-import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Voter;
-import io.kestrel.protocol.runtime.Scheduler;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -28,11 +21,6 @@ import java.util.stream.Stream;
  * majority of the others. Each departure needs its own handover.
  */
 final class HistoryHandover {
-  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A voter that confirmed earlier may have lost its disk since. */
-  private static final long MAX_CONFIRMATION_AGE_NANOS = RENEWAL_NANOS + REQUEST_TIMEOUT_NANOS;
 
   /**
    * Peers stop serving a member that is not listed, so its ledger ends soon after its last epoch.
@@ -43,10 +31,7 @@ final class HistoryHandover {
   private final PublicKey identityKey;
   private final Ledger ledger;
   private final ConfigurationProofStore proofs;
-  private final SyncClient client;
-  private final Scheduler scheduler;
-  private final Set<PublicKey> pendingVoters = new HashSet<>();
-  private final Map<PublicKey, Long> requestNanosByConfirmedVoter = new HashMap<>();
+  private final Confirmations confirmations;
 
   /** The ledger size that must be confirmed; 0 until this replica has left. */
   private long requiredSize;
@@ -59,14 +44,12 @@ final class HistoryHandover {
       PublicKey identityKey,
       Ledger ledger,
       ConfigurationProofStore proofs,
-      SyncClient client,
-      Scheduler scheduler) {
+      Confirmations confirmations) {
     this.ownClusterId = ownClusterId;
     this.identityKey = identityKey;
     this.ledger = ledger;
     this.proofs = proofs;
-    this.client = client;
-    this.scheduler = scheduler;
+    this.confirmations = confirmations;
   }
 
   /** Returns whether this replica has left, and its successors have confirmed its history since. */
@@ -81,7 +64,7 @@ final class HistoryHandover {
     if (member != null && member.getRole() != MemberRole.RETIRING) {
       complete = false;
       requiredSize = 0;
-      requestNanosByConfirmedVoter.clear();
+      confirmations.clear();
     }
   }
 
@@ -110,35 +93,19 @@ final class HistoryHandover {
       ClusterState own = getOwnCluster();
       requiredSize = own.isListed() ? ledger.getSize() : own.getRetirementPosition() + 1;
     }
-    listSuccessorIds().stream()
-        .flatMap(this::streamVoters)
-        .filter(
-            voter -> !pendingVoters.contains(voter) && !hasConfirmedWithin(voter, RENEWAL_NANOS))
-        .forEach(this::requestConfirmation);
-  }
-
-  private void requestConfirmation(PublicKey voter) {
-    long requestNanos = scheduler.getMonotonicNanos();
-    long requestedSize = requiredSize;
-    pendingVoters.add(voter);
-    client.sendRequest(
-        voter,
-        Topic.SYNC,
+    SyncRequest request =
         isDropped()
             ? new SyncRequest.ConfirmEpochStored(ledger.getConfiguration(ownClusterId).epoch())
-            : new SyncRequest.ConfirmStored(requestedSize),
-        REQUEST_TIMEOUT_NANOS,
-        response -> response.requireType(SyncResponse.Stored.class),
-        outcome -> {
-          pendingVoters.remove(voter);
-          requestNanosByConfirmedVoter.remove(voter);
-          if (outcome instanceof RequestOutcome.Verified && requestedSize == requiredSize) {
-            requestNanosByConfirmedVoter.put(voter, requestNanos);
-            List<Integer> successorIds = listSuccessorIds();
-            complete |=
-                successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2;
-          }
-        });
+            : new SyncRequest.ConfirmStored(requiredSize);
+    listSuccessorIds().stream()
+        .flatMap(this::streamVoters)
+        .forEach(
+            voter -> confirmations.renewConfirmation(voter, request, this::countConfirmations));
+  }
+
+  private void countConfirmations() {
+    List<Integer> successorIds = listSuccessorIds();
+    complete |= successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2;
   }
 
   private boolean hasLeft() {
@@ -156,15 +123,8 @@ final class HistoryHandover {
   }
 
   private boolean hasConfirmed(int clusterId) {
-    return streamVoters(clusterId)
-            .filter(voter -> hasConfirmedWithin(voter, MAX_CONFIRMATION_AGE_NANOS))
-            .count()
+    return streamVoters(clusterId).filter(confirmations::hasConfirmed).count()
         >= ledger.getConfiguration(clusterId).getWeakQuorumSize();
-  }
-
-  private boolean hasConfirmedWithin(PublicKey voter, long maxAgeNanos) {
-    Long requestNanos = requestNanosByConfirmedVoter.get(voter);
-    return requestNanos != null && scheduler.getMonotonicNanos() - requestNanos <= maxAgeNanos;
   }
 
   private ClusterState getOwnCluster() {

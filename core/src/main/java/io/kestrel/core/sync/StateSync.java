@@ -67,6 +67,7 @@ public final class StateSync implements ExecutionListener {
   private final ProofScrubber proofScrubber;
   private final StoredHistory storedHistory;
   private final HistoryHandover handover;
+  private final ClusterHistoryPoll clusterHistory;
   private final SnapshotFetcher fetcher;
   private final PendingRegionConnector pendingRegionConnector;
 
@@ -131,7 +132,18 @@ public final class StateSync implements ExecutionListener {
     pendingRegionConnector = new PendingRegionConnector(ledger, directory, client);
     handover =
         new HistoryHandover(
-            settings.clusterId(), identityKey, ledger, storage.proofs(), client, scheduler);
+            settings.clusterId(),
+            identityKey,
+            ledger,
+            storage.proofs(),
+            new Confirmations(client, scheduler));
+    clusterHistory =
+        new ClusterHistoryPoll(
+            settings.clusterId(),
+            identityKey,
+            ledger,
+            storedHistory,
+            new Confirmations(client, scheduler));
     // One for each kind of data: a peer may lack one kind, and their rates are not comparable.
     Supplier<PeerSelector> selectorFactory =
         () -> new PeerSelector(scheduler, environment.random(), client);
@@ -230,6 +242,14 @@ public final class StateSync implements ExecutionListener {
    */
   public boolean confirmStoredHistory() {
     return storedHistory.confirmDepartures();
+  }
+
+  /**
+   * Returns whether f + 1 voters of this replica's active cluster have just confirmed the same.
+   * Otherwise it asks them.
+   */
+  public boolean confirmClusterHistory() {
+    return clusterHistory.confirmHistory();
   }
 
   public SyncStatus getStatus() {

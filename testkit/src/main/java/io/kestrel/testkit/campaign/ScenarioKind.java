@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** The scenarios that a {@link Campaign} can run. */
 public enum ScenarioKind {
-  /** Of every ten seeds, four run faults, four outages, one rotation and one handover. */
+  /** Of every five seeds, two run faults, two outages and one rotation. */
   MIXED,
   FAULTS,
   OUTAGES,
@@ -15,7 +15,7 @@ public enum ScenarioKind {
   Scenario createScenario(long seed) {
     return switch (this) {
       case MIXED ->
-          List.of(FAULTS, OUTAGES, FAULTS, OUTAGES, seed % 2 == 0 ? ROTATION : HANDOVER)
+          List.of(FAULTS, OUTAGES, FAULTS, OUTAGES, ROTATION)
               .get(Math.floorMod(seed, 5))
               .createScenario(seed);
       case FAULTS -> new RandomScenario(seed);

@@ -35,11 +35,18 @@ final class HandoverMutations {
             TOO_FEW_COPIES),
         new Mutation(
             "old confirmations release a disk",
-            "core.sync.HistoryHandover",
+            "core.sync.Confirmations",
             "&& scheduler.getMonotonicNanos() - requestNanos <= maxAgeNanos",
             "",
             createDetector("confirmationsAtDifferentTimesAreNoHandover"),
             "canBeSwitchedOff"),
+        new Mutation(
+            "an old client releases a disk",
+            "core.api.OperatorReads",
+            "!call.getFrame().getGetMembership().getChecksStoredHistory()",
+            "false",
+            createDetector("replicasProtectAClientThatDoesNotCheckTheHistory"),
+            "silence"),
         new Mutation(
             "a restart forgets the departure",
             "core.sync.StateSync",

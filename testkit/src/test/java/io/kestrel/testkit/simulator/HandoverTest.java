@@ -6,16 +6,31 @@ import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.ChangeProgress.State;
 import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.MemberState;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.batch.ReadinessProof;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.server.ServerHooks;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What releases the disk of a replica that has left, and what counts as a complete history. */
@@ -38,6 +53,78 @@ class HandoverTest extends MembershipScenario {
     runUntil("the release", () -> readRemoval(leaving, SAO_PAULO).state() == State.COMPLETED);
     assertThat(readRemoval(leaving, SAO_PAULO).description()).contains("wipe its disk");
     leaving.wipeDisk();
+  }
+
+  @Test
+  void replicasProtectAClientThatDoesNotCheckTheHistory() {
+    startQuietNetwork(4, 4, 4);
+    SimulatedReplica leaving = getLeader(SAO_PAULO);
+    List<SimulatedReplica> followers = listFollowers(SAO_PAULO);
+    createGaps(followers);
+    waitUntilVoting(replaceMember(leaving));
+    leaving.setPaused(true);
+    simulation.runFor(TIME_TO_VOTE);
+    FrameClient local = new FrameClient(simulation, followers.getFirst()).authenticateOperator();
+    FrameClient remote = new FrameClient(simulation, getLeader(FRANKFURT)).authenticateOperator();
+    Predicate<FrameClient> showsSilence =
+        client ->
+            !client
+                .makeCall(Calls.getMembership())
+                .getMembership()
+                .getClusters(SAO_PAULO)
+                .getMembersList()
+                .getLast()
+                .getResponsive();
+    SignedCommand removal =
+        SignedCommand.createUnsigned(
+            new Command(
+                new Scope.RegionScope(SAO_PAULO),
+                1,
+                List.of(new MemberOperation.RemoveMember(leaving.getName(), false))));
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(showsSilence.test(local) || showsSilence.test(remote)).as("silence").isFalse();
+      assertThat(local.getErrorCode(Calls.submitCommand(removal, true)))
+          .as("second removal")
+          .isEqualTo(ErrorCode.CATCHING_UP);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    interceptor.clearRule();
+    runUntil("the release", () -> showsSilence.test(local));
+    assertThat(local.makeCall(Calls.submitCommand(removal, true)).hasAcknowledgement()).isTrue();
+    leaving.wipeDisk();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,ACTIVE", "2,PENDING"})
+  void pendingRegionToleratesFUndatedProofs(int undatedCount, ClusterStatus expected) {
+    startQuietNetwork(4);
+    var _ = simulation.getOperator().addRegion("nairobi", 4);
+    for (SimulatedReplica member : simulation.getReplicas(1).subList(0, undatedCount)) {
+      member.setHooks(
+          new ServerHooks() {
+            @Override
+            public Environment decorateEnvironment(
+                Environment environment, ReplicaStorage storage) {
+              return environment.withNetwork(
+                  new InterceptedNetwork(
+                      environment.network(),
+                      (peer, topic, message) ->
+                          environment
+                              .network()
+                              .send(
+                                  peer,
+                                  topic,
+                                  topic == Topic.READINESS
+                                      ? removeTimestamps(message, storage)
+                                      : message)));
+            }
+          });
+      restartReplica(member);
+    }
+    simulation.runFor(LONG_OUTAGE);
+
+    assertThat(simulation.getNewestLedger().getClusters().get(1).getStatus()).isEqualTo(expected);
   }
 
   @Test
@@ -202,6 +289,24 @@ class HandoverTest extends MembershipScenario {
   private void startQuietNetwork(int... voterCounts) {
     startNetwork(voterCounts);
     simulation.getBanks().startTraffic(2);
+  }
+
+  private byte[] removeTimestamps(byte[] message, ReplicaStorage storage) {
+    SigningContext signing =
+        new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
+    List<ReadinessProof> proofs = new ArrayList<>();
+    for (ReadinessProof proof : ByteReader.decode(message, ReadinessProof::decodeList)) {
+      PrivateKey key = storage.epochKeys().findPrivateKey(proof.signingKey());
+      proofs.add(
+          new ReadinessProof(
+              proof.signingKey(),
+              proof.member(),
+              0,
+              signing.sign(
+                  key, Domain.READINESS, ReadinessProof.createSignedMessage(proof.member(), 0))));
+    }
+    Encodable undated = writer -> writer.writeList(proofs);
+    return undated.toBytes();
   }
 
   private void removeVoter(SimulatedReplica voter) {
