@@ -15,4 +15,4 @@ The first cause fits the stalls of a flapping region on separate machines, where
 
 **Cost.** If the coordinator is lost while a majority returns from an outage, its replacement starts 0.7 s later. Up to 64 batches may cross a second link.
 
-**Test.** `ComplaintTest`.
+**Test.** `ComplaintTest`. `DeferredVerificationTest` used a partition to make a minority complain. It withholds the cuts from that minority instead.

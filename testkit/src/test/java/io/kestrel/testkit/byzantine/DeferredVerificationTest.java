@@ -7,6 +7,7 @@ import io.kestrel.core.exchange.ExchangeMessage.Delivery;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.RestartNonce;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.membership.VoterSignature;
@@ -41,20 +42,30 @@ class DeferredVerificationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void verifiesFewerCertificatesThanItAppendsBatches(boolean minorityHasComplained) {
+    Set<PublicKey> replicasWithoutCuts = new HashSet<>();
+    for (SimulatedReplica replica : simulation.getReplicas()) {
+      new ScriptedLiar(simulation, replica)
+          .setMessageRule(
+              (peer, topic, message) ->
+                  replicasWithoutCuts.contains(peer)
+                          && LyingNetwork.decodeExchange(topic, message)
+                              instanceof BatchDelivery delivery
+                          && delivery.clusterId() == 0
+                      ? List.of()
+                      : List.of(message));
+    }
     startTraffic();
     if (minorityHasComplained) {
-      Set<String> minority = Set.of("lagos", "sydney");
-      Cancellable partition =
-          simulation
-              .getLinks()
-              .cutLinks(
-                  (from, to) -> minority.contains(from.region()) != minority.contains(to.region()));
+      simulation.getReplicas().stream()
+          .filter(replica -> replica.getClusterId() >= LAGOS)
+          .forEach(replica -> replicasWithoutCuts.add(replica.getMember().identityKey()));
       simulation.runFor(Duration.ofSeconds(3));
-      partition.cancel();
+      replicasWithoutCuts.clear();
       simulation.getBanks().stopTraffic();
       // The backup subscriptions that the partition caused end within this time.
       simulation.runFor(Duration.ofSeconds(40));
       assertThat(simulation.getLog().getCount("complaint_sent")).isPositive();
+      assertThat(simulation.getLog().getCount("term_changed")).isZero();
       simulation.getBanks().startTraffic(150);
     }
     AtomicLong remoteBatchCount = new AtomicLong();
