@@ -2,11 +2,18 @@
 // the command line, on real processes. They run in order, on one sandbox.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { rmSync } from "node:fs";
+import { appendFileSync, mkdirSync, renameSync, rmdirSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test, type TestContext } from "node:test";
-import { createClients, HOME_REGION, type Client, type Outcome } from "./conformance/clients.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  createClients,
+  createSdkClient,
+  HOME_REGION,
+  type Client,
+  type Outcome,
+} from "./conformance/clients.js";
 import { killProcess, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
 
 /** How often the last scenario replaces every voter. */
@@ -42,8 +49,21 @@ async function assertStatus(outcome: Promise<Outcome>, ...expected: string[]): P
   return actual;
 }
 
-function listReaders(): Client[] {
-  return clients.filter((client) => "readBalance" in client);
+function listReaders(selected = clients): Client[] {
+  return selected.filter((client) => "readBalance" in client);
+}
+
+/** Returns the four interfaces whose state other processes may share. */
+function listFirstClients(): Client[] {
+  return clients.slice(0, 4);
+}
+
+function findByName(selected: Client[], { name }: Client): Client {
+  return selected.find((client) => client.name === name)!;
+}
+
+async function killProcesses(selected: Client[]): Promise<void> {
+  await Promise.all(selected.map((client) => client.killProcess()));
 }
 
 async function waitUntilWritesAreRefused(): Promise<void> {
@@ -53,7 +73,10 @@ async function waitUntilWritesAreRefused(): Promise<void> {
 
 before(async () => {
   await sandbox.runKestrel(`dev up --directory . --replicas ${REGIONS.join("=4,")}=4`);
-  clients = createClients(sandbox, "first");
+  clients = [
+    ...createClients(sandbox, "first"),
+    createSdkClient(sandbox, "custom-store-sdk", {}, "custom"),
+  ];
 });
 
 after(async () => {
@@ -92,6 +115,79 @@ test("a suspended bank is refused a new ID, but not one that another client paid
   );
   await Promise.all(others.map((client) => client.killProcess()));
   await sandbox.runAsOperators("network", "bank resume 1");
+});
+
+test("a cancelled read of a feed loses no entry", async () => {
+  const client = createSdkClient(sandbox, "feed-sdk");
+  const [position, feedPositions] = await client.callDriver<[number, number[]]>(
+    `cancel-feed-read 30 ${randomUUID()} 100`,
+  );
+  await client.killProcess();
+  assert.deepEqual(feedPositions, [position]);
+});
+
+test("an ID that cannot be made durable is not sent", (context) =>
+  runForEach(
+    context,
+    async (client) => {
+      const { sentIdsFile } = client;
+      const id = randomUUID();
+      // A JVM keeps the file open, and a new TypeScript client would reject the directory.
+      await (client.readBalance && client.killProcess());
+      renameSync(sentIdsFile, `${sentIdsFile}.moved`);
+      mkdirSync(sentIdsFile);
+      const outcome = await client.submitTransfer(id, 1);
+      rmdirSync(sentIdsFile);
+      renameSync(`${sentIdsFile}.moved`, sentIdsFile);
+      assert.match(outcome.status, /refused|unknown/);
+      // All later scenarios read the records behind this torn one.
+      appendFileSync(sentIdsFile, "12345678");
+      await assertStatus(client.submitTransfer(id, 2), "saved");
+    },
+    listFirstClients(),
+  ));
+
+test("a refusal also holds for an earlier submission that is still waiting", async (context) => {
+  const laterClients = createClients(sandbox, "first", { timeoutSeconds: 1 });
+  const sdk = createSdkClient(sandbox, "twice-sdk");
+  const checks = new Map<Client, () => Promise<void>>();
+  await killProcesses(clients);
+  for (const region of REGIONS) {
+    await sandbox.signalReplicas(region, "SIGSTOP");
+  }
+  try {
+    const submissions = listFirstClients().map(async (client) => {
+      const id = randomUUID();
+      const { size } = statSync(client.sentIdsFile);
+      const earlier = client.submitTransfer(id, 1);
+      // A JVM has begun the call once it has marked the ID as waiting.
+      while (
+        client.readBalance &&
+        statSync(client.sentIdsFile).size === size &&
+        !(await Promise.race([earlier, sleep(20)]))
+      );
+      const later = await assertStatus(
+        findByName(laterClients, client).submitTransfer(id, 1),
+        "refused",
+        "unknown",
+      );
+      checks.set(client, async () => {
+        const { status } = await earlier;
+        if (later.status === "refused") {
+          assert.notEqual(status, "saved");
+          await client.killProcess();
+          await assertStatus(client.submitTransfer(id, 2), "saved");
+        }
+      });
+    });
+    const sameConnection = sdk.callDriver<Outcome>(`submit-twice 1 ${randomUUID()} 100`);
+    await Promise.all([...submissions, assertStatus(sameConnection, "unknown")]);
+  } finally {
+    await Promise.all(REGIONS.map((region) => sandbox.signalReplicas(region, "SIGCONT")));
+    await killProcesses([...laterClients, sdk]);
+    await sandbox.runKestrel("status --wait 2m --profile clients/operator.toml");
+  }
+  await runForEach(context, (client) => checks.get(client)!(), listFirstClients());
 });
 
 test("a read is current with one voter down, and has another client's receipt", async (context) => {
@@ -191,7 +287,7 @@ test("dev up, status and region add need no replica of the genesis", async () =>
 });
 
 test(
-  "a restarted client reads no ledger that lacks its receipt",
+  "no process of a client reads a ledger that lacks an earlier answer",
   { timeout: 300_000 },
   async (context) => {
     const numbers = [1, 2, 3, 4].map((number) => number + 4 * ROTATION_COUNT);
@@ -201,6 +297,9 @@ test(
     const feed = sandbox.startProcess(LAUNCHER, `feed --follow ${payeeOptions}`.split(" "));
     const feedLines = createInterface(feed.stdout)[Symbol.asyncIterator]();
     await feedLines.next();
+    // These keep running beside the readers, on the same state files.
+    const otherProcesses = listReaders(createClients(sandbox, "first"));
+    await Promise.all(otherProcesses.map((client) => client.readBalance!()));
     await sandbox.stopReplicas("lagos", numbers);
     let lastId = "";
     for (const client of readers) {
@@ -215,11 +314,22 @@ test(
       }
     }
     await killProcess(feed);
+    // These learn of the new entries only from the end of a feed.
+    const feedReaders = listReaders(createClients(sandbox, "feed-end"));
+    const ledgerSize = (await readers[2]!.readBalance!()).ledger_size!;
+    await Promise.all(feedReaders.map((client) => client.readFeedEnd!(ledgerSize)));
+    await killProcesses(feedReaders);
     await sandbox.stopReplicas(HOME_REGION, numbers);
     await sandbox.stopReplicas("nairobi");
-    for (const number of numbers) {
-      sandbox.startProcess(LAUNCHER, ["server", "--config", `lagos-${number}/replica.toml`]);
-    }
+    const replicas = numbers.map((number) =>
+      sandbox.startProcess(LAUNCHER, ["server", "--config", `lagos-${number}/replica.toml`]),
+    );
+    context.after(() =>
+      Promise.all([
+        ...replicas.map(killProcess),
+        killProcesses([...otherProcesses, ...feedReaders]),
+      ]),
+    );
     // A client without those receipts shows that Lagos answers.
     const control = clients.at(-1)!;
     while ((await control.readBalance!()).stale !== true) {
@@ -228,7 +338,7 @@ test(
     await runForEach(
       context,
       async (client) => assert.equal((await client.readBalance!()).ledger_size, undefined),
-      readers,
+      [...readers, ...otherProcesses, ...feedReaders],
     );
     await assert.rejects(
       sandbox.runKestrel(`account balance 3 ${payeeOptions}`),
@@ -236,3 +346,45 @@ test(
     );
   },
 );
+
+test("neither another region nor a retired home gives a current read", async (context) => {
+  await killProcesses(clients);
+  await sandbox.runKestrel("dev up --directory .");
+  const movedClients = createClients(sandbox, "first", { region: "lagos" });
+  context.after(() => killProcesses(movedClients));
+  const id = randomUUID();
+  await sandbox.signalReplicas(HOME_REGION, "SIGSTOP");
+  try {
+    await sandbox.runKestrel("status --wait 2m --region lagos --profile clients/operator.toml");
+    await runForEach(
+      context,
+      async (client) => assert.equal((await client.readBalance!()).stale, true),
+      listReaders(movedClients),
+    );
+    await sandbox.runAsOperators(
+      "network",
+      `region retire ${HOME_REGION} --successor lagos --region lagos`,
+    );
+    await runForEach(
+      context,
+      async (client) => void (await assertStatus(client.submitTransfer(id, 1), "saved")),
+      movedClients,
+    );
+    const lagosNumbers = [1, 2, 3, 4].map((number) => number + 4 * ROTATION_COUNT);
+    await Promise.all([
+      sandbox.stopReplicas("lagos", lagosNumbers),
+      sandbox.stopReplicas("nairobi"),
+    ]);
+  } finally {
+    await sandbox.signalReplicas(HOME_REGION, "SIGCONT");
+  }
+  // The "new" clients have not seen the retirement. The first ones share the payers' state files.
+  await runForEach(
+    context,
+    async (client) =>
+      client.name.startsWith("new")
+        ? assert.notEqual((await client.readBalance!()).stale, false)
+        : void (await assertStatus(client.submitTransfer(id, 1), "unknown")),
+    [...listFirstClients(), ...listReaders().slice(-3)],
+  );
+});

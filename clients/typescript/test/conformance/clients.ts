@@ -23,11 +23,26 @@ export interface Read {
 /** One interface to bank 1, which pays from account 1 to account 3. */
 export interface Client {
   name: string;
+  /** The file to which the client writes its sent IDs. */
+  sentIdsFile: string;
   submitTransfer(id: string, euros: number): Promise<Outcome>;
   /** Absent if the interface has no reads. */
   readBalance?(): Promise<Read>;
+  /** Reads the feed from `position`, where it has no entry. Absent like `readBalance`. */
+  readFeedEnd?(position: number): Promise<unknown>;
   /** Ends the process without a shutdown. The next call starts another on the same files. */
   killProcess(): Promise<void>;
+}
+
+export interface SdkClient extends Client {
+  /** Sends one line to SdkDriver.java, and returns its answer. */
+  callDriver<T>(line: string): Promise<T>;
+}
+
+interface Options {
+  timeoutSeconds?: number;
+  /** The region to connect to. */
+  region?: string;
 }
 
 /** Longer than the lifetime of a request of the SDK, so that it can prove an absence. */
@@ -35,13 +50,13 @@ const TIMEOUT_SECONDS = 15;
 const KEY_FILE = "clients/bank-1.key";
 export const HOME_REGION = "frankfurt";
 
-/** Returns the four interfaces. Each has a state of its own, named by `label`. */
-export function createClients(sandbox: Sandbox, label: string): Client[] {
+/** Returns the four interfaces. Each shares its state with the same interface of an equal `label`. */
+export function createClients(sandbox: Sandbox, label: string, options: Options = {}): Client[] {
   return [
-    createSdkClient(sandbox, `${label}-sdk`),
-    createTypeScriptClient(sandbox, `${label}-typescript`),
-    createGatewayClient(sandbox, `${label}-gateway`),
-    createCommandLineClient(sandbox, `${label}-cli`),
+    createSdkClient(sandbox, `${label}-sdk`, options),
+    createTypeScriptClient(sandbox, `${label}-typescript`, options),
+    createGatewayClient(sandbox, `${label}-gateway`, options),
+    createCommandLineClient(sandbox, `${label}-cli`, options),
   ];
 }
 
@@ -68,25 +83,42 @@ function writeProfile(sandbox: Sandbox, name: string): string {
   return `clients/${name}.toml`;
 }
 
-function createCommandLineClient(sandbox: Sandbox, name: string): Client {
-  const options = `--json --timeout ${TIMEOUT_SECONDS}s --profile ${writeProfile(sandbox, name)}`;
+function formatRegionOption(region: string): string {
+  return region === HOME_REGION ? "" : ` --region ${region}`;
+}
+
+function createCommandLineClient(
+  sandbox: Sandbox,
+  name: string,
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options,
+): Client {
+  const options = `--json --timeout ${timeoutSeconds}s${formatRegionOption(region)} --profile ${writeProfile(sandbox, name)}`;
   async function runCommand<T>(command: string): Promise<T> {
     const output = await sandbox
       .runKestrel(`${command} ${options}`)
-      .catch((error: { stdout: string }) => error.stdout);
-    return JSON.parse(output || "{}") as T;
+      .catch(
+        ({ stdout, signal, message }: Error & { stdout: string; signal: string | null }) =>
+          stdout || JSON.stringify({ detail: `signal=${signal}: ${message}` }),
+      );
+    return JSON.parse(output) as T;
   }
   return {
     name,
     submitTransfer: (id, euros) =>
       runCommand(`transfer submit --id ${id} --from 1 --to 3 --amount ${euros} --currency EUR`),
     readBalance: () => runCommand("account balance 1"),
+    readFeedEnd: (position) => sandbox.runKestrel(`feed --from ${position} ${options}`),
+    sentIdsFile: join(sandbox.directory, `clients/${name}.toml.state.sent`),
     killProcess: () => Promise.resolve(),
   };
 }
 
-function createGatewayClient(sandbox: Sandbox, name: string): Client {
-  const command = `gateway --timeout ${TIMEOUT_SECONDS}s --profile ${writeProfile(sandbox, name)}`;
+function createGatewayClient(
+  sandbox: Sandbox,
+  name: string,
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options,
+): Client {
+  const command = `gateway --timeout ${timeoutSeconds}s${formatRegionOption(region)} --profile ${writeProfile(sandbox, name)}`;
   async function startGateway() {
     const address = await findFreeAddress();
     const child = sandbox.startProcess(LAUNCHER, `${command} --listen ${address}`.split(" "));
@@ -113,6 +145,8 @@ function createGatewayClient(sandbox: Sandbox, name: string): Client {
         currency: "EUR",
       }),
     readBalance: () => callGateway("accounts/1/balance"),
+    readFeedEnd: (position) => callGateway(`feed?from=${position}`),
+    sentIdsFile: join(sandbox.directory, `clients/${name}.toml.state.sent`),
     async killProcess() {
       await (gateway && killProcess(gateway.child));
       gateway = undefined;
@@ -120,7 +154,12 @@ function createGatewayClient(sandbox: Sandbox, name: string): Client {
   };
 }
 
-function createSdkClient(sandbox: Sandbox, name: string): Client {
+export function createSdkClient(
+  sandbox: Sandbox,
+  name: string,
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options = {},
+  store: "file" | "custom" = "file",
+): SdkClient {
   function startDriver() {
     const javaHome = execFileSync(join(CHECKOUT, "bin/find-jdk"), { encoding: "utf8" }).trim();
     const child = sandbox.startProcess(join(javaHome, "bin/java"), [
@@ -130,7 +169,7 @@ function createSdkClient(sandbox: Sandbox, name: string): Client {
       "-cp",
       join(findNewestBuild(), "lib/*"),
       join(CHECKOUT, "clients/typescript/test/conformance/SdkDriver.java"),
-      ...["genesis.bin", HOME_REGION, KEY_FILE, `clients/${name}.state`],
+      ...["genesis.bin", region, KEY_FILE, `clients/${name}.state`, store],
     ]);
     return { child, lines: createInterface(child.stdout)[Symbol.asyncIterator]() };
   }
@@ -142,8 +181,11 @@ function createSdkClient(sandbox: Sandbox, name: string): Client {
   }
   return {
     name,
-    submitTransfer: (id, euros) => callDriver(`submit ${TIMEOUT_SECONDS} ${id} ${euros * 100}`),
-    readBalance: () => callDriver(`balance ${TIMEOUT_SECONDS}`),
+    submitTransfer: (id, euros) => callDriver(`submit ${timeoutSeconds} ${id} ${euros * 100}`),
+    readBalance: () => callDriver(`balance ${timeoutSeconds}`),
+    readFeedEnd: (position) => callDriver(`feed-end ${timeoutSeconds} ${position}`),
+    sentIdsFile: join(sandbox.directory, `clients/${name}.state${store === "file" ? ".sent" : ""}`),
+    callDriver,
     async killProcess() {
       await (driver && killProcess(driver.child));
       driver = undefined;
@@ -159,15 +201,20 @@ function findNewestBuild(): string {
     .sort((left, right) => statSync(right).mtimeMs - statSync(left).mtimeMs)[0]!;
 }
 
-function createTypeScriptClient(sandbox: Sandbox, name: string): Client {
+function createTypeScriptClient(
+  sandbox: Sandbox,
+  name: string,
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options,
+): Client {
   let client: BankClient | undefined;
   return {
     name,
+    sentIdsFile: join(sandbox.directory, `clients/${name}.state`),
     async submitTransfer(id, euros) {
-      client ??= createBankClient(sandbox, 1, HOME_REGION, name);
+      client ??= createBankClient(sandbox, 1, region, name);
       const amount = BigInt(euros) * 100n;
       const transfers = [{ id, payerAccount: 1n, payeeAccount: 3n, amount, currency: "EUR" }];
-      const outcome = (await client.submitTransfers(transfers, TIMEOUT_SECONDS * 1_000))[0]!;
+      const outcome = (await client.submitTransfers(transfers, timeoutSeconds * 1_000))[0]!;
       if (!("position" in outcome)) {
         return outcome;
       }

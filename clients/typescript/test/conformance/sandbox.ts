@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -40,6 +41,18 @@ export class Sandbox {
   stopReplicas(region: string, numbers = [1, 2, 3, 4]): Promise<string> {
     const names = numbers.map((number) => `${region}-${number}`).join();
     return this.runKestrel(`dev down --directory . --replica ${names}`);
+  }
+
+  /** Signals the replicas of `region` that `dev up` has started in this sandbox. */
+  async signalReplicas(region: string, signal: NodeJS.Signals): Promise<void> {
+    const { stdout } = await promisify(execFile)("ps", ["-Aww", "-o", "pid=", "-o", "args="], {
+      maxBuffer: 64 << 20,
+    });
+    const lines = stdout
+      .split("\n")
+      .filter((line) => line.includes(`${this.directory}/${region}-`));
+    assert.notEqual(lines.length, 0, `region=${region} has no running replica`);
+    lines.forEach((line) => process.kill(parseInt(line), signal));
   }
 
   /** Replaces the four voters that `rotationIndex` earlier calls have left, and deletes them. */
