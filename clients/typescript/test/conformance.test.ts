@@ -5,6 +5,7 @@ import { randomUUID } from "node:crypto";
 import { appendFileSync, mkdirSync, renameSync, rmdirSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
 import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
@@ -240,6 +241,22 @@ test("a saved ID is unknown, not refused, after a restart with no replica", asyn
     await client.killProcess();
     await assertStatus(client.submitTransfer(savedIds.get(client)!, 1), "unknown");
   });
+});
+
+test("a command that is paused across its deadline still prints its outcome", async () => {
+  const { name, sentIdsFile } = clients[3]!;
+  const { size } = statSync(sentIdsFile);
+  const payment = "transfer submit --from 1 --to 3 --amount 1 --currency EUR";
+  const command = `${payment} --json --timeout 1s --profile clients/${name}.toml`;
+  const child = sandbox.startProcess(LAUNCHER, command.split(" "));
+  const output = text(child.stdout);
+  while (statSync(sentIdsFile).size === size && child.exitCode === null) {
+    await sleep(10);
+  }
+  child.kill("SIGSTOP");
+  await sleep(2_500);
+  child.kill("SIGCONT");
+  assert.match(await output, /"status":"(refused|unknown)"/);
 });
 
 test("after the outage an unknown ID is saved, and a refused one is free", async (context) => {

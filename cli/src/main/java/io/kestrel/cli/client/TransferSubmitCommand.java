@@ -135,7 +135,8 @@ final class TransferSubmitCommand implements Callable<Integer> {
         // If this process dies, the ID is the only way to learn the outcome.
         output.printProgress("Submitting with --id " + transfer.id());
       }
-      Outcome outcome = connection.await(bank.submit(transfer));
+      // The submission has its own deadline. A second timer could end the command with no outcome.
+      Outcome outcome = bank.submit(transfer).join();
       output.printOutcome(
           OutcomeView.create(transfer.id(), outcome), formatOutcome(transfer.id(), outcome));
       if (outcome instanceof Outcome.Saved(TransferReceipt receipt)) {
