@@ -224,6 +224,9 @@ public final class HealthMonitor {
 
   private void updateDiagnosis() {
     peers.keySet().removeIf(key -> !directory.isLocalPeer(key));
+    boolean hadLoss =
+        peers.values().stream()
+            .anyMatch(peer -> peer.getLossPerMillion(getNowNanos()) > MAX_LOSS_PER_MILLION);
     for (PublicKey key : directory.getLocalPeers()) {
       getPeer(key).recordPackets(hostProbe.packetCounter().apply(key));
     }
@@ -232,7 +235,11 @@ public final class HealthMonitor {
       reportedCause = diagnosis.cause();
       environment.diagnostics().recordEvent("diagnosis_changed", "%s", diagnosis);
     }
-    if (DEVICE_CAUSES.contains(diagnosis.cause()) || isSlowerThanPeers(diagnosis.syncMicros())) {
+    if (diagnosis.cause() == Cause.PACKET_LOSS && hadLoss && !impairment.isImpaired()) {
+      // The loss preceded this sample, so the voters that share it have had time to report it.
+      impairment.recordSymptom(Scheduler.TICK_NANOS);
+    } else if (DEVICE_CAUSES.contains(diagnosis.cause())
+        || isSlowerThanPeers(diagnosis.syncMicros())) {
       impairment.recordSymptom(SAMPLE_NANOS + Scheduler.TICK_NANOS);
     }
     sendReports(diagnosis);
