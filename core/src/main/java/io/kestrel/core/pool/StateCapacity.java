@@ -31,7 +31,7 @@ public final class StateCapacity {
   private static final long KEY_BYTES = 150;
   private static final long HASH_BYTES = 56;
 
-  /** A command this small may exceed the limit by a quarter, so that keys can still be replaced. */
+  /** A command this small is never refused, so that a full ledger can still replace a key. */
   private static final int MAX_SMALL_GROWTH_BYTES = 512;
 
   /** Ends the reservation of a command that the pool has dropped. */
@@ -44,7 +44,7 @@ public final class StateCapacity {
   private final long maxStateBytes;
   private final Map<Hash, Reservation> reservations = new LinkedHashMap<>();
 
-  StateCapacity(Ledger ledger, Scheduler scheduler, long maxHeapBytes) {
+  public StateCapacity(Ledger ledger, Scheduler scheduler, long maxHeapBytes) {
     this.ledger = ledger;
     this.scheduler = scheduler;
     this.maxStateBytes = maxHeapBytes / HEAP_BYTES_PER_STATE_BYTE;
@@ -64,16 +64,15 @@ public final class StateCapacity {
   /** Returns why the state after {@code command} would not fit, or null. It need not be valid. */
   public @Nullable String findRefusal(Command command) {
     long growthBytes = estimateGrowthBytes(command);
-    if (growthBytes == 0) {
+    if (growthBytes <= MAX_SMALL_GROWTH_BYTES) {
       return null;
     }
     long stateBytes =
         estimateStateBytes() + sumOtherReservations(command.computeHash()) + growthBytes;
-    long limit = maxStateBytes + (growthBytes <= MAX_SMALL_GROWTH_BYTES ? maxStateBytes / 4 : 0);
-    return stateBytes <= limit
+    return stateBytes <= maxStateBytes
         ? null
         : "the ledger state would take stateBytes=%d, expected at most %d with this replica's heap; first give every replica of every region a heap of over %d MiB"
-            .formatted(stateBytes, limit, (stateBytes * HEAP_BYTES_PER_STATE_BYTE) >> 20);
+            .formatted(stateBytes, maxStateBytes, (stateBytes * HEAP_BYTES_PER_STATE_BYTE) >> 20);
   }
 
   private long sumOtherReservations(Hash commandHash) {
