@@ -7,7 +7,6 @@ import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EpochKeyStore;
-import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
@@ -78,7 +77,7 @@ final class MemberReporter {
   /** Reports for a learner or a voter. {@code onKeysStored} asks for another call. */
   void reportProgress(
       MemberState member,
-      SyncStatus history,
+      HistoryStatus history,
       boolean readyToVote,
       boolean needsNewKeys,
       Runnable onKeysStored) {
@@ -152,7 +151,7 @@ final class MemberReporter {
    * Only a replacement of keys clears a member's flag, and withdraws the decisions that rest on it.
    * Under rules version 1 a decision is final, so its learner just waits for its backfill.
    */
-  private boolean mustRetractCompleteness(MemberState member, SyncStatus history) {
+  private boolean mustRetractCompleteness(MemberState member, HistoryStatus history) {
     return member.getRole() == MemberRole.LEARNER
         && member.isComplete()
         && history.missingEntryCount() + history.unindexedEntryCount() > 0

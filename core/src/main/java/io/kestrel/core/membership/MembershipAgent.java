@@ -10,7 +10,6 @@ import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Scope;
@@ -44,7 +43,7 @@ public final class MembershipAgent implements ExecutionListener {
   private final Ledger ledger;
   private final ChainStore chains;
   private final BooleanSupplier isHandoverComplete;
-  private final Supplier<SyncStatus> syncStatus;
+  private final Supplier<HistoryStatus> syncStatus;
   private final BooleanSupplier isReadyToVote;
   private final Runnable writeFirstVoteState;
   private final Scheduler scheduler;
@@ -71,7 +70,7 @@ public final class MembershipAgent implements ExecutionListener {
       ChainStore chains,
       Consumer<EncodedCommand> submitter,
       BooleanSupplier isHandoverComplete,
-      Supplier<SyncStatus> syncStatus,
+      Supplier<HistoryStatus> syncStatus,
       BooleanSupplier isReadyToVote,
       Runnable writeFirstVoteState,
       ReadinessProver prover,
@@ -154,7 +153,7 @@ public final class MembershipAgent implements ExecutionListener {
       writeFirstVoteState.run();
     }
     boolean mayVote = isReadyToVote.getAsBoolean();
-    SyncStatus history = syncStatus.get();
+    HistoryStatus history = syncStatus.get();
     prover.proveReadiness(
         cluster,
         member,

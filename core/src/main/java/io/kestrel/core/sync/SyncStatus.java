@@ -1,5 +1,7 @@
 package io.kestrel.core.sync;
 
+import io.kestrel.core.membership.HistoryStatus;
+
 /**
  * How much of the ledger a replica holds.
  *
@@ -15,4 +17,5 @@ public record SyncStatus(
     long missingEntryCount,
     long unindexedEntryCount,
     long backfilledBytes,
-    boolean historyComplete) {}
+    boolean historyComplete)
+    implements HistoryStatus {}
