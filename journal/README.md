@@ -166,6 +166,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A resend that added a UETR paid a rejected transaction](bug-failed-payment-paid-by-resend.md)
 - [A resend that kept only an added UETR was paid again](bug-added-uetr-paid-twice.md)
 - [A resend with its UETR and a new TxId was rejected, and then paid again](bug-resend-with-other-txid-rejected.md)
+- [A resent request that was already recorded waited 220 ms for its receipt](bug-resent-request-waits.md)
 - [A restart loop filled the disk](bug-failed-starts-grow-log.md)
 - [A restarted TypeScript client refused an ID that it had settled](bug-typescript-restart-refuses.md)
 - [A restored quorum gave no receipts until the returning voter had backfilled](bug-returning-voter-abstains.md)
@@ -232,6 +233,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The TypeScript client did not recover from an outage under load](bug-typescript-retry-storm.md)
 - [The TypeScript client trusted the shape and the size of its input](bug-typescript-unchecked-input.md)
 - [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
+- [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
 - [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
 - [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
 - [The ledger of an empty feed page was not saved](bug-feed-end-not-saved.md)
@@ -261,3 +263,4 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`proposal withdraw HASH` succeeded without voiding a region's proposal](bug-withdraw-voids-nothing.md)
 - [`receipt verify` accepted a genuine file with a forged one appended](bug-appended-receipt-ignored.md)
 - [`status --wait` succeeded for a region that lacked saved entries](bug-status-wait-after-pause.md)
+- [`transfer submit` ended without an outcome on a busy machine](bug-submit-without-outcome.md)
