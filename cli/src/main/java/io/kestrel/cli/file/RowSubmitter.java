@@ -2,6 +2,7 @@ package io.kestrel.cli.file;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.client.Outcome;
@@ -130,11 +131,37 @@ final class RowSubmitter {
             return bank.submit(transfer);
           }
           return mayBePaymentOfRow(row, aliasReceipt)
-              ? bank.submit(createAliasClaim(transfer.id(), aliasId))
-              : submitClaim(
-                  createAliasClaim(deriveSharedAliasClaimId(transfer.id()), aliasId),
-                  _ -> bank.submit(transfer));
+              ? claimAddedId(transfer, aliasId, aliasId)
+              : submitWithSharedAlias(transfer, aliasId);
         });
+  }
+
+  /**
+   * Competes for the one ID that resends may add to the payment under {@code aliasId}. A loser is a
+   * payment of its own, unless the winner's ID belongs to another payment. Then the next claim
+   * decides, with that ID as {@code previousId}.
+   */
+  private CompletableFuture<Outcome> claimAddedId(Transfer transfer, UUID aliasId, UUID previousId) {
+    return submitClaim(
+        createAliasClaim(TransferIds.deriveId("added", aliasId + "," + previousId), transfer.id()),
+        claim -> {
+          UUID winnerId = requireNonNullElse(findClaimantId(claim), transfer.id());
+          Transfer winnerClaim = createAliasClaim(winnerId, aliasId);
+          return winnerId.equals(transfer.id())
+              ? bank.submit(winnerClaim)
+              : submitClaim(
+                  winnerClaim,
+                  entry ->
+                      aliasId.equals(findClaimantId(entry))
+                          ? submitWithSharedAlias(transfer, aliasId)
+                          : claimAddedId(transfer, aliasId, winnerId));
+        });
+  }
+
+  private CompletableFuture<Outcome> submitWithSharedAlias(Transfer transfer, UUID aliasId) {
+    return submitClaim(
+        createAliasClaim(deriveSharedAliasClaimId(transfer.id()), aliasId),
+        _ -> bank.submit(transfer));
   }
 
   private static Transfer createAliasClaim(UUID id, UUID claimantId) {

@@ -390,6 +390,27 @@ class EditedFileTest {
             directory.resolve("payments.result.csv"), directory.resolve("payments.001.result.csv"));
   }
 
+  @Test
+  void paysSecondUetrThatIsAddedToTxId() {
+    submitTransaction("TX-1", null, "rent");
+    submitTransaction("TX-1", UETR, "rent");
+
+    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-2", OTHER_UETR, "rent")).isEqualTo("0 already_settled");
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @Test
+  void recognizesAddedUetrAfterAnotherPaymentIsResentWithTheTxId() {
+    submitTransaction("TX-1", null, "rent");
+    submitTransaction("TX-2", OTHER_UETR, "rent");
+    submitTransaction("TX-1", OTHER_UETR, "rent");
+
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(2);
+  }
+
   private void recordFirstReleaseRow(long amount) {
     Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
     nextClient
