@@ -5,6 +5,6 @@ An independent, model-run test of the bank's commands found it: a spreadsheet re
 An entry that matched no row went to the first unmatched row, and the next got an unused ID. While a payment matches no single row, the file sends nothing, and records no claim,
 so restoring the details is enough. Entries of 0.1.0 have no details, and match by reference if that leaves no choice.
 
-Cost: a batch whose details were rewritten cannot be extended. One that 0.1.0 left half paid, with different rows of one amount, needs a check by hand and a new name.
+Cost: a batch whose details were rewritten cannot be extended. The fix also [blocked half-paid batches of 0.1.0](bug-first-release-batch-cannot-resume.md).
 
 Test: `EditedFileTest.sendsNoBatchRowWhileAPaymentMatchesNone` and `sendsNoBatchRowThatAnEntryWithoutDetailsMayBe`.

@@ -26,6 +26,10 @@ final class BatchClaim {
       "not sent: the --batch name has a payment that no single row of this file matches, so this"
           + " row may be that payment; restore the earlier rows, or submit only the new ones under"
           + " a new name";
+  private static final String UNKNOWN_ORDER =
+      "not sent: version 0.1.0 paid some rows of this --batch name and recorded no details, so"
+          + " this row may be paid; run the file that it ran with --unchanged, and submit only"
+          + " added rows under a new name";
 
   private final BankLedger ledger;
   private final HistorySearch history;
@@ -72,15 +76,16 @@ final class BatchClaim {
             && !new OrderClaim(ledger, spool.getFileHash(), assignment.getGroups())
                 .claimOrder(assignment.getRowsHash());
     spool.replaceIds(assignment::getAssignedId);
-    return hasOtherOrder ? createPending(assignment) : restriction;
+    return hasOtherOrder ? createPending(assignment, UNFINISHED) : restriction;
   }
 
   private @Nullable Restriction findRestriction(
       OccurrenceAssignment assignment, @Nullable Transfer lastClaim) {
     boolean isAmbiguous =
         assignment.getGroups().stream().anyMatch(ContentGroup::hasUnidentifiedPayment);
+    boolean mayBeUnchanged = assignment.getGroups().stream().allMatch(ContentGroup::mayBeUnchanged);
     if (hasIds(lastClaim, spool.getFileHash())) {
-      return isAmbiguous && hasUnpaidRow(assignment) ? createPending(assignment) : null;
+      return isAmbiguous && hasUnpaidRow(assignment) ? createPending(assignment, mayBeUnchanged ? UNKNOWN_ORDER : UNFINISHED) : null;
     }
     if (!hasUnpaidRow(assignment)
         && (lastClaim == null
@@ -90,20 +95,25 @@ final class BatchClaim {
     if (!hasIds(lastClaim, assignment.hashRecordedIds(List.of()))) {
       List<Transfer> removedRows = history.findRemovedRows(batch);
       if (lastClaim != null && !hasIds(lastClaim, assignment.hashRecordedIds(removedRows))) {
-        return createPending(assignment);
+        return createPending(assignment, UNFINISHED);
       }
       if (!removedRows.isEmpty()) {
         return createConflict(assignment, REMOVED_ROW);
       }
     }
-    return isAmbiguous ? createConflict(assignment, AMBIGUOUS_ROW) : null;
+    if (!isAmbiguous) {
+      return null;
+    }
+    return mayBeUnchanged
+        ? createPending(assignment, UNKNOWN_ORDER)
+        : createConflict(assignment, AMBIGUOUS_ROW);
   }
 
   /** The unfinished file may still pay a row that has no entry of its own. */
-  private static Restriction createPending(OccurrenceAssignment assignment) {
+  private static Restriction createPending(OccurrenceAssignment assignment, String detail) {
     return new Restriction(
         InstructionResult.Status.PENDING,
-        UNFINISHED,
+        detail,
         result -> result.findOwnReceipt().isEmpty() || isAmbiguous(assignment, result));
   }
 

@@ -33,6 +33,7 @@ final class ContentGroup {
   }
 
   private final Transfer content;
+  private final boolean isUnchanged;
   private final List<RowKey> rows = new ArrayList<>();
   private final SortedMap<Integer, RowKey> payments = new TreeMap<>();
 
@@ -45,8 +46,10 @@ final class ContentGroup {
   private final BitSet ambiguousRows = new BitSet();
   private boolean hasUnmatchedPayment;
   private boolean hasUnidentifiedPayment;
+  private boolean mayBeUnchanged;
 
-  ContentGroup(Transfer content, int rowCount) {
+  ContentGroup(Transfer content, int rowCount, boolean isUnchanged) {
+    this.isUnchanged = isUnchanged;
     this.content = content;
     this.occurrences = IntStream.rangeClosed(1, rowCount).toArray();
   }
@@ -71,7 +74,8 @@ final class ContentGroup {
             .map(Map.Entry::getValue)
             .toList();
     hasUnmatchedPayment = !unmatchedPayments.isEmpty();
-    hasUnidentifiedPayment = !canAssignByReference(unmatchedPayments);
+    mayBeUnchanged = canAssignByReference(unmatchedPayments, true);
+    hasUnidentifiedPayment = !canAssignByReference(unmatchedPayments, isUnchanged);
     if (hasUnidentifiedPayment && unassignedRows.cardinality() > unmatchedPayments.size()) {
       ambiguousRows.or(unassignedRows);
     }
@@ -81,8 +85,8 @@ final class ContentGroup {
     assignUnusedOccurrences();
   }
 
-  /** Returns whether {@code entries} lack details, and their references leave no choice of rows. */
-  private boolean canAssignByReference(List<RowKey> entries) {
+  /** Returns whether {@code entries} lack details, and their references, or the order if {@code usesOrder}, leave no choice of rows. */
+  private boolean canAssignByReference(List<RowKey> entries, boolean usesOrder) {
     Map<String, List<RowKey>> rowsByReference =
         unassignedRows.stream()
             .mapToObj(rows::get)
@@ -98,7 +102,7 @@ final class ContentGroup {
                       rowsByReference.getOrDefault(entryCount.getKey(), List.of());
                   return candidates.size() == entryCount.getValue()
                       || (candidates.size() > entryCount.getValue()
-                          && !hasDifferentKeys(candidates.stream()));
+                          && (usesOrder || !hasDifferentKeys(candidates.stream())));
                 });
   }
 
@@ -186,6 +190,11 @@ final class ContentGroup {
    */
   boolean hasUnidentifiedPayment() {
     return hasUnidentifiedPayment;
+  }
+
+  /** Returns whether an interrupted run of these rows can have made all of the payments. */
+  boolean mayBeUnchanged() {
+    return mayBeUnchanged;
   }
 
   /** Returns the occurrences of the rows of which the ledger cannot tell which ones are paid. */

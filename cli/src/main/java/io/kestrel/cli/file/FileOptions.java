@@ -59,6 +59,11 @@ public final class FileOptions {
   boolean skipsHistory;
 
   @Option(
+      names = "--unchanged",
+      description = "Finish a --batch file that version 0.1.0 began with the same rows and order.")
+  boolean isUnchanged;
+
+  @Option(
       names = "--dry-run",
       description = "Validate the file and print its totals, with no connection.")
   boolean isDryRun;

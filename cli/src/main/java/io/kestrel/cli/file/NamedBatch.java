@@ -11,12 +11,23 @@ final class NamedBatch {
       Math.powExact(10L, TransferIds.MAX_SPREADSHEET_DIGITS);
 
   private final String name;
+  private final boolean isUnchanged;
 
   /** How many rows had the content of the row with each first ID. */
   private final TransferIdMap occurrenceCounts = new TransferIdMap();
 
   NamedBatch(String name) {
+    this(name, false);
+  }
+
+  NamedBatch(String name, boolean isUnchanged) {
     this.name = name;
+    this.isUnchanged = isUnchanged;
+  }
+
+  /** Returns whether the rows have the order in which version 0.1.0 numbered them. */
+  boolean isUnchanged() {
+    return isUnchanged;
   }
 
   String getName() {

@@ -103,7 +103,7 @@ final class OccurrenceAssignment {
         groups
             .computeIfAbsent(
                 batch.deriveId(occurrence.content, 1),
-                _ -> new ContentGroup(occurrence.content, rowCount))
+                _ -> new ContentGroup(occurrence.content, rowCount, batch.isUnchanged()))
             .addRow(key);
         fileOccurrences.putValue(occurrence.id, occurrence.number);
         if (entry != null) {

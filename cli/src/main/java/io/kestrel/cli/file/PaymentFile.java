@@ -64,7 +64,8 @@ public final class PaymentFile implements Closeable {
           "--batch=\"%s\", expected a name of printable ASCII characters, such as payroll-2027-01"
               .formatted(options.batchName));
     }
-    NamedBatch batch = options.batchName == null ? null : new NamedBatch(options.batchName);
+    NamedBatch batch =
+        options.batchName == null ? null : new NamedBatch(options.batchName, isUnchanged(options));
     InstructionSpool spool = new InstructionSpool();
     try (RecordLimitInputStream input = new RecordLimitInputStream(Files.newInputStream(file))) {
       ResultWriter.Factory writerFactory =
@@ -97,6 +98,13 @@ public final class PaymentFile implements Closeable {
       spool.close();
       throw exception;
     }
+  }
+
+  private static boolean isUnchanged(FileOptions options) throws IOException {
+    return options.isUnchanged
+        || ResultFile.hasLegacyPartialFile(
+            requireNonNullElse(options.resultFile, ResultFile.deriveName(options.file, "csv")),
+            options.file);
   }
 
   /** Prints the number of transfers and each currency's sum. */

@@ -71,7 +71,8 @@ class EditedFileTest {
   void sendsNoBatchRowThatAnEntryWithoutDetailsMayBe() {
     recordFirstReleaseRow(5_00);
 
-    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 conflict conflict");
+    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 pending pending");
+    assertThat(ledger.listPayments()).hasSize(1);
     assertThat(submitBatch(",Zoe", ",Zoe")).isEqualTo("1 already_settled settled");
   }
 
@@ -409,6 +410,33 @@ class EditedFileTest {
 
     assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
     assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @Test
+  void finishesUnchangedBatchOfTheFirstRelease() {
+    recordFirstReleaseRow(5_00);
+    String text = formatCsv("note", "Zoe", "Anna", "Mei");
+
+    assertThat(submitFile("batch.csv", text, "--batch=payroll", "--unchanged"))
+        .isEqualTo("1 already_settled settled settled");
+    assertThat(submitFile("batch.csv", text, "--batch=payroll"))
+        .isEqualTo("1 already_settled already_settled already_settled");
+  }
+
+  @Test
+  void sendsNoEditedBatchDespiteUnchangedOption() {
+    submitBatch(",Zoe");
+
+    assertThat(submitFile("batch.csv", formatCsv("note", "Anna", "Zoey"), "--batch=payroll", "--unchanged"))
+        .isEqualTo("1 conflict conflict");
+  }
+
+  @Test
+  void sendsNoBatchThatIsWrittenAfterTheFirstReleaseWasKilled() throws IOException {
+    recordFirstReleaseRow(5_00);
+    Files.createFile(directory.resolve("batch.result.csv.partial"));
+
+    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 pending pending");
   }
 
   private void recordFirstReleaseRow(long amount) {
