@@ -2,12 +2,14 @@ package io.kestrel.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +24,9 @@ import java.util.UUID;
  * to the first. Both are found in the bank's feed.
  */
 final class ResendSearch {
+  /** Bounds the search for unclaimed salts, which takes a hash for each row and entry. */
+  private static final long MAX_COMPARISON_COUNT = 100_000_000;
+
   private final LedgerClient bank;
   private final BankLedger ledger;
   private final PaymentMatcher matcher;
@@ -38,7 +43,15 @@ final class ResendSearch {
   /** By their details hash, the rows without a UETR whose TxId may be shared. */
   private final Map<Long, Instruction> unmatchedRows = new HashMap<>();
 
-  private record Candidate(UUID id, long detailsHash) {
+  /** The position of the first claim of a TxId, by a candidate's ID. */
+  private final Map<UUID, Long> claimPositions = new HashMap<>();
+
+  /** The rows whose candidate was paid without a claim that names its TxId. */
+  private final List<Instruction> rowsWithoutSalt = new ArrayList<>();
+
+  private long comparisonCount;
+
+  private record Candidate(UUID id, long detailsHash, long position) {
     boolean hasDetails(Instruction row, UUID salt) {
       return FileTag.hashDetails(salt, row.details().text()) == detailsHash;
     }
@@ -69,6 +82,9 @@ final class ResendSearch {
       readSharedSalts();
       compareCandidates(spool);
     }
+    if (!rowsWithoutSalt.isEmpty()) {
+      bank.readTransfers(this::compareWithEntryId);
+    }
     return paymentIds;
   }
 
@@ -93,7 +109,7 @@ final class ResendSearch {
     if (tag == null) {
       return;
     }
-    Candidate candidate = new Candidate(paymentId, tag.detailsHash());
+    Candidate candidate = new Candidate(paymentId, tag.detailsHash(), requireNonNull(payment).getPosition());
     if (candidate.hasDetails(row, paymentId)) {
       paymentIds.put(rowId, paymentId);
     } else if (TransferIds.isUetr(paymentId)) {
@@ -104,9 +120,9 @@ final class ResendSearch {
 
   private void addFeedEntry(TransferReceipt entry) {
     Transfer transfer = entry.getTransfer();
-    List<UUID> claimedIds = salts.get(RowSubmitter.findClaimantId(entry));
-    if (claimedIds != null) {
-      claimedIds.add(transfer.id());
+    UUID claimantId = RowSubmitter.findClaimantId(entry);
+    if (claimantId != null && salts.containsKey(claimantId)) {
+      addSalt(claimantId, transfer.id(), entry);
     }
     FileTag tag = FileTag.parseTag(transfer);
     Instruction row = tag == null ? null : unmatchedRows.get(tag.detailsHash());
@@ -122,9 +138,40 @@ final class ResendSearch {
       Map<UUID, TransferReceipt> claims =
           ledger.findTransfers(ids.stream().map(RowSubmitter::deriveSharedAliasClaimId).toList());
       for (UUID id : ids) {
-        Optional.ofNullable(claims.get(RowSubmitter.deriveSharedAliasClaimId(id)))
-            .map(RowSubmitter::findClaimantId)
-            .ifPresent(requireNonNull(salts.get(id))::add);
+        TransferReceipt claim = claims.get(RowSubmitter.deriveSharedAliasClaimId(id));
+        if (claim != null && RowSubmitter.findClaimantId(claim) instanceof UUID salt) {
+          addSalt(id, salt, claim);
+        }
+      }
+    }
+  }
+
+  private void addSalt(UUID candidateId, UUID salt, TransferReceipt claim) {
+    requireNonNull(salts.get(candidateId)).add(salt);
+    claimPositions.merge(candidateId, claim.getPosition(), Math::min);
+  }
+
+  /** Version 0.2.0 recorded no claim for a TxId that an earlier claim or payment had. */
+  private void compareWithEntryId(TransferReceipt entry) {
+    Transfer transfer = entry.getTransfer();
+    if (rowsWithoutSalt.isEmpty()
+        || transfer.reference().length < 2 * TransferIds.REFERENCE_HASH_BYTES
+        || salts.containsKey(transfer.id())) {
+      return;
+    }
+    // The first row is not counted, so that a message of one transaction always gets its result.
+    comparisonCount += rowsWithoutSalt.size() - 1;
+    if (comparisonCount > MAX_COMPARISON_COUNT) {
+      throw new CommandFailure(
+          "nothing was sent by this run: %d transactions, from line %d on, have a recorded UETR with another TxId or other details; restore those, or split the message"
+              .formatted(rowsWithoutSalt.size(), rowsWithoutSalt.getFirst().line()));
+    }
+    for (Iterator<Instruction> rows = rowsWithoutSalt.iterator(); rows.hasNext(); ) {
+      Instruction row = rows.next();
+      Candidate candidate = requireNonNull(candidates.get(row.transfer().id()));
+      if (entry.getPosition() < candidate.position && candidate.hasDetails(row, transfer.id())) {
+        paymentIds.putIfAbsent(row.transfer().id(), candidate.id);
+        rows.remove();
       }
     }
   }
@@ -138,6 +185,9 @@ final class ResendSearch {
           && requireNonNull(salts.get(candidate.id)).stream()
               .anyMatch(salt -> candidate.hasDetails(row, salt))) {
         paymentIds.putIfAbsent(row.transfer().id(), candidate.id);
+      } else if (candidate != null
+          && claimPositions.getOrDefault(candidate.id, Long.MAX_VALUE) > candidate.position) {
+        rowsWithoutSalt.add(row);
       }
     }
   }

@@ -439,6 +439,33 @@ class EditedFileTest {
     assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 pending pending");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void recognizesResendOfSecondReleasePaymentWithSharedTxId(boolean hasFirstUetr) {
+    submitMessage(SimulatedRun.formatTransaction("TX-1", hasFirstUetr ? UETR : null, 3, 6, "rent"));
+    // Version 0.2.0 recorded the same payment, and no claim.
+    SimulatedLedger otherLedger = new SimulatedLedger();
+    nextClient = otherLedger.createClient();
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+    nextClient.submit(otherLedger.listPayments().getFirst().getTransfer()).join();
+
+    assertThat(submitTransaction("TX-9", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
+    assertThat(submitTransaction("TX-9", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
+    assertThat(submitTransaction("TX-9", null, "fee")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-9", OTHER_UETR, "tax")).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("The TxId leads to its first UETR, and is not the salt of the other payment.")
+  void recognizesResendThatKeepsOnlyTheTxIdOfAnotherPayment() {
+    submitTransaction("TX-1", UETR, "rent");
+    submitTransaction("TX-2", OTHER_UETR, "fee");
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+
+    assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 already_settled");
+  }
+
   private void recordFirstReleaseRow(long amount) {
     Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
     nextClient
