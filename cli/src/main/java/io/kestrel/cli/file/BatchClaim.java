@@ -3,6 +3,7 @@ package io.kestrel.cli.file;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +47,13 @@ final class BatchClaim {
   /** Gives the spool's rows their IDs, and returns null if its unpaid rows may be sent. */
   @Nullable Restriction claimName() throws IOException, InterruptedException {
     Transfer lastClaim = null;
+    List<Long> fileHashes = new ArrayList<>();
     for (int revision = 1; ; revision++) {
       Transfer claim =
           createClaim(TransferIds.deriveForClaim(batch.getName(), revision), spool.getFileHash());
       TransferReceipt recorded = ledger.findTransfer(claim.id());
       if (recorded == null) {
-        OccurrenceAssignment assignment = new OccurrenceAssignment(batch, spool, ledger);
+        OccurrenceAssignment assignment = new OccurrenceAssignment(batch, spool, ledger, fileHashes);
         Restriction restriction = findRestriction(assignment, lastClaim);
         if (restriction != null
             || !hasUnpaidRow(assignment)
@@ -64,6 +66,10 @@ final class BatchClaim {
         }
       }
       lastClaim = recorded.getTransfer();
+      FileTag tag = FileTag.parseTag(lastClaim);
+      if (tag != null) {
+        fileHashes.add(tag.fileHash());
+      }
     }
   }
 

@@ -22,13 +22,21 @@ import java.util.stream.Stream;
  * of IDs. Occurrence numbers start at 1, and rows are indexed in the file's order.
  */
 final class ContentGroup {
-  /** What tells the rows of a group apart. */
-  record RowKey(String reference, long detailsHash) {
+  /**
+   * What tells the rows of a group apart.
+   *
+   * @param fractionsHash 0 if unknown. It only breaks ties, since a spreadsheet drops trailing zeros.
+   */
+  record RowKey(String reference, long detailsHash, long fractionsHash) {
     /** The details of an entry of version 0.1.0. */
     static final long UNKNOWN_DETAILS = -1;
 
-    static RowKey create(Transfer transfer, long detailsHash) {
-      return new RowKey(new String(transfer.reference(), US_ASCII), detailsHash);
+    static RowKey create(Transfer transfer, long detailsHash, long fractionsHash) {
+      return new RowKey(new String(transfer.reference(), US_ASCII), detailsHash, fractionsHash);
+    }
+
+    RowKey withoutFractions() {
+      return new RowKey(reference, detailsHash, 0);
     }
   }
 
@@ -68,6 +76,7 @@ final class ContentGroup {
     assignedOccurrences.clear();
     ambiguousRows.clear();
     assignEntries(payments, key -> key);
+    assignEntries(payments, RowKey::withoutFractions);
     List<RowKey> unmatchedPayments =
         payments.entrySet().stream()
             .filter(entry -> !assignedOccurrences.get(entry.getKey()))
@@ -81,6 +90,7 @@ final class ContentGroup {
     }
     assignEntries(payments, RowKey::reference);
     assignEntries(payments, _ -> true);
+    assignEntries(claims, key -> List.of(key.detailsHash, key.fractionsHash));
     assignEntries(claims, RowKey::detailsHash);
     assignUnusedOccurrences();
   }
@@ -207,6 +217,6 @@ final class ContentGroup {
   }
 
   private static boolean hasDifferentKeys(Stream<RowKey> keys) {
-    return keys.distinct().limit(2).count() == 2;
+    return keys.map(RowKey::withoutFractions).distinct().limit(2).count() == 2;
   }
 }

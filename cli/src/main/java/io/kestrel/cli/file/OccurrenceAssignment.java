@@ -41,17 +41,28 @@ final class OccurrenceAssignment {
   /** The rows' details hashes, by the legacy ones that differ from them. */
   private final Map<Long, Long> detailsHashes = new HashMap<>();
 
+  /** The file hash of each revision of the batch's name. */
+  private final List<Long> claimedFileHashes;
+
+  /** Those of the rows that share their content with another. */
+  private final Set<Long> fractionsHashes = new HashSet<>();
+
   private long rowsHash;
   private int recordedCount;
   private long recordedIdsHash;
 
-  OccurrenceAssignment(NamedBatch batch, InstructionSpool spool, BankLedger ledger)
+  OccurrenceAssignment(NamedBatch batch, InstructionSpool spool, BankLedger ledger, List<Long> claimedFileHashes)
       throws IOException {
     this.batch = batch;
     this.ledger = ledger;
+    this.claimedFileHashes = List.copyOf(claimedFileHashes);
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
-      RowDetails details = spool.readInstruction().details();
+      Instruction row = spool.readInstruction();
+      RowDetails details = row.details();
+      if (details.fractionsHash() != 0 && batch.getRowCount(row.transfer()) > 1) {
+        fractionsHashes.add(details.fractionsHash());
+      }
       if (details.legacyHash() != details.hash()) {
         detailsHashes.put(details.legacyHash(), details.hash());
       }
@@ -86,8 +97,9 @@ final class OccurrenceAssignment {
     Map<UUID, RecordedRow> entries = readEntries(occurrences);
     for (int index = 0; index < rows.size(); index++) {
       Occurrence occurrence = occurrences.get(index);
+      RowDetails details = rows.get(index).details();
       ContentGroup.RowKey key =
-          ContentGroup.RowKey.create(occurrence.content, rows.get(index).details().hash());
+          ContentGroup.RowKey.create(occurrence.content, details.hash(), details.fractionsHash());
       if (key.detailsHash() != FileTag.NO_DETAILS || !key.reference().isEmpty()) {
         String text =
             batch.deriveId(occurrence.content, 1) + "," + key.detailsHash() + "," + key.reference();
@@ -99,7 +111,7 @@ final class OccurrenceAssignment {
         recordedIdsHash = FileTag.addToFileHash(recordedIdsHash, occurrence.id);
       }
       int rowCount = batch.getRowCount(occurrence.content);
-      if (rowCount > 1 || (entry != null && !entry.key.equals(key))) {
+      if (rowCount > 1 || (entry != null && !entry.key.withoutFractions().equals(key.withoutFractions()))) {
         groups
             .computeIfAbsent(
                 batch.deriveId(occurrence.content, 1),
@@ -135,7 +147,7 @@ final class OccurrenceAssignment {
       } else {
         entries.put(
             occurrence.id,
-            new RecordedRow(occurrence, new ContentGroup.RowKey("", getDetailsHash(tag)), true));
+            new RecordedRow(occurrence, new ContentGroup.RowKey("", getDetailsHash(tag), findFractionsHash(tag)), true));
       }
     }
     Map<UUID, TransferReceipt> claims =
@@ -157,7 +169,7 @@ final class OccurrenceAssignment {
             occurrence.id,
             new RecordedRow(
                 occurrence,
-                ContentGroup.RowKey.create(entry.getTransfer(), detailsHash),
+                ContentGroup.RowKey.create(entry.getTransfer(), detailsHash, tag == null ? 0 : findFractionsHash(tag)),
                 payment != null));
       }
     }
@@ -166,6 +178,15 @@ final class OccurrenceAssignment {
 
   private long getDetailsHash(FileTag tag) {
     return detailsHashes.getOrDefault(tag.detailsHash(), tag.detailsHash());
+  }
+
+  /** Returns the fractions hash in {@code tag} if a row has it, and otherwise 0. */
+  private long findFractionsHash(FileTag tag) {
+    return claimedFileHashes.stream()
+        .map(fileHash -> FileTag.addHashes(tag.fileHash(), -fileHash))
+        .filter(fractionsHashes::contains)
+        .findFirst()
+        .orElse(0L);
   }
 
   /** Reads the payments whose occurrences follow those of the file, in steps that double. */

@@ -466,6 +466,17 @@ class EditedFileTest {
     assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 already_settled");
   }
 
+  @ParameterizedTest
+  @CsvSource({"''", "RENT"})
+  void paysInsertedBatchRowThatDiffersInTrailingZeros(String reference) {
+    submitBatch(reference + ",2027.1");
+
+    assertThat(submitBatch(reference + ",2027.10", reference + ",2027.1"))
+        .isEqualTo("1 settled already_settled");
+    assertThat(submitBatch(reference + ",2027.100", reference + ",2027.1", reference + ",2027.10"))
+        .isEqualTo("1 settled already_settled already_settled");
+  }
+
   private void recordFirstReleaseRow(long amount) {
     Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
     nextClient
