@@ -53,7 +53,8 @@ final class BatchClaim {
           createClaim(TransferIds.deriveForClaim(batch.getName(), revision), spool.getFileHash());
       TransferReceipt recorded = ledger.findTransfer(claim.id());
       if (recorded == null) {
-        OccurrenceAssignment assignment = new OccurrenceAssignment(batch, spool, ledger, fileHashes);
+        OccurrenceAssignment assignment =
+            new OccurrenceAssignment(batch, spool, ledger, fileHashes);
         Restriction restriction = findRestriction(assignment, lastClaim);
         if (restriction != null
             || !hasUnpaidRow(assignment)
@@ -91,7 +92,9 @@ final class BatchClaim {
         assignment.getGroups().stream().anyMatch(ContentGroup::hasUnidentifiedPayment);
     boolean mayBeUnchanged = assignment.getGroups().stream().allMatch(ContentGroup::mayBeUnchanged);
     if (hasIds(lastClaim, spool.getFileHash())) {
-      return isAmbiguous && hasUnpaidRow(assignment) ? createPending(assignment, mayBeUnchanged ? UNKNOWN_ORDER : UNFINISHED) : null;
+      return isAmbiguous && hasUnpaidRow(assignment)
+          ? createPending(assignment, mayBeUnchanged ? UNKNOWN_ORDER : UNFINISHED)
+          : null;
     }
     if (!hasUnpaidRow(assignment)
         && (lastClaim == null

@@ -25,7 +25,8 @@ final class ContentGroup {
   /**
    * What tells the rows of a group apart.
    *
-   * @param fractionsHash 0 if unknown. It only breaks ties, since a spreadsheet drops trailing zeros.
+   * @param fractionsHash 0 if unknown. It only breaks ties, since a spreadsheet drops trailing
+   *     zeros.
    */
   record RowKey(String reference, long detailsHash, long fractionsHash) {
     /** The details of an entry of version 0.1.0. */
@@ -95,7 +96,10 @@ final class ContentGroup {
     assignUnusedOccurrences();
   }
 
-  /** Returns whether {@code entries} lack details, and their references, or the order if {@code usesOrder}, leave no choice of rows. */
+  /**
+   * Returns whether {@code entries} lack details, and their references, or the order if {@code
+   * usesOrder}, leave no choice of rows.
+   */
   private boolean canAssignByReference(List<RowKey> entries, boolean usesOrder) {
     Map<String, List<RowKey>> rowsByReference =
         unassignedRows.stream()

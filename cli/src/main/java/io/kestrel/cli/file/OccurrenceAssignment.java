@@ -51,7 +51,8 @@ final class OccurrenceAssignment {
   private int recordedCount;
   private long recordedIdsHash;
 
-  OccurrenceAssignment(NamedBatch batch, InstructionSpool spool, BankLedger ledger, List<Long> claimedFileHashes)
+  OccurrenceAssignment(
+      NamedBatch batch, InstructionSpool spool, BankLedger ledger, List<Long> claimedFileHashes)
       throws IOException {
     this.batch = batch;
     this.ledger = ledger;
@@ -111,7 +112,8 @@ final class OccurrenceAssignment {
         recordedIdsHash = FileTag.addToFileHash(recordedIdsHash, occurrence.id);
       }
       int rowCount = batch.getRowCount(occurrence.content);
-      if (rowCount > 1 || (entry != null && !entry.key.withoutFractions().equals(key.withoutFractions()))) {
+      if (rowCount > 1
+          || (entry != null && !entry.key.withoutFractions().equals(key.withoutFractions()))) {
         groups
             .computeIfAbsent(
                 batch.deriveId(occurrence.content, 1),
@@ -147,7 +149,10 @@ final class OccurrenceAssignment {
       } else {
         entries.put(
             occurrence.id,
-            new RecordedRow(occurrence, new ContentGroup.RowKey("", getDetailsHash(tag), findFractionsHash(tag)), true));
+            new RecordedRow(
+                occurrence,
+                new ContentGroup.RowKey("", getDetailsHash(tag), findFractionsHash(tag)),
+                true));
       }
     }
     Map<UUID, TransferReceipt> claims =
@@ -169,7 +174,8 @@ final class OccurrenceAssignment {
             occurrence.id,
             new RecordedRow(
                 occurrence,
-                ContentGroup.RowKey.create(entry.getTransfer(), detailsHash, tag == null ? 0 : findFractionsHash(tag)),
+                ContentGroup.RowKey.create(
+                    entry.getTransfer(), detailsHash, tag == null ? 0 : findFractionsHash(tag)),
                 payment != null));
       }
     }

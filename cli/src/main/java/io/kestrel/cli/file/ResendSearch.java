@@ -109,7 +109,8 @@ final class ResendSearch {
     if (tag == null) {
       return;
     }
-    Candidate candidate = new Candidate(paymentId, tag.detailsHash(), requireNonNull(payment).getPosition());
+    Candidate candidate =
+        new Candidate(paymentId, tag.detailsHash(), requireNonNull(payment).getPosition());
     if (candidate.hasDetails(row, paymentId)) {
       paymentIds.put(rowId, paymentId);
     } else if (TransferIds.isUetr(paymentId)) {

@@ -141,7 +141,8 @@ final class RowSubmitter {
    * payment of its own, unless the winner's ID belongs to another payment. Then the next claim
    * decides, with that ID as {@code previousId}.
    */
-  private CompletableFuture<Outcome> claimAddedId(Transfer transfer, UUID aliasId, UUID previousId) {
+  private CompletableFuture<Outcome> claimAddedId(
+      Transfer transfer, UUID aliasId, UUID previousId) {
     return submitClaim(
         createAliasClaim(TransferIds.deriveId("added", aliasId + "," + previousId), transfer.id()),
         claim -> {

@@ -22,6 +22,12 @@ final class SpreadsheetDates {
   private static final Pattern WORD_WITH_DATE =
       Pattern.compile("([A-Z]{3,})[./-]*([0-9]{1,2}|(19|[2-9][0-9])[0-9]{2})([./-][0-9]{1,4})?");
 
+  private static final int ABBREVIATION_LENGTH = 3;
+
+  /** No language's month is written in upper case, and a year has at least two digits. */
+  private static final Pattern FORMATTED_DATE =
+      Pattern.compile("[A-Za-z][a-z]+[./-]*([0-9]+[./-])?[0-9]{2,4}");
+
   /** Loads the locale data on the first use. */
   private static final class MonthNames {
     static final Set<String> NAMES =
@@ -36,6 +42,8 @@ final class SpreadsheetDates {
       return Stream.of(TextStyle.FULL, TextStyle.FULL_STANDALONE, TextStyle.SHORT)
           .flatMap(
               style -> Stream.of(Month.values()).map(month -> month.getDisplayName(style, locale)))
+          // A spreadsheet keeps an abbreviation's diacritics, which no ID has.
+          .filter(name -> name.length() > ABBREVIATION_LENGTH || name.matches("\\p{ASCII}+"))
           .map(
               name ->
                   Normalizer.normalize(name, Normalizer.Form.NFD)
@@ -46,10 +54,17 @@ final class SpreadsheetDates {
 
   private SpreadsheetDates() {}
 
-  /** {@code name} is in upper case. */
-  static boolean isDateLike(String name) {
+  /**
+   * Three letters are a usual prefix, as in KAS-12, so they count only as a spreadsheet writes
+   * them. That suffices: a second payment needs the rewritten ID to pass.
+   */
+  static boolean isDateLike(String text) {
+    String name = text.toUpperCase(Locale.ROOT);
     Matcher date = WORD_WITH_DATE.matcher(name);
     return COMMON_DATE.matcher(name).matches()
-        || (date.matches() && MonthNames.NAMES.contains(date.group(1)));
+        || (date.matches()
+            && (date.group(1).length() > ABBREVIATION_LENGTH
+                || FORMATTED_DATE.matcher(text).matches())
+            && MonthNames.NAMES.contains(date.group(1)));
   }
 }

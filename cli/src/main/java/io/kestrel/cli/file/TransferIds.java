@@ -63,7 +63,7 @@ final class TransferIds {
               .formatted(MAX_SPREADSHEET_DIGITS));
     }
     UUID id = deriveId("id", name);
-    if (SpreadsheetDates.isDateLike(name)) {
+    if (SpreadsheetDates.isDateLike(text)) {
       throw FieldParser.createError(
           "id",
           text,

@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -120,12 +121,22 @@ class CsvReaderTest {
         "juin-27",
         "Enero2027",
         "mrt-27",
+        "Kas.12",
+        "gen-27",
+        "mei-2027",
         "2027-01-07",
         "=A1",
         "A 1"
       })
   void rejectsIdThatSpreadsheetsRewrite(String id) {
     assertError(HEADER + id + ",1,3,5,EUR\n", null, "line 2: id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SUB-2001", "sub-12", "KAS-12", "kas-1", "GEN-2027", "LIS-01", "PAZ-10"})
+  void acceptsIdWhosePrefixAbbreviatesAMonth(String id) {
+    assertThat(TransferIds.deriveFromColumn(id))
+        .isEqualTo(TransferIds.deriveId("id", id.toUpperCase(Locale.ROOT)));
   }
 
   @Test

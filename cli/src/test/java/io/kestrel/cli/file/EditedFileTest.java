@@ -427,7 +427,9 @@ class EditedFileTest {
   void sendsNoEditedBatchDespiteUnchangedOption() {
     submitBatch(",Zoe");
 
-    assertThat(submitFile("batch.csv", formatCsv("note", "Anna", "Zoey"), "--batch=payroll", "--unchanged"))
+    assertThat(
+            submitFile(
+                "batch.csv", formatCsv("note", "Anna", "Zoey"), "--batch=payroll", "--unchanged"))
         .isEqualTo("1 conflict conflict");
   }
 
