@@ -11,37 +11,65 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command's expiry is final only once no region can hold it in an earlier batch. */
 class CommandExpiryTest extends MembershipScenario {
-  @Test
-  void expiryIsNotFinalWhileARegionIsAway() {
+  private SignedCommand command;
+  private OperatorClient operator;
+
+  @BeforeEach
+  void signCommand() {
     createNetwork(UnaryOperator.identity(), 4, 4, 4);
     simulation.start().runFor(Duration.ofSeconds(2));
     long expiryMillis =
         getLeader(FRANKFURT).getReplica().getStatus().ordering().chainTimeMillis() + 3_000;
-    SignedCommand command =
+    command =
         simulation
             .getKeys()
             .createCommandSigner(simulation.getGenesis())
             .signCommand(
                 new Command(
                     Scope.NETWORK, 1, 1, expiryMillis, List.of(new WithdrawCommand(Hash.ZERO))));
-    OperatorClient operator =
+    operator =
         simulation
             .openConnection("operator", FRANKFURT)
             .openOperator(
                 Signer.create(
                     FastSignatureScheme.INSTANCE,
                     simulation.getKeys().getOperatorKeys(Scope.NETWORK).getFirst()));
+  }
+
+  @Test
+  @ExpectedToFail("execution compares the expiry with the time of the command's own batch")
+  void commandOfAReturningRegionDoesNotExecuteAfterItsExpiry() {
+    Cancellable partition =
+        simulation
+            .getLinks()
+            .cutLinks(
+                (from, to) -> from.region().equals("frankfurt") != to.region().equals("frankfurt"));
+    var _ = operator.submitCommand(command);
+    simulation.runFor(TIME_TO_VOTE);
+    long expectedSize = simulation.getNewestLedger().getSize();
+
+    partition.cancel();
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(simulation.getNewestLedger().getSize()).isEqualTo(expectedSize);
+  }
+
+  @Test
+  void expiryIsNotFinalWhileARegionIsAway() {
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
     simulation.runFor(TIME_TO_VOTE);
 
-    KestrelException rejection = awaitRejection(operator, command);
+    KestrelException rejection = awaitRejection();
 
     assertThat(rejection.isRejectedWith(ResultCode.COMMAND_EXPIRED))
         .as("final rejection")
@@ -49,11 +77,10 @@ class CommandExpiryTest extends MembershipScenario {
     assertThat(rejection).hasMessageContainingAll("may still execute", "sao-paulo");
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::start);
     simulation.runFor(TIME_TO_VOTE);
-    assertThat(awaitRejection(operator, command).isRejectedWith(ResultCode.COMMAND_EXPIRED))
-        .isTrue();
+    assertThat(awaitRejection().isRejectedWith(ResultCode.COMMAND_EXPIRED)).isTrue();
   }
 
-  private KestrelException awaitRejection(OperatorClient operator, SignedCommand command) {
+  private KestrelException awaitRejection() {
     return (KestrelException)
         simulation.await(
             "the rejection",

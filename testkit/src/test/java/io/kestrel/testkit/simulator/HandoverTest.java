@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What releases the disk of a replica that has left, and what counts as a complete history. */
 class HandoverTest extends MembershipScenario {
@@ -217,6 +218,22 @@ class HandoverTest extends MembershipScenario {
     blockedBackfill.cancel();
     learners.forEach(this::waitUntilVoting);
     simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail("voters accept this retirement, and no backfill asks a retired region")
+  void historySurvivesTheRetirementOfItsLastRegionThroughTheSdk() {
+    startQuietNetwork(4, 4, 4);
+    List<SimulatedReplica> remaining = simulation.getReplicas(SAO_PAULO);
+    restartWithGaps(remaining);
+    for (int clusterId : List.of(SINGAPORE, FRANKFURT)) {
+      var _ = simulation.getOperator().retireRegion(clusterId, SAO_PAULO);
+    }
+    simulation.runFor(LONG_OUTAGE);
+
+    blockedBackfill.cancel();
+
+    remaining.forEach(this::waitUntilComplete);
   }
 
   @Test
