@@ -97,13 +97,12 @@ public final class ControlRecordPool implements ChainListener {
   }
 
   /**
-   * Returns whether a batch with {@code timestampMillis} may hold the command, as far as its
-   * expiry, {@link StateCapacity} and {@link LivenessCheck} decide that.
+   * Returns whether a batch with {@code timestampMillis} may hold the command, as far as its expiry
+   * and {@link LivenessCheck} decide that. {@link StateCapacity} does not, since heaps differ.
    */
   public boolean meetsPreconditions(EncodedCommand encoded, long timestampMillis) {
     Command command = CommandSlots.decodeCommand(encoded);
     return command != null
-        && stateCapacity.findRefusal(command) == null
         && timestampMillis <= command.expiryMillis()
         && liveness.canOrder(command);
   }

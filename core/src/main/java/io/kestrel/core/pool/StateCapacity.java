@@ -17,8 +17,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The precondition that the ledger state still fits this replica's heap after a command. The limits
- * of the ledger's rules allow more than the default heap holds. Used on the replica thread.
+ * The check, at its submission, that the ledger state still fits this replica's heap after a
+ * command. The limits of the ledger's rules allow more than the default heap holds. Used on the
+ * replica thread.
  */
 public final class StateCapacity {
   /** A replica that installs a snapshot holds the state three times, beside its buffers. */

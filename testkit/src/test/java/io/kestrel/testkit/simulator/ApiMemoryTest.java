@@ -6,6 +6,9 @@ import com.google.protobuf.ByteString;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Signer;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindTransfers;
@@ -15,6 +18,8 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.server.ServerHooks;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,6 +101,53 @@ final class ApiMemoryTest extends ApiScenario {
     assertThat(callIds.stream().map(operator::awaitAnswer).filter(ServerFrame::hasFailure))
         .hasSize(2)
         .allMatch(answer -> answer.getFailure().getMessage().contains("stateBytes"));
+  }
+
+  @Test
+  void votersWithUnequalHeapsOrderACommandThatOneOfThemAdmitted() {
+    for (SimulatedReplica voter : simulation.getReplicas(REMOTE).subList(0, 2)) {
+      voter.setHooks(
+          new ServerHooks() {
+            @Override
+            public Environment decorateEnvironment(
+                Environment environment, ReplicaStorage storage) {
+              return withoutHeap(environment);
+            }
+          });
+      voter.kill();
+      voter.start();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    long suspicionCount = simulation.getLog().getCount("leader_suspected");
+
+    connect(REMOTE, 3)
+        .authenticateOperator()
+        .startCall(
+            createCommandCall(
+                List.of(new RegistryOperation.OpenAccounts(0, 1_000, 100, "EUR", 0)), false));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
+    assertThat(simulation.getNewestLedger().findAccount(1_000)).isNotNull();
+  }
+
+  private static Environment withoutHeap(Environment environment) {
+    Workers workers =
+        (Workers)
+            Proxy.newProxyInstance(
+                Workers.class.getClassLoader(),
+                new Class<?>[] {Workers.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getMaxHeapBytes")
+                        ? (Object) 0L
+                        : method.invoke(environment.workers(), arguments));
+    return new Environment(
+        environment.scheduler(),
+        workers,
+        environment.network(),
+        environment.random(),
+        environment.signatureScheme(),
+        environment.diagnostics());
   }
 
   @Test
