@@ -54,8 +54,11 @@ record InstructionResult(
           receipt,
           match,
           "",
-          "the ID is recorded with other content at position %d, on %s"
-              .formatted(receipt.getPosition(), getChainTime(receipt)));
+          "the ID is recorded with other content at position %d, on %s%s"
+              .formatted(receipt.getPosition(), getChainTime(receipt),
+                  !instruction.isCsvRow() && instruction.claimsAlias()
+                      ? "; if this is another payment, give it both a new TxId and a new UETR"
+                      : ""));
     }
     if (receipt.getResult() != ResultCode.OK) {
       return new InstructionResult(

@@ -479,6 +479,39 @@ class EditedFileTest {
         .isEqualTo("1 settled already_settled already_settled");
   }
 
+  @Test
+  @ExpectedToFail("The ledger cannot tell this from a resend whose details were rewritten.")
+  void paysUetrWhoseConflictingTxIdIsCorrected() {
+    submitTransaction("TX-1", null, "January");
+    submitTransaction("TX-1", UETR, "February");
+
+    assertThat(submitTransaction("TX-2", UETR, "February")).isEqualTo("0 settled");
+  }
+
+  @Test
+  void paysNoResendThatKeepsTheUetrOfAConflict() {
+    submitTransaction("TX-1", null, "2027-01-07");
+
+    assertThat(submitTransaction("TX-1", UETR, "07.01.2027")).isEqualTo("1 conflict");
+    assertThat(lastRun.resultFile()).content().contains("a new TxId and a new UETR");
+    assertThat(submitTransaction("TX-2", UETR, "07.01.2027")).isEqualTo("1 conflict");
+    assertThat(submitTransaction("TX-3", UETR, "2027-01-07")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-4", OTHER_UETR, "07.01.2027")).isEqualTo("0 settled");
+  }
+
+  @Test
+  void recognizesPartialResultThatIsNewerThanTheFile() throws IOException {
+    Path file = Files.createFile(directory.resolve("batch.csv"));
+    Path partialFile = directory.resolve("batch.result.csv.partial");
+    // File times advance in ticks of some milliseconds.
+    do {
+      Files.deleteIfExists(partialFile);
+      Files.createFile(partialFile);
+    } while (Files.getLastModifiedTime(partialFile).toMillis() < Files.getLastModifiedTime(file).toMillis() + 20);
+
+    assertThat(ResultFile.hasLegacyPartialFile(directory.resolve("batch.result.csv"), file)).isTrue();
+  }
+
   private void recordFirstReleaseRow(long amount) {
     Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
     nextClient

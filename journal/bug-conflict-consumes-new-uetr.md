@@ -1,0 +1,10 @@
+# A conflict of the TxId consumes the new UETR (open)
+
+An independent, model-run test of payment files found it: February's rent reused January's `TxId` with a new UETR, and was rejected. With a new `TxId` it is still rejected, although 0.2.0 pays it.
+
+The rejected run claims the UETR for January's payment, since it may be a resend with a later date or rewritten details.
+
+Failed attempt: record no claim if the details differ. That pays February, but `PaymentFileModelTest` then finds a double payment at seed 136.
+A resend with rewritten details that adds a UETR, and then changes its `TxId`, sends the same messages as the corrected rent. A rejection is the lesser harm, so the claim stays, and the result says that both IDs must be new.
+
+Test: `EditedFileTest.paysUetrWhoseConflictingTxIdIsCorrected` is expected to fail. `paysNoResendThatKeepsTheUetrOfAConflict` covers the double payment.
