@@ -55,7 +55,9 @@ record InstructionResult(
           match,
           "",
           "the ID is recorded with other content at position %d, on %s%s"
-              .formatted(receipt.getPosition(), getChainTime(receipt),
+              .formatted(
+                  receipt.getPosition(),
+                  getChainTime(receipt),
                   !instruction.isCsvRow() && instruction.claimsAlias()
                       ? "; if this is another payment, give it both a new TxId and a new UETR"
                       : ""));

@@ -140,7 +140,8 @@ final class ResendSearch {
           ledger.findTransfers(ids.stream().map(RowSubmitter::deriveSharedAliasClaimId).toList());
       for (UUID id : ids) {
         TransferReceipt claim = claims.get(RowSubmitter.deriveSharedAliasClaimId(id));
-        if (claim != null && RowSubmitter.findClaimantId(claim) instanceof UUID salt) {
+        UUID salt = claim == null ? null : RowSubmitter.findClaimantId(claim);
+        if (claim != null && salt != null) {
           addSalt(id, salt, claim);
         }
       }

@@ -507,9 +507,11 @@ class EditedFileTest {
     do {
       Files.deleteIfExists(partialFile);
       Files.createFile(partialFile);
-    } while (Files.getLastModifiedTime(partialFile).toMillis() < Files.getLastModifiedTime(file).toMillis() + 20);
+    } while (Files.getLastModifiedTime(partialFile).toMillis()
+        < Files.getLastModifiedTime(file).toMillis() + 20);
 
-    assertThat(ResultFile.hasLegacyPartialFile(directory.resolve("batch.result.csv"), file)).isTrue();
+    assertThat(ResultFile.hasLegacyPartialFile(directory.resolve("batch.result.csv"), file))
+        .isTrue();
   }
 
   private void recordFirstReleaseRow(long amount) {
