@@ -122,6 +122,41 @@ class ClosedDayTest extends ReviewScenario {
     simulation.finish(TIMEOUT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "5, 0", "5, 1"})
+  void transferOfAMinorityThatRestartsFirstAfterMidnightBelongsToTheNewDay(
+      int regionCount, int clusterId) {
+    startNetwork(IntStream.generate(() -> 4).limit(regionCount).toArray());
+    simulation.getBanks().stopTraffic();
+    int bankId = SimulatedBanks.getFirstBankId(clusterId);
+    saveTransfer(clusterId);
+    simulation.getReplicas().forEach(SimulatedReplica::kill);
+    setClockOffset(DAY_MILLIS);
+
+    for (int returningId = 0; returningId < regionCount / 2; returningId++) {
+      simulation.getReplicas(returningId).forEach(SimulatedReplica::start);
+    }
+    SimulatedReplica voter = simulation.getReplicas(clusterId).getLast();
+    runUntil(
+        "a batch of the new day",
+        () ->
+            voter.getReplica().getStatus().ordering().chainTimeMillis()
+                > SimulatedProcess.START_MILLIS + DAY_MILLIS);
+    Transfer transfer = simulation.getBanks().createTransfer(bankId);
+    FrameClient client = new FrameClient(simulation, voter).authenticateBank(bankId);
+    client.startCall(
+        client.createSubmit(bankId, client.getChainTimeMillis() + 60_000, List.of(transfer)));
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getReplicas().forEach(SimulatedReplica::start);
+    measureTimeToReceipt(clusterId);
+
+    Outcome outcome =
+        simulation.await("a receipt", simulation.getBanks().submit(bankId, transfer), TIMEOUT);
+    assertThat(((Outcome.Saved) outcome).receipt().getPosition())
+        .isGreaterThanOrEqualTo(reconcileDay(clusterId, FIRST_DATE).endPosition());
+    simulation.finish(TIMEOUT);
+  }
+
   @Test
   void joinerAndRestartedVoterStateTheSameDayAndIndexTheHistory() {
     startNetwork(4);

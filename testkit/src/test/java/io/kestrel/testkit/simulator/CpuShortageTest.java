@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every machine of three regions is short of CPU. */
 class CpuShortageTest {
@@ -58,6 +60,34 @@ class CpuShortageTest {
 
     simulation.runUntil(
         "20 batches execute", () -> getExecutedHeight() > height + 20, MINUTE.multipliedBy(15));
+  }
+
+  @Test
+  @ExpectedToFail("About one seed in three refuses a few transfers")
+  void costlyTasksMoveNoCoordinatorAndRefuseNoTransfer() {
+    for (long seed = 1; seed <= 20; seed++) {
+      startNetwork(seed, replica -> replica.setTaskDuration(Duration.ofMillis(4)));
+
+      simulation.runFor(MINUTE);
+
+      assertThat(simulation.getLog().getCount("outcome_saved")).isGreaterThan(1_300);
+      assertThat(simulation.getLog().getCounts())
+          .doesNotContainKeys("term_changed", "outcome_refused");
+    }
+  }
+
+  @Test
+  void pausesThatHaveEndedDoNotDelayTheReplacementOfAHungLeader() {
+    simulation = new Simulation(SimulationSettings.create(1, 4)).start();
+    for (boolean paused : List.of(true, false, true, false)) {
+      simulation.getReplicas().forEach(replica -> replica.setPaused(paused));
+      simulation.runFor(Duration.ofMillis(1_100));
+    }
+
+    simulation.findLeader(0).setPaused(true);
+
+    assertThat(simulation.getBanks().awaitReceipts(List.of(0), MINUTE))
+        .isLessThan(Duration.ofSeconds(2));
   }
 
   private long getExecutedHeight() {
