@@ -1,6 +1,5 @@
 package io.kestrel.core.runtime;
 
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,22 +16,12 @@ public final class EventLoopLag {
   /** Keeps the replacement of a failed leader or coordinator within the 10 s of promise P6. */
   private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  // This many punctual ticks in a row show that cores are free.
-  private static final int PUNCTUAL_TICK_COUNT = 8;
-  private static final long MAX_PUNCTUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
   private final long[] samplesNanos = new long[SAMPLE_COUNT];
   private int nextIndex;
-  private int punctualCount;
   private long lagNanos;
 
   /** Takes one sample per tick. */
   public void recordSample(long sampleNanos) {
-    punctualCount =
-        sampleNanos < MAX_PUNCTUAL_NANOS ? Math.min(punctualCount + 1, PUNCTUAL_TICK_COUNT) : 0;
-    if (punctualCount == PUNCTUAL_TICK_COUNT) {
-      Arrays.fill(samplesNanos, 0);
-    }
     samplesNanos[nextIndex] = sampleNanos;
     nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
     long highestNanos = 0;
