@@ -129,10 +129,13 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A backup lacked every configuration proof after a torn one](bug-backup-omits-proofs.md)
 - [A backup on a SquashFS image could not be read](bug-backup-on-read-only-image.md)
 - [A batch could be paid by version 0.1.0 and again in an edited form](bug-first-release-pays-again.md)
+- [A batch row for 2027.10 took the entry of the row for 2027.1](bug-batch-period-row-misassigned.md)
+- [A batch that 0.1.0 left half paid could not be finished](bug-first-release-batch-cannot-resume.md)
 - [A change that was queued under rules version 1 kept waiting under version 2](bug-activation-leaves-change-undecided.md)
 - [A command exited with 0 although its output was lost](bug-statement-write-error-exit-zero.md)
 - [A command that was rejected as expired executed later](bug-expired-command-executes.md)
 - [A command whose session closed early kept its operator's read quota](bug-command-quota-leak.md)
+- [A conflict of the TxId consumes the new UETR (open)](bug-conflict-consumes-new-uetr.md)
 - [A crash during a start lost the Merkle nodes of a jump](bug-crash-at-start-loses-nodes.md)
 - [A damaged configuration proof was never fetched again](bug-damaged-configuration-proof.md)
 - [A day was reported as open after other voters had closed it](bug-lagging-day-not-closed.md)
@@ -179,6 +182,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A returning region could not join a region that was added during its outage](bug-returning-region-stranded.md)
 - [A row added to a batch paid another invoice twice](bug-batch-reference-paid-twice.md)
 - [A saved and extended batch paid an old row again](bug-batch-saved-and-extended-paid-twice.md)
+- [A second UETR was reported as settled, and never paid](bug-two-uetrs-one-payment.md)
 - [A short pause of the old voter made `member replace` say to wipe its disk](bug-pause-skips-handover.md)
 - [A suspended bank's settled transfers were refused in large batches](bug-suspended-batch-refused.md)
 - [A transfer without an ID stopped all submissions of its connection](bug-null-id-hangs-connection.md)
@@ -186,6 +190,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A valid `open_accounts` command stopped each replica that received it](bug-accounts-exhaust-heap.md)
 - [A voter rejected a correct leader's barrier](bug-rejected-barrier.md)
 - [A voter that was removed and added again handed over nothing](bug-second-removal-skips-handover.md)
+- [A voter with packet loss drained too late](bug-late-drain-after-packet-loss.md)
 - [A wrong clock and one lost disk stopped a region](bug-wrong-clock-and-lost-disk.md)
 - [A zero-padded UUID was paid again without its hyphens](bug-numeric-uuid-paid-twice.md)
 - [After a crash, a resend without UETRs rejected unpaid transactions](bug-interrupted-resend-rejected-unpaid.md)
@@ -226,6 +231,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One unreadable sector stopped a replica at every start](bug-bad-sector-crash-loop.md)
 - [One valid read stopped every replica that it reached](bug-linked-entries-beyond-checkpoint.md)
 - [One voter could truncate the membership history](bug-truncated-member-history.md)
+- [Ordinary IDs were rejected as dates](bug-ordinary-ids-rejected-as-dates.md)
 - [Peers that did not read their answers filled a replica's heap](bug-unknown-peer-queues.md)
 - [Repeating `member remove` during a handover released the disk](bug-repeated-removal-skips-handover.md)
 - [Replaced replicas made an alert accuse healthy voters](bug-alert-after-replacements.md)
@@ -238,6 +244,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
 - [The ledger of an empty feed page was not saved](bug-feed-end-not-saved.md)
 - [The resend of a corrected payment was rejected](bug-corrected-payment-resend-rejected.md)
+- [The resend of a payment that 0.2.0 made with a reused TxId was rejected](bug-released-shared-txid-resend-rejected.md)
 - [The result of payments.002 replaced that of payments.001](bug-result-file-overwritten.md)
 - [The survivors of a region without a quorum never pruned their logs](bug-lost-quorum-pins-log.md)
 - [Two concurrent runs both reported a row as settled](bug-concurrent-runs-both-settled.md)
