@@ -41,7 +41,7 @@ Three runs with an ordering timeout of up to 6 s all missed it, by up to 1.3 s. 
 We did not bisect by runs: the profile and the history of the options named the commit.
 
 **A regression.** An independent, model-run test paused all voters twice, and then hung the leader. The lag outlasted the pauses by 6 s, so receipts stopped for 3 s.
-**It is not fixed.** Resetting the lag after eight punctual ticks cured it, but the next two runs of the workload both failed, so we undid that. Two runs do not prove that it was the cause.
+**It is not fixed.** Resetting the lag after eight punctual ticks cured it, but the next two runs of the workload both failed, so we undid that. A third run passed, so it may not have been the cause.
 One had stalls of up to 12.5 s. **In the other, all regions stopped for good at 26 s.** Its logs were not kept. Slow key renewals may have let the next faults exceed f, as they did in an earlier run.
 
 ## Cost
