@@ -110,6 +110,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [JVM options](jvm-options.md)
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [BFT-SMaRt on the same machine](peer-bft-smart.md)
 
 ## Tests and reviews
