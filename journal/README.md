@@ -194,6 +194,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A voter with packet loss drained too late](bug-late-drain-after-packet-loss.md)
 - [A wrong clock and one lost disk stopped a region](bug-wrong-clock-and-lost-disk.md)
 - [A zero-padded UUID was paid again without its hyphens](bug-numeric-uuid-paid-twice.md)
+- [After a conflict of its TxId, a resend that added a UETR was paid again](bug-conflict-then-resend-paid-twice.md)
 - [After a crash, a resend without UETRs rejected unpaid transactions](bug-interrupted-resend-rejected-unpaid.md)
 - [After a power loss, a client refused an ID that it had sent](bug-power-loss-forgets-sent-id.md)
 - [After an outage over midnight, new transfers were booked to the previous day](bug-morning-transfers-booked-yesterday.md)

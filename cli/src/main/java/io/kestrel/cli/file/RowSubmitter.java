@@ -130,9 +130,15 @@ final class RowSubmitter {
           if (transfer.id().equals(findClaimantId(aliasReceipt))) {
             return bank.submit(transfer);
           }
-          return mayBePaymentOfRow(row, aliasReceipt)
+          if (!mayBePaymentOfRow(row, aliasReceipt)) {
+            return submitWithSharedAlias(transfer, aliasId);
+          }
+          // A loser of the competition is paid, so only rows with the payment's details take part.
+          FileTag tag = FileTag.parseTag(aliasReceipt.getTransfer());
+          return tag != null
+                  && tag.detailsHash() == FileTag.hashDetails(aliasId, row.details().text())
               ? claimAddedId(transfer, aliasId, aliasId)
-              : submitWithSharedAlias(transfer, aliasId);
+              : bank.submit(createAliasClaim(transfer.id(), aliasId));
         });
   }
 

@@ -413,6 +413,15 @@ class EditedFileTest {
   }
 
   @Test
+  void recognizesAddedUetrAfterAConflictWithTheTxId() {
+    submitTransaction("TX-1", null, "January");
+    assertThat(submitTransaction("TX-1", OTHER_UETR, "February")).isEqualTo("1 conflict");
+
+    assertThat(submitTransaction("TX-1", UETR, "January")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
   void finishesUnchangedBatchOfTheFirstRelease() {
     recordFirstReleaseRow(5_00);
     String text = formatCsv("note", "Zoe", "Anna", "Mei");

@@ -15,7 +15,6 @@ import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -24,8 +23,7 @@ class CommandExpiryTest extends MembershipScenario {
   private SignedCommand command;
   private OperatorClient operator;
 
-  @BeforeEach
-  void signCommand() {
+  private void signCommand() {
     createNetwork(UnaryOperator.identity(), 4, 4, 4);
     simulation.start().runFor(Duration.ofSeconds(2));
     long expiryMillis =
@@ -49,6 +47,7 @@ class CommandExpiryTest extends MembershipScenario {
   @Test
   @ExpectedToFail("execution compares the expiry with the time of the command's own batch")
   void commandOfAReturningRegionDoesNotExecuteAfterItsExpiry() {
+    signCommand();
     Cancellable partition =
         simulation
             .getLinks()
@@ -66,6 +65,7 @@ class CommandExpiryTest extends MembershipScenario {
 
   @Test
   void expiryIsNotFinalWhileARegionIsAway() {
+    signCommand();
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
     simulation.runFor(TIME_TO_VOTE);
 
