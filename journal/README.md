@@ -183,6 +183,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A returning region could not join a region that was added during its outage](bug-returning-region-stranded.md)
 - [A row added to a batch paid another invoice twice](bug-batch-reference-paid-twice.md)
 - [A saved and extended batch paid an old row again](bug-batch-saved-and-extended-paid-twice.md)
+- [A second UETR counts as paid if 0.2.0 added the first (open)](bug-second-uetr-after-upgrade.md)
 - [A second UETR was reported as settled, and never paid](bug-two-uetrs-one-payment.md)
 - [A short pause of the old voter made `member replace` say to wipe its disk](bug-pause-skips-handover.md)
 - [A suspended bank's settled transfers were refused in large batches](bug-suspended-batch-refused.md)
@@ -202,6 +203,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [An accepted removal waited without end after a cancellation or an addition](bug-cancelled-removal-strands-next.md)
 - [An added region became active without the history, and lost its only source](bug-stale-complete-region.md)
 - [An audit could miss a repeated ID after its temporary files were deleted](bug-audit-temporary-files.md)
+- [An edited batch row is paid again beside a row that differs in trailing zeros (open)](bug-batch-edit-with-trailing-zero-paid-twice.md)
 - [An edited batch row was paid again if a new row had its old amount](bug-batch-edited-row-paid-twice.md)
 - [An entry that changed between its hash and its checksum stayed on disk](bug-entry-changed-before-checksum.md)
 - [An epoch end that version 0.1.0 certified could stop every replica](bug-withdrawn-final-decision.md)
@@ -209,14 +211,17 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [An outage during a resend rejected paid transactions](bug-failed-lookup-rejects-paid-rows.md)
 - [An unquoted 1,250.00 EUR was paid as 1.00](bug-unquoted-amount-misread.md)
 - [Chain time fell behind while one voter was down and another reported a wrong clock](bug-chain-time-falls-behind.md)
+- [Concurrent statements of large entries exhaust a gateway's heap (open)](bug-statements-exhaust-gateway-heap.md)
 - [Damage to the log's last sector went unreported](bug-last-log-sector-damage.md)
 - [Eight banks within their read quotas exhausted a replica's heap](bug-queued-reads-exhaust-heap.md)
 - [IDs with a French month were paid in two spellings](bug-month-name-ids-paid-twice.md)
 - [Idle connections exhausted a gateway's heap](bug-idle-connections-exhaust-heap.md)
 - [Large entries stopped every replica at each start](bug-oversized-segment.md)
 - [Learners that had once been complete were all promoted while they backfilled](bug-stale-complete-learners.md)
+- [Nested JSON arrays exhaust a gateway's heap (open)](bug-json-bodies-exhaust-gateway-heap.md)
 - [Of two gateways that started without a token file, one exited](bug-token-file-race.md)
 - [Old damage in the log erased the vote state at every start](bug-repaired-log-damage.md)
+- [One bank's delayed receipts stall its region for a second (open)](bug-delayed-receipts-stall-region.md)
 - [One bank's large entries blocked another bank's feed](bug-oversized-feed-scan.md)
 - [One faulty voter gave a stale read an age of 57 years](bug-stale-age-since-1970.md)
 - [One hung voter made a bootstrap address fail for some clients](bug-bootstrap-paused-voter.md)
@@ -239,7 +244,10 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Replaced replicas made an alert accuse healthy voters](bug-alert-after-replacements.md)
 - [The SDK refused an ID, and then paid its earlier submission](bug-refused-then-saved.md)
 - [The TypeScript client did not recover from an outage under load](bug-typescript-retry-storm.md)
+- [The TypeScript client refused saved IDs after its state file was recreated](bug-recreated-state-file-refuses-saved.md)
+- [The TypeScript client refuses IDs that it saved while its default state file was unwritable (open)](bug-unwritable-default-state-refuses-saved.md)
 - [The TypeScript client trusted the shape and the size of its input](bug-typescript-unchecked-input.md)
+- [The TypeScript client trusts a damaged index (open)](bug-damaged-index-refuses-saved.md)
 - [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
 - [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
 - [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
@@ -256,6 +264,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Unfinished calls in small HTTP/2 frames exhausted a replica's heap](bug-small-data-frames.md)
 - [With a custom store, a restarted client refused an ID that it had settled](bug-custom-store-forgets-ids.md)
 - [With no genesis region left, no region could be added](bug-region-add-without-genesis.md)
+- [`--unchanged` is implied for an edited file (open)](bug-unchanged-implied-for-edited-file.md)
 - [`audit` passed a segment with a wrong Merkle node, or without its trailer](bug-audit-ignores-stored-nodes.md)
 - [`audit` reported a finding after a replica was killed](bug-audit-after-crash.md)
 - [`backup create` succeeded with an outdated ledger](bug-backup-of-stale-replica.md)

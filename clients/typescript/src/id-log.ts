@@ -144,6 +144,10 @@ export class IdLog {
     visitRecord: (record: IdRecord, lastOffset: number) => void,
   ): Promise<void> {
     await useFile(this.path, "r", async (file) => {
+      const expectedHeader = HEADER_PREFIX + this.logId;
+      if ((await readBytes(file, 0, expectedHeader.length)).toString("latin1") !== expectedHeader) {
+        throw new Error(`stateFile="${this.path}" was replaced, expected logId=${this.logId}`);
+      }
       for (let chunkStart = start; chunkStart < end; chunkStart += BLOCK_BYTES) {
         const offset = Math.max(0, chunkStart - RECORD_DIGITS + 1);
         const bytes = await readBytes(file, offset, Math.min(end, chunkStart + BLOCK_BYTES));

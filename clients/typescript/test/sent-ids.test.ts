@@ -144,3 +144,11 @@ test("rejects a file of another format, and leaves it unchanged", () => {
   assert.throws(() => openSentIds(), /expected a new path or a state file/);
   assert.equal(readFileSync(stateFile, "utf8"), "other");
 });
+
+test("sends nothing once another process has recreated its state file", async () => {
+  const sentIds = openSentIds();
+  rmSync(stateFile);
+  openSentIds();
+
+  await assert.rejects(markSent(sentIds, ["a"]), /was replaced/);
+});

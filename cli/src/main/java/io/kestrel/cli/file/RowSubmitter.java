@@ -134,9 +134,7 @@ final class RowSubmitter {
             return submitWithSharedAlias(transfer, aliasId);
           }
           // A loser of the competition is paid, so only rows with the payment's details take part.
-          FileTag tag = FileTag.parseTag(aliasReceipt.getTransfer());
-          return tag != null
-                  && tag.detailsHash() == FileTag.hashDetails(aliasId, row.details().text())
+          return matcher.matchReceipt(row, aliasReceipt, null).hasEqualDetails()
               ? claimAddedId(transfer, aliasId, aliasId)
               : bank.submit(createAliasClaim(transfer.id(), aliasId));
         });

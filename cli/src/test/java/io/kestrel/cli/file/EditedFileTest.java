@@ -422,6 +422,16 @@ class EditedFileTest {
   }
 
   @Test
+  @ExpectedToFail("A row whose details differ only in trailing zeros identifies the entry.")
+  void sendsNoEditedBatchRowWhoseOldAmountAnotherPeriodHas() {
+    submitAmounts("5.00,2027.1");
+
+    submitAmounts("6.00,2027.1", "5.00,2027.10");
+
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
   void finishesUnchangedBatchOfTheFirstRelease() {
     recordFirstReleaseRow(5_00);
     String text = formatCsv("note", "Zoe", "Anna", "Mei");
