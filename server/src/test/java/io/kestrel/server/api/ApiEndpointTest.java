@@ -239,14 +239,18 @@ class ApiEndpointTest {
     waitUntil(() -> endpoint.getConnectionCount() == 1);
   }
 
-  /** The other principal has the largest connection, and the one that passes the limit. */
+  /**
+   * The other principal has the largest connection, and the one that passes the limit. A call
+   * counts three times while it arrives, so that principal peaks at 41 MB, well below half of the
+   * limit.
+   */
   @Test
   void evictsFromThePrincipalThatHoldsTheMostBuffers() throws Exception {
-    for (int count = 0; count < 16; count++) {
+    for (int count = 0; count < 19; count++) {
       fillBuffers(openChannel(), 1, AUTHENTICATING_CALL_ID - 1);
     }
 
-    List<Stream> otherStreams = fillBuffers(channel, 11, AUTHENTICATING_CALL_ID);
+    List<Stream> otherStreams = fillBuffers(channel, 8, AUTHENTICATING_CALL_ID);
 
     assertThat(diagnostics.awaitEvent("api_connection_evicted")).contains("principal-3");
     for (Stream stream : otherStreams) {
