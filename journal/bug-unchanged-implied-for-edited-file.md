@@ -1,4 +1,4 @@
-# `--unchanged` is implied for an edited file (open)
+# `--unchanged` was implied for an edited file
 
 **Found by** an independent, model-run test of the fixes of 0.3.0.
 
@@ -7,6 +7,8 @@ right.
 
 **Cause.** `ResultFile` accepts any newer `.partial` file as proof that the file is unchanged, and both releases write that name.
 
-**Fix.** Not tried yet: require the option.
+**Fix.** The partial file vouches only for payments whose chain time follows the file's last change. Always requiring the option would break the promise that the same command finishes a killed run.
 
-**Tests.** None yet.
+**Cost.** The machine's clock is compared with chain time. If it is ahead, the run may ask for the option. If it lags by more than the time between the payment and the edit, the edit is missed.
+
+**Tests.** `EditedFileTest.impliesUnchangedOnlyForPaymentsAfterTheLastEdit`.

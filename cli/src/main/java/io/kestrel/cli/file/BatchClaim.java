@@ -28,9 +28,9 @@ final class BatchClaim {
           + " row may be that payment; restore the earlier rows, or submit only the new ones under"
           + " a new name";
   private static final String UNKNOWN_ORDER =
-      "not sent: version 0.1.0 paid some rows of this --batch name and recorded no details, so"
-          + " this row may be paid; run the file that it ran with --unchanged, and submit only"
-          + " added rows under a new name";
+      "not sent: version 0.1.0 or 0.2.0 paid rows of this --batch name and recorded too little to"
+          + " tell which, so this row may be paid; pass --unchanged if the file begins with the"
+          + " rows that it ran, unedited and in their order, or else restore them first";
 
   private final BankLedger ledger;
   private final HistorySearch history;
@@ -48,7 +48,8 @@ final class BatchClaim {
   @Nullable Restriction claimName() throws IOException, InterruptedException {
     Transfer lastClaim = null;
     List<Long> fileHashes = new ArrayList<>();
-    for (int revision = 1; ; revision++) {
+    int revision = 1;
+    while (true) {
       Transfer claim =
           createClaim(TransferIds.deriveForClaim(batch.getName(), revision), spool.getFileHash());
       TransferReceipt recorded = ledger.findTransfer(claim.id());
@@ -56,6 +57,10 @@ final class BatchClaim {
         OccurrenceAssignment assignment =
             new OccurrenceAssignment(batch, spool, ledger, fileHashes);
         Restriction restriction = findRestriction(assignment, lastClaim);
+        if (restriction != null && ledger.findTransfer(claim.id()) != null) {
+          // The tags of a concurrent run cannot be compared without its claim.
+          continue;
+        }
         if (restriction != null
             || !hasUnpaidRow(assignment)
             || hasIds(lastClaim, spool.getFileHash())) {
@@ -66,6 +71,7 @@ final class BatchClaim {
           return assignIds(assignment, null);
         }
       }
+      revision++;
       lastClaim = recorded.getTransfer();
       FileTag tag = FileTag.parseTag(lastClaim);
       if (tag != null) {
@@ -90,11 +96,12 @@ final class BatchClaim {
       OccurrenceAssignment assignment, @Nullable Transfer lastClaim) {
     boolean isAmbiguous =
         assignment.getGroups().stream().anyMatch(ContentGroup::hasUnidentifiedPayment);
-    boolean mayBeUnchanged = assignment.getGroups().stream().allMatch(ContentGroup::mayBeUnchanged);
+    Restriction legacyRestriction =
+        assignment.hasAmbiguousLegacyPayment() ? createPending(assignment, UNKNOWN_ORDER) : null;
     if (hasIds(lastClaim, spool.getFileHash())) {
       return isAmbiguous && hasUnpaidRow(assignment)
-          ? createPending(assignment, mayBeUnchanged ? UNKNOWN_ORDER : UNFINISHED)
-          : null;
+          ? createPending(assignment, UNFINISHED)
+          : legacyRestriction;
     }
     if (!hasUnpaidRow(assignment)
         && (lastClaim == null
@@ -110,12 +117,7 @@ final class BatchClaim {
         return createConflict(assignment, REMOVED_ROW);
       }
     }
-    if (!isAmbiguous) {
-      return null;
-    }
-    return mayBeUnchanged
-        ? createPending(assignment, UNKNOWN_ORDER)
-        : createConflict(assignment, AMBIGUOUS_ROW);
+    return isAmbiguous ? createConflict(assignment, AMBIGUOUS_ROW) : legacyRestriction;
   }
 
   /** The unfinished file may still pay a row that has no entry of its own. */
@@ -123,7 +125,10 @@ final class BatchClaim {
     return new Restriction(
         InstructionResult.Status.PENDING,
         detail,
-        result -> result.findOwnReceipt().isEmpty() || isAmbiguous(assignment, result));
+        result ->
+            result.findOwnReceipt().isEmpty()
+                || isAmbiguous(assignment, result)
+                || assignment.isAmbiguousLegacyPayment(result.getTransferId()));
   }
 
   private static Restriction createConflict(OccurrenceAssignment assignment, String detail) {
@@ -134,7 +139,7 @@ final class BatchClaim {
   }
 
   private static boolean isAmbiguous(OccurrenceAssignment assignment, InstructionResult result) {
-    return assignment.getAmbiguousIds().contains(result.instruction().transfer().id());
+    return assignment.isAmbiguous(result.instruction().transfer().id());
   }
 
   private boolean hasUnpaidRow(OccurrenceAssignment assignment) {

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The rows of a batch that have the same accounts, amount and currency, and so share one sequence
@@ -25,12 +25,14 @@ final class ContentGroup {
   /**
    * What tells the rows of a group apart.
    *
-   * @param fractionsHash 0 if unknown. It only breaks ties, since a spreadsheet drops trailing
-   *     zeros.
+   * @param fractionsHash 0 if there are no fractions, or if their trailing zeros are unknown
    */
   record RowKey(String reference, long detailsHash, long fractionsHash) {
     /** The details of an entry of version 0.1.0. */
     static final long UNKNOWN_DETAILS = -1;
+
+    /** The fractions of an entry, if no row has them. */
+    static final long OTHER_FRACTIONS = -1;
 
     static RowKey create(Transfer transfer, long detailsHash, long fractionsHash) {
       return new RowKey(new String(transfer.reference(), US_ASCII), detailsHash, fractionsHash);
@@ -42,7 +44,6 @@ final class ContentGroup {
   }
 
   private final Transfer content;
-  private final boolean isUnchanged;
   private final List<RowKey> rows = new ArrayList<>();
   private final SortedMap<Integer, RowKey> payments = new TreeMap<>();
 
@@ -55,10 +56,8 @@ final class ContentGroup {
   private final BitSet ambiguousRows = new BitSet();
   private boolean hasUnmatchedPayment;
   private boolean hasUnidentifiedPayment;
-  private boolean mayBeUnchanged;
 
-  ContentGroup(Transfer content, int rowCount, boolean isUnchanged) {
-    this.isUnchanged = isUnchanged;
+  ContentGroup(Transfer content, int rowCount) {
     this.content = content;
     this.occurrences = IntStream.rangeClosed(1, rowCount).toArray();
   }
@@ -77,17 +76,18 @@ final class ContentGroup {
     assignedOccurrences.clear();
     ambiguousRows.clear();
     assignEntries(payments, key -> key);
+    assignEntries(filterPayments(key -> key.fractionsHash == 0), RowKey::withoutFractions);
+    hasUnmatchedPayment = assignedOccurrences.cardinality() < payments.size();
+    assignEntries(
+        filterPayments(key -> key.detailsHash == RowKey.UNKNOWN_DETAILS), RowKey::reference);
+    int unidentifiedCount = payments.size() - assignedOccurrences.cardinality();
+    hasUnidentifiedPayment = unidentifiedCount > 0;
+
+    // The other payments contradict every row, and are assigned only for the result.
+    ambiguousRows.or(unassignedRows);
     assignEntries(payments, RowKey::withoutFractions);
-    List<RowKey> unmatchedPayments =
-        payments.entrySet().stream()
-            .filter(entry -> !assignedOccurrences.get(entry.getKey()))
-            .map(Map.Entry::getValue)
-            .toList();
-    hasUnmatchedPayment = !unmatchedPayments.isEmpty();
-    mayBeUnchanged = canAssignByReference(unmatchedPayments, true);
-    hasUnidentifiedPayment = !canAssignByReference(unmatchedPayments, isUnchanged);
-    if (hasUnidentifiedPayment && unassignedRows.cardinality() > unmatchedPayments.size()) {
-      ambiguousRows.or(unassignedRows);
+    if (!hasUnidentifiedPayment || ambiguousRows.cardinality() <= unidentifiedCount) {
+      ambiguousRows.andNot(unassignedRows);
     }
     assignEntries(payments, RowKey::reference);
     assignEntries(payments, _ -> true);
@@ -96,28 +96,10 @@ final class ContentGroup {
     assignUnusedOccurrences();
   }
 
-  /**
-   * Returns whether {@code entries} lack details, and their references, or the order if {@code
-   * usesOrder}, leave no choice of rows.
-   */
-  private boolean canAssignByReference(List<RowKey> entries, boolean usesOrder) {
-    Map<String, List<RowKey>> rowsByReference =
-        unassignedRows.stream()
-            .mapToObj(rows::get)
-            .collect(Collectors.groupingBy(RowKey::reference));
-    return entries.stream().allMatch(key -> key.detailsHash == RowKey.UNKNOWN_DETAILS)
-        && entries.stream()
-            .collect(Collectors.groupingBy(RowKey::reference, Collectors.counting()))
-            .entrySet()
-            .stream()
-            .allMatch(
-                entryCount -> {
-                  List<RowKey> candidates =
-                      rowsByReference.getOrDefault(entryCount.getKey(), List.of());
-                  return candidates.size() == entryCount.getValue()
-                      || (candidates.size() > entryCount.getValue()
-                          && (usesOrder || !hasDifferentKeys(candidates.stream())));
-                });
+  private SortedMap<Integer, RowKey> filterPayments(Predicate<RowKey> filter) {
+    SortedMap<Integer, RowKey> matches = new TreeMap<>(payments);
+    matches.values().removeIf(filter.negate());
+    return matches;
   }
 
   private void assignEntries(
@@ -189,7 +171,9 @@ final class ContentGroup {
         .sorted(
             Comparator.comparing(
                 rows::get,
-                Comparator.comparing(RowKey::reference).thenComparingLong(RowKey::detailsHash)))
+                Comparator.comparing(RowKey::reference)
+                    .thenComparingLong(RowKey::detailsHash)
+                    .thenComparingLong(RowKey::fractionsHash)))
         .toList();
   }
 
@@ -206,21 +190,12 @@ final class ContentGroup {
     return hasUnidentifiedPayment;
   }
 
-  /** Returns whether an interrupted run of these rows can have made all of the payments. */
-  boolean mayBeUnchanged() {
-    return mayBeUnchanged;
-  }
-
   /** Returns the occurrences of the rows of which the ledger cannot tell which ones are paid. */
   IntStream listAmbiguousOccurrences() {
     return ambiguousRows.stream().map(row -> occurrences[row]);
   }
 
   boolean hasDifferentRows() {
-    return hasDifferentKeys(rows.stream());
-  }
-
-  private static boolean hasDifferentKeys(Stream<RowKey> keys) {
-    return keys.map(RowKey::withoutFractions).distinct().limit(2).count() == 2;
+    return rows.stream().distinct().limit(2).count() == 2;
   }
 }

@@ -60,7 +60,9 @@ public final class FileOptions {
 
   @Option(
       names = "--unchanged",
-      description = "Finish a --batch file that version 0.1.0 began with the same rows and order.")
+      description =
+          "State that a --batch file begins with the rows that version 0.1.0 or 0.2.0 ran,"
+              + " unedited and in their order.")
   boolean isUnchanged;
 
   @Option(

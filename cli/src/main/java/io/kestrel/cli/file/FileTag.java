@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.kestrel.protocol.transfer.Transfer;
 import java.math.BigDecimal;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -63,17 +64,24 @@ record FileTag(long detailsHash, long fileHash) {
    * another period than 2027.1.
    */
   static long hashFractions(List<Detail> details) {
-    long hash = 0;
+    return listFractions(details).stream()
+        .mapToLong(fraction -> computeHash("fraction", fraction))
+        .reduce(0, FileTag::addHashes);
+  }
+
+  static boolean hasTrailingZeros(List<Detail> details) {
+    return listFractions(details).stream().anyMatch(fraction -> fraction.endsWith("0"));
+  }
+
+  private static List<String> listFractions(List<Detail> details) {
+    List<String> fractions = new ArrayList<>();
     for (Detail detail : details) {
       Matcher fraction = NONZERO_FRACTION.matcher(detail.value());
       if (NUMBER.matcher(detail.value()).matches() && fraction.find()) {
-        hash =
-            addHashes(
-                hash,
-                computeHash("fraction", normalizeValue(detail.name()) + "=" + fraction.group(1)));
+        fractions.add(normalizeValue(detail.name()) + "=" + fraction.group(1));
       }
     }
-    return hash;
+    return fractions;
   }
 
   private static String normalizeValue(String value) {

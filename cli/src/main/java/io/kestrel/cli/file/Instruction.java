@@ -71,12 +71,7 @@ record Instruction(
   /** Returns a copy of bounded size, for a caller that holds many rows. */
   Instruction withoutDetailsText() {
     return new Instruction(
-        line,
-        transfer,
-        identifiers,
-        new RowDetails(details.hash(), details.legacyHash(), details.fractionsHash(), ""),
-        earliestMillis,
-        alias);
+        line, transfer, identifiers, details.withoutText(), earliestMillis, alias);
   }
 
   Instruction withAlias(UUID id) {

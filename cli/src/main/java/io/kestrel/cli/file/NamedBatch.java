@@ -1,6 +1,7 @@
 package io.kestrel.cli.file;
 
 import io.kestrel.protocol.transfer.Transfer;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
@@ -11,23 +12,23 @@ final class NamedBatch {
       Math.powExact(10L, TransferIds.MAX_SPREADSHEET_DIGITS);
 
   private final String name;
-  private final boolean isUnchanged;
+  private final Instant lastChangeTime;
 
   /** How many rows had the content of the row with each first ID. */
   private final TransferIdMap occurrenceCounts = new TransferIdMap();
 
   NamedBatch(String name) {
-    this(name, false);
+    this(name, Instant.MAX);
   }
 
-  NamedBatch(String name, boolean isUnchanged) {
+  /** Payments after {@code lastChangeTime} are known to come from these rows, in this order. */
+  NamedBatch(String name, Instant lastChangeTime) {
     this.name = name;
-    this.isUnchanged = isUnchanged;
+    this.lastChangeTime = lastChangeTime;
   }
 
-  /** Returns whether the rows have the order in which version 0.1.0 numbered them. */
-  boolean isUnchanged() {
-    return isUnchanged;
+  boolean isUnchangedSince(Instant time) {
+    return lastChangeTime.isBefore(time);
   }
 
   String getName() {

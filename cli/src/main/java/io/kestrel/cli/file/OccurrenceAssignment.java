@@ -2,20 +2,20 @@ package io.kestrel.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.cli.file.VariantIndex.Precision;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges the IDs of batch rows with one content, so that each row gets the entry that has its
@@ -36,7 +36,7 @@ final class OccurrenceAssignment {
   /** The occurrence that the file's order gives each row of a group, by that occurrence's ID. */
   private final TransferIdMap fileOccurrences = new TransferIdMap();
 
-  private final Set<UUID> ambiguousIds = new HashSet<>();
+  private final TransferIdMap ambiguousIds = new TransferIdMap();
 
   /** The rows' details hashes, by the legacy ones that differ from them. */
   private final Map<Long, Long> detailsHashes = new HashMap<>();
@@ -44,8 +44,16 @@ final class OccurrenceAssignment {
   /** The file hash of each revision of the batch's name. */
   private final List<Long> claimedFileHashes;
 
-  /** Those of the rows that share their content with another. */
-  private final Set<Long> fractionsHashes = new HashSet<>();
+  /** The set of the rows' fractions hashes, each as the low half of a key. */
+  private final TransferIdMap fractionsHashes = new TransferIdMap();
+
+  private final VariantIndex fractionVariants = new VariantIndex(Precision.NORMALIZED_DETAILS);
+  private final LegacyPayments legacyPayments = new LegacyPayments();
+
+  /** If false, a spreadsheet may have dropped the zeros, so fractions are not compared. */
+  private boolean hasTrailingZeros;
+
+  private final boolean hasAmbiguousLegacyPayment;
 
   private long rowsHash;
   private int recordedCount;
@@ -61,8 +69,10 @@ final class OccurrenceAssignment {
     while (spool.hasUnreadInstructions()) {
       Instruction row = spool.readInstruction();
       RowDetails details = row.details();
-      if (details.fractionsHash() != 0 && batch.getRowCount(row.transfer()) > 1) {
-        fractionsHashes.add(details.fractionsHash());
+      hasTrailingZeros |= details.hasTrailingZeros();
+      if (details.fractionsHash() != 0) {
+        fractionsHashes.putValue(new UUID(0, details.fractionsHash()), 1);
+        fractionVariants.addRow(row);
       }
       if (details.legacyHash() != details.hash()) {
         detailsHashes.put(details.legacyHash(), details.hash());
@@ -83,8 +93,11 @@ final class OccurrenceAssignment {
       group.assignOccurrences();
       group
           .listAmbiguousOccurrences()
-          .forEach(number -> ambiguousIds.add(batch.deriveId(group.getContent(), number)));
+          .forEach(number -> ambiguousIds.putValue(batch.deriveId(group.getContent(), number), 1));
     }
+    hasAmbiguousLegacyPayment =
+        recordedCount < spool.getInstructionCount()
+            && legacyPayments.findAmbiguousIds(spool, this::getAssignedId);
   }
 
   private void addRows(List<Instruction> rows, TransferIdMap contentCounts) {
@@ -100,10 +113,15 @@ final class OccurrenceAssignment {
       Occurrence occurrence = occurrences.get(index);
       RowDetails details = rows.get(index).details();
       ContentGroup.RowKey key =
-          ContentGroup.RowKey.create(occurrence.content, details.hash(), details.fractionsHash());
+          ContentGroup.RowKey.create(
+              occurrence.content, details.hash(), hasTrailingZeros ? details.fractionsHash() : 0);
       if (key.detailsHash() != FileTag.NO_DETAILS || !key.reference().isEmpty()) {
         String text =
             batch.deriveId(occurrence.content, 1) + "," + key.detailsHash() + "," + key.reference();
+        // Only the zeros that tell rows apart count, so that a saved copy can finish the file.
+        if (key.fractionsHash() != 0 && fractionVariants.hasVariant(rows.get(index))) {
+          text = key.fractionsHash() + "," + text;
+        }
         rowsHash = FileTag.addHashes(rowsHash, FileTag.computeHash("key", text));
       }
       RecordedRow entry = entries.get(occurrence.id);
@@ -113,11 +131,13 @@ final class OccurrenceAssignment {
       }
       int rowCount = batch.getRowCount(occurrence.content);
       if (rowCount > 1
-          || (entry != null && !entry.key.withoutFractions().equals(key.withoutFractions()))) {
+          || (entry != null
+              && !entry.key.equals(key)
+              && !entry.key.equals(key.withoutFractions()))) {
         groups
             .computeIfAbsent(
                 batch.deriveId(occurrence.content, 1),
-                _ -> new ContentGroup(occurrence.content, rowCount, batch.isUnchanged()))
+                _ -> new ContentGroup(occurrence.content, rowCount))
             .addRow(key);
         fileOccurrences.putValue(occurrence.id, occurrence.number);
         if (entry != null) {
@@ -144,9 +164,10 @@ final class OccurrenceAssignment {
     for (Occurrence occurrence : occurrences) {
       TransferReceipt payment = payments.get(occurrence.id);
       FileTag tag = payment == null ? null : FileTag.findSoleTag(payment.getTransfer());
-      if (tag == null) {
+      if (payment == null || tag == null) {
         untagged.add(occurrence);
       } else {
+        legacyPayments.addPayment(occurrence.id, findPrecision(payment, tag));
         entries.put(
             occurrence.id,
             new RecordedRow(
@@ -169,6 +190,9 @@ final class OccurrenceAssignment {
             payment == null
                 ? FileTag.parseTag(entry.getTransfer())
                 : PaymentMatcher.findClaimedTag(payment, claim);
+        if (payment != null) {
+          legacyPayments.addPayment(occurrence.id, findPrecision(payment, tag));
+        }
         long detailsHash = tag == null ? ContentGroup.RowKey.UNKNOWN_DETAILS : getDetailsHash(tag);
         entries.put(
             occurrence.id,
@@ -186,13 +210,27 @@ final class OccurrenceAssignment {
     return detailsHashes.getOrDefault(tag.detailsHash(), tag.detailsHash());
   }
 
-  /** Returns the fractions hash in {@code tag} if a row has it, and otherwise 0. */
+  /** Returns the fractions hash in {@code tag}, as a {@link ContentGroup.RowKey} has it. */
   private long findFractionsHash(FileTag tag) {
+    if (!hasTrailingZeros || claimedFileHashes.contains(tag.fileHash())) {
+      return 0;
+    }
     return claimedFileHashes.stream()
         .map(fileHash -> FileTag.addHashes(tag.fileHash(), -fileHash))
-        .filter(fractionsHashes::contains)
+        .filter(hash -> fractionsHashes.getValue(new UUID(0, hash)) != TransferIdMap.ABSENT)
         .findFirst()
-        .orElse(0L);
+        .orElse(ContentGroup.RowKey.OTHER_FRACTIONS);
+  }
+
+  /** Returns null if {@code payment} lacks nothing that is needed to identify its row. */
+  private @Nullable Precision findPrecision(TransferReceipt payment, @Nullable FileTag tag) {
+    if (batch.isUnchangedSince(InstructionResult.getChainTime(payment))) {
+      return null;
+    }
+    if (tag == null) {
+      return Precision.REFERENCE;
+    }
+    return hasTrailingZeros && findFractionsHash(tag) == 0 ? Precision.NORMALIZED_DETAILS : null;
   }
 
   /** Reads the payments whose occurrences follow those of the file, in steps that double. */
@@ -245,9 +283,19 @@ final class OccurrenceAssignment {
     return groups.values();
   }
 
-  /** Returns the assigned IDs of the rows of which the ledger cannot tell which ones are paid. */
-  Set<UUID> getAmbiguousIds() {
-    return ambiguousIds;
+  /** Returns whether the ledger cannot tell if the row with {@code assignedId} is paid. */
+  boolean isAmbiguous(UUID assignedId) {
+    return ambiguousIds.getValue(assignedId) != TransferIdMap.ABSENT;
+  }
+
+  /** Returns whether an unpaid row may be the earlier version's payment with {@code id}. */
+  boolean isAmbiguousLegacyPayment(UUID id) {
+    return legacyPayments.isAmbiguous(id);
+  }
+
+  /** Returns whether an unpaid row may be a payment of an earlier version. */
+  boolean hasAmbiguousLegacyPayment() {
+    return hasAmbiguousLegacyPayment;
   }
 
   /** Returns the ID of a row that still has the ID from the file's order. */

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.TreeMap;
@@ -65,7 +66,9 @@ public final class PaymentFile implements Closeable {
               .formatted(options.batchName));
     }
     NamedBatch batch =
-        options.batchName == null ? null : new NamedBatch(options.batchName, isUnchanged(options));
+        options.batchName == null
+            ? null
+            : new NamedBatch(options.batchName, findLastChangeTime(options));
     InstructionSpool spool = new InstructionSpool();
     try (RecordLimitInputStream input = new RecordLimitInputStream(Files.newInputStream(file))) {
       ResultWriter.Factory writerFactory =
@@ -100,11 +103,19 @@ public final class PaymentFile implements Closeable {
     }
   }
 
-  private static boolean isUnchanged(FileOptions options) throws IOException {
-    return options.isUnchanged
-        || ResultFile.hasLegacyPartialFile(
-            requireNonNullElse(options.resultFile, ResultFile.deriveName(options.file, "csv")),
-            options.file);
+  /**
+   * A partial result shows that an earlier version ran this very file, but not that it made the
+   * payments that precede the file's last change.
+   */
+  private static Instant findLastChangeTime(FileOptions options) throws IOException {
+    if (options.isUnchanged) {
+      return Instant.MIN;
+    }
+    Path resultFile =
+        requireNonNullElse(options.resultFile, ResultFile.deriveName(options.file, "csv"));
+    return ResultFile.hasLegacyPartialFile(resultFile, options.file)
+        ? ResultFile.readChangeTime(options.file).toInstant()
+        : Instant.MAX;
   }
 
   /** Prints the number of transfers and each currency's sum. */

@@ -73,9 +73,13 @@ final class ResultFile implements Closeable {
   static boolean hasLegacyPartialFile(Path file, Path paymentFile) throws IOException {
     Path partialFile = Path.of(file + ".partial");
     return Files.exists(partialFile)
-        && ((FileTime) Files.getAttribute(paymentFile, "unix:ctime"))
+        && readChangeTime(paymentFile)
                 .compareTo((FileTime) Files.getAttribute(partialFile, "creationTime"))
             < 0;
+  }
+
+  static FileTime readChangeTime(Path file) throws IOException {
+    return (FileTime) Files.getAttribute(file, "unix:ctime");
   }
 
   private static void deleteAbandonedFiles(Path file) {

@@ -339,12 +339,29 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail("An entry of version 0.1.0 has no details, so it may be the new row's.")
   void sendsNoEditedRowOfTheFirstReleaseWhoseOldAmountAnotherRowHas() {
     recordFirstReleaseRow(5_00);
-    submitAmounts("6.00,Anna", "5.00,Mei");
 
+    assertThat(submitAmounts("6.00,Anna", "5.00,Mei")).isEqualTo("1 pending pending");
+    assertThat(submitAmounts("5.00,Mei", "6.00,Anna")).isEqualTo("1 pending pending");
+    assertThat(lastRun.resultFile()).content().contains("--unchanged");
     assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  void extendsBatchOfTheFirstReleaseThatHasNoDetails() {
+    recordFirstReleaseRow(5_00);
+
+    assertThat(submitAmounts("6.00,", "5.00,")).isEqualTo("1 settled already_settled");
+  }
+
+  @Test
+  void sendsNoEditedRowOfTheSecondReleaseWhoseOldAmountAnotherPeriodHas() {
+    recordSecondReleaseRow("2027.1");
+
+    assertThat(submitAmounts("6.00,2027.1", "5.00,2027.10")).isEqualTo("1 pending pending");
+    assertThat(submitAmounts("5.00,2027.10", "5.00,2027.1")).isEqualTo("1 pending pending");
+    assertThat(submitAmounts("5.00,2027.1", "5.00,2027.20")).isEqualTo("1 already_settled settled");
   }
 
   @Test
@@ -421,14 +438,44 @@ class EditedFileTest {
     assertThat(ledger.listPayments()).hasSize(1);
   }
 
-  @Test
-  @ExpectedToFail("A row whose details differ only in trailing zeros identifies the entry.")
-  void sendsNoEditedBatchRowWhoseOldAmountAnotherPeriodHas() {
-    submitAmounts("5.00,2027.1");
+  @ParameterizedTest
+  @CsvSource({"2027.1,2027.1,2027.10", "2027.10,2027.10,2027.1", "2027.1,January,2027.10"})
+  void sendsNoEditedBatchRowWhoseOldAmountAnotherPeriodHas(
+      String period, String editedPeriod, String otherPeriod) {
+    submitAmounts("5.00," + period);
 
-    submitAmounts("6.00,2027.1", "5.00,2027.10");
-
+    assertThat(submitAmounts("6.00," + editedPeriod, "5.00," + otherPeriod))
+        .isEqualTo("1 conflict conflict");
     assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  void resumesAndExtendsBatchWhoseTrailingZerosASpreadsheetDropped() {
+    killBeforePayment(2);
+    submitAmounts("5.00,7.50", "5.00,8.50", "6.00,7.50");
+
+    assertThat(submitAmounts("5.00,8.5", "5.00,7.5", "6.00,7.5"))
+        .isEqualTo("1 settled already_settled settled");
+    assertThat(submitAmounts("5.00,8.5", "5.00,7.5", "6.00,7.5", "7.00,7.5"))
+        .isEqualTo("1 already_settled already_settled already_settled settled");
+  }
+
+  @Test
+  void sendsNoBatchWhosePeriodsAreExchangedDuringARun() {
+    killBeforePayment(1);
+    submitAmounts("5.00,2027.1", "6.00,2027.10");
+
+    assertThat(submitAmounts("6.00,2027.1", "5.00,2027.10")).isEqualTo("1 pending pending");
+  }
+
+  @Test
+  void resumesSortedPeriodsWithTheIdsOfTheKilledRun() {
+    killBeforePayment(1);
+    submitBatch(",2027.1", ",2027.10");
+    List<UUID> ids = lastRun.rows().stream().map(SimulatedRun.Row::transferId).toList();
+
+    assertThat(submitBatch(",2027.10", ",2027.1")).isEqualTo("0 settled settled");
+    assertThat(lastRun.rows()).extracting(SimulatedRun.Row::transferId).isEqualTo(ids.reversed());
   }
 
   @Test
@@ -521,6 +568,26 @@ class EditedFileTest {
   @Test
   void recognizesPartialResultThatIsNewerThanTheFile() throws IOException {
     Path file = Files.createFile(directory.resolve("batch.csv"));
+    createNewerPartialFile(file);
+
+    assertThat(ResultFile.hasLegacyPartialFile(directory.resolve("batch.result.csv"), file))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-60,1 pending pending", "60,1 already_settled settled"})
+  void impliesUnchangedOnlyForPaymentsAfterTheLastEdit(int delaySeconds, String expected)
+      throws IOException {
+    String text = formatCsv("note", "Zoe", "Anna");
+    Path file = Files.writeString(directory.resolve("batch.csv"), text);
+    createNewerPartialFile(file);
+    ledger.chainTime = Files.getLastModifiedTime(file).toInstant().plusSeconds(delaySeconds);
+    recordFirstReleaseRow(5_00);
+
+    assertThat(submitFile("batch.csv", text, "--batch=payroll")).isEqualTo(expected);
+  }
+
+  private void createNewerPartialFile(Path file) throws IOException {
     Path partialFile = directory.resolve("batch.result.csv.partial");
     // File times advance in ticks of some milliseconds.
     do {
@@ -528,15 +595,26 @@ class EditedFileTest {
       Files.createFile(partialFile);
     } while (Files.getLastModifiedTime(partialFile).toMillis()
         < Files.getLastModifiedTime(file).toMillis() + 20);
-
-    assertThat(ResultFile.hasLegacyPartialFile(directory.resolve("batch.result.csv"), file))
-        .isTrue();
   }
 
   private void recordFirstReleaseRow(long amount) {
     Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
     nextClient
         .submit(TransferIds.replaceId(content, TransferIds.deriveFromBatch("payroll", content, 1)))
+        .join();
+  }
+
+  private void recordSecondReleaseRow(String name) {
+    Transfer content = new Transfer(UETR, 1, 3, 5_00, "EUR", new byte[0]);
+    UUID id = TransferIds.deriveFromBatch("payroll", content, 1);
+    long fileHash = FileTag.addToFileHash(0, id);
+    long detailsHash =
+        FileTag.hashDetails(
+            id, FileTag.normalizeDetails(List.of(new FileTag.Detail("name", name))));
+    Transfer claim = BankLedger.createClaim(TransferIds.deriveForClaim("payroll", 1), "batch");
+    nextClient.submit(new FileTag(FileTag.NO_DETAILS, fileHash).appendTo(claim)).join();
+    nextClient
+        .submit(new FileTag(detailsHash, fileHash).appendTo(TransferIds.replaceId(content, id)))
         .join();
   }
 

@@ -118,7 +118,9 @@ class RepeatedFileTest {
         .isEqualTo(PaymentMatcher.Match.OTHER_PAYMENT);
 
     String extended = batch + "1,3,7.00,EUR,Mei Tan\n";
-    assertThat(submitFile(extended, BATCH))
+    assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " pending".repeat(4));
+    assertThat(network.runAsBank(bankId, "account", "balance", 1).output()).contains("-288.50");
+    assertThat(submitFile(extended, BATCH, "--unchanged"))
         .isEqualTo("1" + " already_settled".repeat(3) + " settled");
     assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " already_settled".repeat(4));
   }

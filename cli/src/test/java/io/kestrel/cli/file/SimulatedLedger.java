@@ -49,6 +49,8 @@ final class SimulatedLedger {
   private final Map<UUID, Client> senders = new HashMap<>();
   private final List<Request> delayedRequests = new ArrayList<>();
 
+  Instant chainTime = Instant.parse("2027-01-08T00:00:00Z");
+
   /** The connection of one run. */
   final class Client implements LedgerClient {
     /** Runs before each call, with the call's transfer or null. */
@@ -150,7 +152,7 @@ final class SimulatedLedger {
             : ResultCode.OK;
     TransferEntry entry =
         new TransferEntry(
-            new EntryOrigin(0, 0, Instant.parse("2027-01-08T00:00:00Z").toEpochMilli()),
+            new EntryOrigin(0, 0, chainTime.toEpochMilli()),
             1,
             transfer,
             transfer.amount() == 0 ? ResultCode.UNKNOWN_PAYER_ACCOUNT : result,

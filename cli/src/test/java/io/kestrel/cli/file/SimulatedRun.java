@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -51,7 +52,9 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
             Stream.concat(Stream.of("--json", "--file=" + file), Stream.of(arguments))
                 .toArray(String[]::new));
     try {
-      Files.write(file, content);
+      if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {
+        Files.write(file, content);
+      }
       try (PaymentFile paymentFile = PaymentFile.read(options.file)) {
         boolean isPaid = paymentFile.submit(client, null, options.output);
         Path resultFile =
