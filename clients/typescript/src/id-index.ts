@@ -1,22 +1,9 @@
 import { randomUUID } from "node:crypto";
 import { mkdirSync, readdirSync, rmSync } from "node:fs";
-import { rename, rm, writeFile, type FileHandle } from "node:fs/promises";
+import { rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import {
-  addMark,
-  BLOCK_BYTES,
-  formatRecord,
-  mergeMarks,
-  parseRecord,
-  readBytes,
-  RECORD_DIGITS,
-  useFile,
-  type IdLog,
-  type IdRecord,
-} from "./id-log.js";
-
-const RECORD_BYTES = RECORD_DIGITS / 2;
-const PAGE_BYTES = 1024 * RECORD_BYTES;
+import { addMark, BLOCK_BYTES, formatRecord, useFile, type IdLog } from "./id-log.js";
+import { DamagedRunError, encodePages, mergeRecords, searchRun, useRun } from "./id-run.js";
 
 /** The blocks of the log from `start` to below `end`: a power of two of them, aligned. */
 interface Run {
@@ -27,14 +14,17 @@ interface Run {
 /**
  * Finds the marks of keys exactly, in bounded memory. Each file is a run: the sorted, binary
  * records of some full blocks of the log. A run depends on those blocks alone, so any process may
- * write it, and a missing one is rebuilt.
+ * write it, and a missing or damaged one is rebuilt.
  */
 export class IdIndex {
   private readonly directory: string;
   /** The lengths of the runs that this process is writing. */
   private readonly busyLengths = new Set<number>();
 
-  constructor(private readonly log: IdLog) {
+  constructor(
+    private readonly log: IdLog,
+    private readonly requestRebuild: () => void,
+  ) {
     this.directory = join(`${log.path}.index`, log.logId);
     // A log that was restored from a backup is shorter than its index.
     for (const { name, end } of this.listFiles()) {
@@ -51,13 +41,14 @@ export class IdIndex {
     const runs = this.listRuns();
     try {
       await Promise.all(
-        runs.map((run) =>
-          useFile(this.getPath(run), "r", async (file) =>
-            searchRun(file, 0, (await file.stat()).size, sortedKeys, marks),
-          ),
-        ),
+        runs.map((run) => useRun(this.getPath(run), (file) => searchRun(file, sortedKeys, marks))),
       );
     } catch (error) {
+      if (error instanceof DamagedRunError) {
+        await rm(error.path, { force: true });
+        this.requestRebuild();
+        return this.findMarks(keys);
+      }
       // A merge has replaced the run.
       if ((error as NodeJS.ErrnoException).code === "ENOENT") {
         return this.findMarks(keys);
@@ -65,7 +56,7 @@ export class IdIndex {
       throw error;
     }
     const logSize = this.log.getSize();
-    await this.log.scanRecords((runs.at(-1)?.end ?? 0) * BLOCK_BYTES, logSize, (record) => {
+    await this.log.scanIntactRecords((runs.at(-1)?.end ?? 0) * BLOCK_BYTES, logSize, (record) => {
       if (keys.has(record.key)) {
         addMark(marks, record);
       }
@@ -82,6 +73,11 @@ export class IdIndex {
       this.busyLengths.add(task.length);
       try {
         await task.writeRun();
+      } catch (error) {
+        if (!(error instanceof DamagedRunError)) {
+          throw error;
+        }
+        await rm(error.path, { force: true });
       } finally {
         this.busyLengths.delete(task.length);
       }
@@ -110,17 +106,17 @@ export class IdIndex {
     // A run must not outlast its block in a power loss.
     await this.log.syncFile();
     const marks = new Map<string, string>();
-    await this.log.scanRecords(start * BLOCK_BYTES, (start + 1) * BLOCK_BYTES, (record) =>
+    await this.log.scanIntactRecords(start * BLOCK_BYTES, (start + 1) * BLOCK_BYTES, (record) =>
       addMark(marks, record),
     );
     const records = [...marks].map(([key, mark]) => formatRecord({ key, mark })).sort();
-    await this.writeRun({ start, end: start + 1 }, records.join(""), signal);
+    await this.writeRun({ start, end: start + 1 }, [records.join("")], signal);
   }
 
   private mergeRuns(left: Run, right: Run, signal: AbortSignal): Promise<void> {
     const merged = { start: left.start, end: right.end };
-    return useFile(this.getPath(left), "r", (leftFile) =>
-      useFile(this.getPath(right), "r", (rightFile) =>
+    return useRun(this.getPath(left), (leftFile) =>
+      useRun(this.getPath(right), (rightFile) =>
         this.writeRun(merged, mergeRecords(leftFile, rightFile), signal),
       ),
     );
@@ -128,13 +124,13 @@ export class IdIndex {
 
   private async writeRun(
     run: Run,
-    digits: string | AsyncIterable<string>,
+    digits: string[] | AsyncIterable<string>,
     signal: AbortSignal,
   ): Promise<void> {
     const temporaryPath = `${this.getPath(run)}.${randomUUID()}.tmp`;
     try {
       await useFile(temporaryPath, "wx", async (file) => {
-        await writeFile(file, digits, { encoding: "hex", signal });
+        await writeFile(file, encodePages(digits), { signal });
         await file.sync();
       });
       await rename(temporaryPath, this.getPath(run));
@@ -173,75 +169,5 @@ export class IdIndex {
 
   private getPath({ start, end }: Run): string {
     return join(this.directory, `${start}-${end}`);
-  }
-}
-
-function readRecord(page: Buffer, offset: number): IdRecord {
-  return parseRecord(page.toString("hex", offset, offset + RECORD_BYTES));
-}
-
-/** A binary search by pages, whose reads all `keys` share. */
-async function searchRun(
-  file: FileHandle,
-  start: number,
-  end: number,
-  keys: string[],
-  marks: Map<string, string>,
-): Promise<void> {
-  if (keys.length === 0 || start === end) {
-    return;
-  }
-  const pageStart = start + Math.floor((end - start) / PAGE_BYTES / 2) * PAGE_BYTES;
-  const page = await readBytes(file, pageStart, Math.min(end, pageStart + PAGE_BYTES));
-  const firstKey = readRecord(page, 0).key;
-  const lastKey = readRecord(page, page.length - RECORD_BYTES).key;
-  for (const key of keys.filter((key) => firstKey <= key && key <= lastKey)) {
-    // A key is a hash, so it matches only at the start of its own record.
-    const offset = page.indexOf(key, 0, "hex");
-    if (offset >= 0) {
-      addMark(marks, readRecord(page, offset));
-    }
-  }
-  const lowerKeys = keys.filter((key) => key < firstKey);
-  const higherKeys = keys.filter((key) => key > lastKey);
-  await searchRun(file, start, pageStart, lowerKeys, marks);
-  await searchRun(file, pageStart + page.length, end, higherKeys, marks);
-}
-
-/** Yields the hexadecimal records of two runs, in order. */
-async function* mergeRecords(leftFile: FileHandle, rightFile: FileHandle): AsyncGenerator<string> {
-  const openCursor = async (file: FileHandle) => {
-    const { size } = await file.stat();
-    /** In descending order. */
-    const records: IdRecord[] = [];
-    let position = 0;
-    const needsPage = () => records.length === 0 && position < size;
-    const readPage = async () => {
-      const page = await readBytes(file, position, Math.min(size, position + PAGE_BYTES));
-      position += page.length;
-      for (let offset = page.length - RECORD_BYTES; offset >= 0; offset -= RECORD_BYTES) {
-        records.push(readRecord(page, offset));
-      }
-    };
-    return { records, needsPage, readPage };
-  };
-  const cursors = [await openCursor(leftFile), await openCursor(rightFile)] as const;
-  const [{ records: left }, { records: right }] = cursors;
-  for (let digits = ""; ;) {
-    const emptyCursor = cursors.find((cursor) => cursor.needsPage());
-    const [leftKey, rightKey] = [left.at(-1)?.key, right.at(-1)?.key];
-    if (emptyCursor) {
-      yield digits;
-      digits = "";
-      await emptyCursor.readPage();
-    } else if (leftKey !== rightKey) {
-      const isLeftLower = rightKey === undefined || (leftKey !== undefined && leftKey < rightKey);
-      digits += formatRecord((isLeftLower ? left : right).pop()!);
-    } else if (leftKey !== undefined) {
-      digits += leftKey + mergeMarks(left.pop()!.mark, right.pop()!.mark);
-    } else {
-      yield digits;
-      return;
-    }
   }
 }

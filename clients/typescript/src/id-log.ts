@@ -13,14 +13,19 @@ import {
 } from "node:fs";
 import { open, type FileHandle } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
+import { crc32 } from "node:zlib";
 
 export const KEY_DIGITS = 32;
 export const RECORD_DIGITS = 48;
-export const BLOCK_BYTES = 256 << 10;
+export const BLOCK_BYTES = 300 << 10;
+const CHECKSUM_DIGITS = 8;
+const LINE_DIGITS = RECORD_DIGITS + CHECKSUM_DIGITS;
 const CLUSTER_DIGITS = 4;
 const EXPIRY_DIGITS = 12;
-const HEADER_PREFIX = "kestrel-sent-ids 1 ";
+const HEADER_PREFIX = "kestrel-sent-ids 2 ";
 const HEADER_PATTERN = new RegExp(`^${HEADER_PREFIX}([0-9a-f]{16})\n`);
+/** A header, or what an interrupted append leaves of a line. */
+const SHORT_LINE_PATTERN = new RegExp(`^[-0-9a-z ]{0,${LINE_DIGITS - 1}}$`);
 
 /** The mark of an ID that is recorded, or was sent with an unknown expiry. */
 export const UNREFUSABLE_MARK = "f".repeat(CLUSTER_DIGITS + EXPIRY_DIGITS);
@@ -68,6 +73,10 @@ export function parseRecord(digits: string): IdRecord {
   return { key: digits.slice(0, KEY_DIGITS), mark: digits.slice(KEY_DIGITS) };
 }
 
+function appendChecksum(digits: string): string {
+  return digits + crc32(digits).toString(16).padStart(CHECKSUM_DIGITS, "0");
+}
+
 export async function useFile<T>(
   path: string,
   flags: string | number,
@@ -90,14 +99,16 @@ export async function readBytes(file: FileHandle, start: number, end: number): P
 }
 
 /**
- * The state file: a header, and one record per line. It is only appended to, so processes share it
- * without a lock and see the same order. Each append starts a new line, so a torn record affects no
- * other.
+ * The state file: a header, and per line a record and its checksum. It is only appended to, so
+ * processes share it without a lock and see the same order. Each append starts a new line, so a torn
+ * record affects no other.
  */
 export class IdLog {
   readonly path: string;
   /** Random, so that the index of a deleted log is not used for its replacement. */
   readonly logId: string;
+  private maxSize = 0;
+  private isTruncated = false;
 
   /** Creates the file if it is missing, and makes its name durable. */
   constructor(path: string) {
@@ -112,8 +123,14 @@ export class IdLog {
     }
   }
 
+  /** Throws once the file has shrunk, since its offsets and its index are then invalid. */
   getSize(): number {
-    return statSync(this.path).size;
+    const { size } = statSync(this.path);
+    this.isTruncated ||= size < this.maxSize;
+    if (this.isTruncated) {
+      throw new Error(`stateFile="${this.path}" was truncated below size=${this.maxSize}`);
+    }
+    return (this.maxSize = size);
   }
 
   /** Throws unless all `records` are in the file. With `isDurable` they survive a power loss. */
@@ -121,7 +138,7 @@ export class IdLog {
     const lines = new Set(records.map(formatRecord));
     const start = this.getSize();
     await useFile(this.path, constants.O_WRONLY | constants.O_APPEND, async (file) => {
-      await file.write(`\n${[...lines].join("\n")}\n`);
+      await file.write(`\n${[...lines].map(appendChecksum).join("\n")}\n`);
       if (isDurable) {
         await file.datasync();
       }
@@ -137,11 +154,26 @@ export class IdLog {
     return useFile(this.path, "r+", (file) => file.datasync());
   }
 
-  /** Visits each record whose last byte has an offset from `start` to below `end`. */
+  /** Like `scanRecords`, but throws if a record may be lost. */
+  async scanIntactRecords(
+    start: number,
+    end: number,
+    visitRecord: (record: IdRecord) => void,
+  ): Promise<void> {
+    await this.scanRecords(start, end, visitRecord, (offset) => {
+      throw new Error(
+        `stateFile="${this.path}" is damaged at offset=${offset}, so any ID may have been sent; ` +
+          "start a new file, and pass earlier IDs to resubmitTransfers",
+      );
+    });
+  }
+
+  /** Visits each record whose line feed has an offset from `start` to below `end`. */
   async scanRecords(
     start: number,
     end: number,
     visitRecord: (record: IdRecord, lastOffset: number) => void,
+    reportDamage: (offset: number) => void = () => {},
   ): Promise<void> {
     await useFile(this.path, "r", async (file) => {
       const expectedHeader = HEADER_PREFIX + this.logId;
@@ -149,10 +181,19 @@ export class IdLog {
         throw new Error(`stateFile="${this.path}" was replaced, expected logId=${this.logId}`);
       }
       for (let chunkStart = start; chunkStart < end; chunkStart += BLOCK_BYTES) {
-        const offset = Math.max(0, chunkStart - RECORD_DIGITS + 1);
-        const bytes = await readBytes(file, offset, Math.min(end, chunkStart + BLOCK_BYTES));
-        for (const match of bytes.toString("latin1").matchAll(/[0-9a-f]{48}/g)) {
-          visitRecord(parseRecord(match[0]), offset + match.index + RECORD_DIGITS - 1);
+        const chunkEnd = Math.min(end, chunkStart + BLOCK_BYTES);
+        let offset = Math.max(0, chunkStart - LINE_DIGITS - 1);
+        const bytes = await readBytes(file, offset, chunkEnd);
+        for (const line of bytes.toString("latin1").split("\n")) {
+          const [digits, lastOffset] = [line.slice(0, RECORD_DIGITS), offset + line.length];
+          if (line.length === LINE_DIGITS && line === appendChecksum(digits)) {
+            if (chunkStart <= lastOffset && lastOffset < chunkEnd) {
+              visitRecord(parseRecord(digits), lastOffset);
+            }
+          } else if (!SHORT_LINE_PATTERN.test(line)) {
+            reportDamage(offset);
+          }
+          offset = lastOffset + 1;
         }
       }
     });

@@ -18,8 +18,6 @@ import { awaitWithTimeout } from "./timing.js";
 
 /** The limit of each collection in memory. An overflow never turns "unknown" into "refused". */
 const MAX_ID_COUNT = 100_000;
-/** With these errors a restart finds no default state file either. */
-const UNWRITABLE_CODES = ["EACCES", "EPERM", "EROFS", "ENOENT", "ENOTDIR", "ERR_SYSTEM_ERROR"];
 
 export interface IdScope {
   networkId: Buffer;
@@ -45,7 +43,8 @@ export type SentState = bigint | "unrefusable";
  * other's mark, and yields.
  */
 export class SentIds {
-  private readonly files: { log: IdLog; index: IdIndex } | undefined;
+  private readonly log: IdLog;
+  private readonly index: IdIndex;
   private readonly keyPrefix: string;
   /** The chain time before which each ID is proved absent. A restart needs a new proof. */
   private readonly absences = new Map<string, bigint>();
@@ -66,16 +65,16 @@ export class SentIds {
   ) {
     this.keyPrefix = `${scope.networkId.toString("hex")}-bank-${scope.bankId}`;
     try {
-      const log = new IdLog(stateFile ?? getDefaultPath(this.keyPrefix));
-      this.files = { log, index: new IdIndex(log) };
-    } catch (error) {
-      const { code = "" } = error as NodeJS.ErrnoException;
-      if (stateFile !== undefined || !UNWRITABLE_CODES.includes(code)) {
-        throw error;
-      }
-      process.emitWarning(
-        `The default state file is unwritable (${String(error)}), so a transfer without a ` +
-          'receipt is "unknown", never "refused". Set stateFile to a writable path.',
+      this.log = new IdLog(stateFile ?? getDefaultPath(this.keyPrefix));
+      this.index = new IdIndex(this.log, () => {
+        this.indexedBlockCount = 0;
+        this.startIndexing();
+      });
+    } catch (cause) {
+      throw new Error(
+        `STATE_NOT_SAVED: the state file cannot be opened (${String(cause)}); repair it, or set ` +
+          "stateFile to a writable path",
+        { cause },
       );
     }
   }
@@ -83,7 +82,7 @@ export class SentIds {
   /** Returns the `logOffset` of a submission that begins now. */
   getLogOffset(): number {
     try {
-      return this.files?.log.getSize() ?? 0;
+      return this.log.getSize();
     } catch {
       // A lower offset is safe, and `markSent` reports the error.
       return 0;
@@ -141,10 +140,10 @@ export class SentIds {
   /** Returns the state of each of `ids` that may be recorded. */
   async findStates(ids: string[]): Promise<Map<string, SentState>> {
     const idsByKey = this.mapByKey(ids);
-    const result = await this.files?.index.findMarks(new Set(idsByKey.keys()));
+    const { marks } = await this.index.findMarks(new Set(idsByKey.keys()));
     return new Map(
       [...idsByKey].flatMap(([key, id]) => {
-        const state = this.findState(id, result?.marks.get(key));
+        const state = this.findState(id, marks.get(key));
         return state === undefined ? [] : [[id, state]];
       }),
     );
@@ -170,8 +169,8 @@ export class SentIds {
       refusalOffsets.forEach((offset, key) => offset < start && refusalOffsets.delete(key));
       this.scanned.start = start;
     }
-    const end = this.files?.log.getSize() ?? 0;
-    await this.files?.log.scanRecords(this.scanned.end, end, ({ key, mark }, offset) => {
+    const end = this.log.getSize();
+    await this.log.scanRecords(this.scanned.end, end, ({ key, mark }, offset) => {
       if (mark === REFUSAL_MARK) {
         refusalOffsets.set(key, offset);
       }
@@ -180,10 +179,7 @@ export class SentIds {
   }
 
   private async decideRefusals(ids: string[]): Promise<Set<string>> {
-    if (!this.files) {
-      return new Set();
-    }
-    const { log, index } = this.files;
+    const { log, index } = this;
     const idsByKey = this.mapByKey(ids);
     const { marks, logSize } = await index.findMarks(new Set(idsByKey.keys()));
     const isRefusable = ([key, id]: [string, string]) =>
@@ -204,7 +200,7 @@ export class SentIds {
   }
 
   private findState(id: string, mark: string | undefined): SentState | undefined {
-    if (!this.files || this.hasLostIds || this.unsavedIds.has(id)) {
+    if (this.hasLostIds || this.unsavedIds.has(id)) {
       return "unrefusable";
     }
     if (mark === undefined) {
@@ -216,9 +212,9 @@ export class SentIds {
 
   private async writeRecords(records: IdRecord[]): Promise<void> {
     try {
-      await this.files?.log.appendRecords(records, { isDurable: true });
+      await this.log.appendRecords(records, { isDurable: true });
     } catch (error) {
-      throw new Error(`STATE_NOT_SAVED: stateFile="${this.files?.log.path}": ${String(error)}`);
+      throw new Error(`STATE_NOT_SAVED: stateFile="${this.log.path}": ${String(error)}`);
     }
     this.startIndexing();
   }
@@ -228,7 +224,7 @@ export class SentIds {
     if (blockCount > this.indexedBlockCount) {
       this.indexedBlockCount = blockCount;
       // After an error, searches read the log, and the next block starts another attempt.
-      const update = this.files?.index.updateRuns(this.closure.signal).catch(() => {});
+      const update = this.index.updateRuns(this.closure.signal).catch(() => {});
       this.indexing = this.indexing.then(() => update);
     }
   }

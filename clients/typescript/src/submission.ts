@@ -42,7 +42,7 @@ export class Submission {
   /** The encoded transfers without a receipt, by ID. */
   readonly pending: Map<string, Buffer>;
   readonly recorded = new Map<string, Recorded>();
-  /** The IDs that were refused to another caller after this call began. It must not send them. */
+  /** The pending IDs that were refused to another caller after this call began. */
   readonly cancelledIds = new Set<string>();
   /** The IDs that f + 1 voters have called absent during this call. */
   readonly absentIds = new Set<string>();
@@ -80,8 +80,9 @@ export class Submission {
   }
 
   cancelId(id: string): void {
-    if (this.cancelledIds.add(id).size === this.ids.length) {
-      this.stopSending();
+    if (this.pending.has(id)) {
+      this.cancelledIds.add(id);
+      this.stopIfComplete();
     }
   }
 
@@ -102,8 +103,13 @@ export class Submission {
         range,
       });
       this.pending.delete(id);
+      this.cancelledIds.delete(id);
     }
-    if (this.pending.size === 0) {
+    this.stopIfComplete();
+  }
+
+  private stopIfComplete(): void {
+    if (this.pending.size === this.cancelledIds.size) {
       this.stopSending();
     }
   }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { open, type FileHandle } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -55,17 +55,28 @@ for (const stateFile of [undefined, join(directory, "state")]) {
   });
 }
 
-test("pays, and refuses nothing, if the default state file is unwritable", async (context) => {
+test("opens no client whose state file is unwritable", (context) => {
   const region = new ScriptedRegion(context);
-  const warnings = context.mock.method(process, "emitWarning", () => {}).mock;
   writeFileSync((process.env.XDG_STATE_HOME = join(directory, "regular-file")), "");
-  const client = region.openClient();
+
+  for (const stateFile of [undefined, join(directory, "regular-file/state")]) {
+    assert.throws(() => region.openClient({ stateFile }), /STATE_NOT_SAVED.*regular-file/);
+  }
+});
+
+test("pays and finds receipts, but refuses nothing, with a damaged state file", async (context) => {
+  const region = new ScriptedRegion(context);
+  const [stateFile, sent] = [join(directory, "damaged"), createTransfer()];
+  await assertStatuses(region.openClient({ stateFile }).submitTransfers([sent]), "saved");
+  const bytes = readFileSync(stateFile);
+  writeFileSync(stateFile, bytes.fill(0, bytes.indexOf("\n") + 1));
+  const client = region.openClient({ stateFile });
 
   await assertStatuses(client.submitTransfers([createTransfer()]), "saved");
   region.refusal = OUTAGE;
-  await assertStatuses(client.submitTransfers([createTransfer()], 10), "unknown");
-  assert.match(String(warnings.calls[0]?.arguments[0]), /Set stateFile/);
-  assert.throws(() => region.openClient({ stateFile: join(directory, "regular-file/state") }));
+  const outcomes = region.openClient({ stateFile }).submitTransfers([sent], 0);
+  await assertStatuses(outcomes, "unknown");
+  await assertStatuses(client.submitTransfers([sent]), "saved");
 });
 
 test("refuses no ID that another call of the client still holds", async (context) => {
@@ -94,6 +105,22 @@ test("sends no queued ID that another process of the state file has refused", as
   assert.ok(!region.requests.flat().includes(transfer.id));
   await assertStatuses(region.openClient().submitTransfers([{ ...transfer, amount: 2n }]), "saved");
 });
+
+test(
+  "ends a call once each of its IDs is saved or cancelled",
+  { timeout: 60_000 },
+  async (context) => {
+    const region = new ScriptedRegion(context);
+    const transfer = createTransfer();
+    region.refusal = OUTAGE;
+    const earlier = region.openClient().submitTransfers([transfer, createTransfer()], Infinity);
+    await assertStatuses(region.openClient().submitTransfers([transfer], 10), "refused");
+
+    region.refusal = null;
+
+    await assertStatuses(earlier, "unknown", "saved");
+  },
+);
 
 test("sends nothing while the sync fails, and recovers", async (context) => {
   const region = new ScriptedRegion(context);

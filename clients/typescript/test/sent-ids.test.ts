@@ -9,7 +9,7 @@ import {
   writeFileSync,
 } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { after, beforeEach, test } from "node:test";
 import { IdLog } from "../src/id-log.js";
 import { SentIds, type IdScope } from "../src/sent-ids.js";
@@ -152,3 +152,64 @@ test("sends nothing once another process has recreated its state file", async ()
 
   await assert.rejects(markSent(sentIds, ["a"]), /was replaced/);
 });
+
+test("sends nothing once its state file has shrunk", async () => {
+  const sentIds = openSentIds();
+  const backup = readFileSync(stateFile);
+  await markSent(sentIds, ["a"]);
+  writeFileSync(stateFile, backup);
+
+  await assert.rejects(sentIds.refuseIds(["a"]), /was truncated/);
+  await markSent(openSentIds(), ["b", "c"]);
+  await assert.rejects(markSent(sentIds, ["d"]), /was truncated/);
+});
+
+function flipBit(bytes: Buffer): Buffer {
+  bytes[bytes.length >> 1]! ^= 1;
+  return bytes;
+}
+
+const CORRUPTIONS: Record<string, (bytes: Buffer) => Buffer> = {
+  "a zeroed sector": (bytes) => bytes.fill(0, 4096, 8192),
+  "a zeroed end": (bytes) => bytes.fill(0, bytes.length - 100),
+  "a flipped bit": flipBit,
+};
+const RUN_CORRUPTIONS: typeof CORRUPTIONS = {
+  ...CORRUPTIONS,
+  "only its first page": (bytes) => bytes.subarray(0, 1024 * 24 + 4),
+  "no content": () => Buffer.alloc(0),
+};
+
+for (const [name, corruptBytes] of Object.entries(RUN_CORRUPTIONS)) {
+  for (const isMerged of [false, true]) {
+    test(`rebuilds a run with ${name} when it is ${isMerged ? "merged" : "searched"}`, async () => {
+      const ids = createIds("a", 6_000);
+      await sendAndIndex(ids);
+      const runPath = join(`${stateFile}.index`, new IdLog(stateFile).logId, "0-1");
+      const intactRun = readFileSync(runPath);
+      writeFileSync(runPath, corruptBytes(Buffer.from(intactRun)));
+      if (isMerged) {
+        await sendAndIndex(createIds("b", 6_000));
+      }
+      const sentIds = openSentIds();
+
+      assert.deepEqual(await listRefused(sentIds, [...ids, "new"]), ["new"]);
+
+      await sentIds.close(Infinity);
+      assert.deepEqual(readdirSync(dirname(runPath)), [isMerged ? "0-2" : "0-1"]);
+      assert.ok(isMerged || readFileSync(runPath).equals(intactRun));
+    });
+  }
+}
+
+for (const [name, corruptBytes] of Object.entries(CORRUPTIONS)) {
+  test(`refuses nothing from a log with ${name}, even after its block is full`, async () => {
+    const ids = createIds("a", 1_000);
+    await sendAndIndex(ids);
+    writeFileSync(stateFile, corruptBytes(readFileSync(stateFile)));
+
+    await assert.rejects(openSentIds().refuseIds(ids), /is damaged at offset/);
+    await sendAndIndex(createIds("b", 6_000));
+    await assert.rejects(openSentIds().refuseIds(ids), /is damaged at offset/);
+  });
+}
