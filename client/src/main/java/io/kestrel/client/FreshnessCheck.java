@@ -211,10 +211,19 @@ final class FreshnessCheck {
     private Cancellable timer = () -> {};
     private boolean isPollingPrefix;
 
+    // The largest ledger of a receipt that the state's store lacks, or why that is not known.
+    private long unsavedSize;
+    private @Nullable Failure unsavedSizeFailure;
+
     Round(List<Reader> readers, boolean requiresDrained) {
       this.requiresDrained = requiresDrained;
       this.readers = readers;
       this.callContext = new CallContext(readers.get(0).callContext()::getPrincipal);
+      try {
+        unsavedSize = sentIds.findUnsavedSize();
+      } catch (IOException exception) {
+        unsavedSizeFailure = createLoadFailure(exception);
+      }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -285,27 +294,25 @@ final class FreshnessCheck {
       lastHead = head;
       lastHeadNanos = scheduler.getMonotonicNanos();
       closePoll();
-      if (!home.lacksLiveQuorum()) {
+      if (!home.lacksLiveQuorum() && coversUnsavedReceipts(head)) {
         ledgerAge.recordCurrentRead(startMillis);
         complete(new Verified<>(head, head, Freshness.CURRENT));
       }
     }
 
-    /** A current answer covers them anyway, so only a stale one reads the log of sent IDs. */
     private boolean coversUnsavedReceipts(Checkpoint head) {
-      try {
-        long minSize = sentIds.findUnsavedSize();
-        if (head.size() >= minSize) {
-          return true;
-        }
-        callContext.recordFailure(LongestPrefixPoll.createBehindFailure(head.size(), minSize));
-      } catch (IOException exception) {
-        callContext.recordFailure(createLoadFailure(exception));
+      if (head.size() < unsavedSize) {
+        callContext.recordFailure(LongestPrefixPoll.createBehindFailure(head.size(), unsavedSize));
       }
-      return false;
+      return head.size() >= unsavedSize;
     }
 
     private void completeStale(ClusterSession session, Checkpoint head) {
+      // Without that size, only a current answer is known to cover the home's receipts.
+      if (unsavedSizeFailure != null) {
+        callContext.recordFailure(unsavedSizeFailure);
+        return;
+      }
       Duration age = ledgerAge.computeAge(session, head.size(), scheduler.getWallClockMillis());
       complete(new Verified<>(head, head, Freshness.createStale(age)));
     }

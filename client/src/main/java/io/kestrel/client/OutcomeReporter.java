@@ -135,7 +135,9 @@ final class OutcomeReporter {
 
   private Outcome checkRefusal(Submission submission, Outcome outcome) {
     return outcome instanceof Outcome.Refused refused && mayBeRecorded(submission)
-        ? createUnknown(describeRetry(refused))
+        ? createUnknown(
+            describeRetry(refused)
+                + sentIds.findReadFailure(submission).map("; "::concat).orElse(""))
         : outcome;
   }
 

@@ -111,8 +111,13 @@ final class RequestTracker {
 
   /** Sends submissions of one bank as one request, or refuses them if the signer fails. */
   void sendOrRefuse(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
+    submissions.forEach(Submission::refuseIfWaitFailed);
+    List<Submission> open =
+        submissions.stream().filter(submission -> !submission.isFinished()).toList();
     try {
-      sendRequest(session, link, submissions);
+      if (!open.isEmpty()) {
+        sendRequest(session, link, open);
+      }
     } catch (CallFailedException exception) {
       submissions.forEach(submission -> submission.refuse(exception.getFailure()));
     }
@@ -164,6 +169,7 @@ final class RequestTracker {
     if (request.isFinished()) {
       return;
     }
+    request.listOpenSubmissions().forEach(Submission::refuseIfWaitFailed);
     for (Submission cancelled : sentIds.listCancelled(request.listOpenSubmissions())) {
       cancelled.finish(
           OutcomeReporter.createUnknown(

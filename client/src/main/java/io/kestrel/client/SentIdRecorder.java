@@ -1,9 +1,12 @@
 package io.kestrel.client;
 
+import io.kestrel.client.session.Failures;
 import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.Failure;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +58,16 @@ final class SentIdRecorder {
       return sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
     } catch (IOException unreadable) {
       return SentIds.UNKNOWN_EXPIRY_MILLIS;
+    }
+  }
+
+  /** Returns why the store cannot tell whether the ID was sent. Runs on any thread. */
+  Optional<String> findReadFailure(Submission submission) {
+    try {
+      sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
+      return Optional.empty();
+    } catch (IOException unreadable) {
+      return Optional.of(Failures.describeCause(unreadable));
     }
   }
 
@@ -111,17 +124,24 @@ final class SentIdRecorder {
     if (!foreign.isEmpty()) {
       recordForeignIds(foreign);
     }
-    long[] counters;
+    CompletableFuture<Void> write;
     try {
-      counters = sentIds.recordWaiting(submissions.get(0).getBankId(), listIds(submissions));
+      SentIds.WaitRecord wait =
+          sentIds.recordWaiting(submissions.get(0).getBankId(), listIds(submissions));
+      for (int index = 0; index < submissions.size(); index++) {
+        submissions.get(index).setWaitCounter(wait.counters().get(index));
+      }
+      write = awaitSync(wait.write());
     } catch (IOException unreadable) {
-      // They can neither be refused nor, as a rule, be sent until the files are accessible again.
-      return;
+      write = CompletableFuture.failedFuture(unreadable);
     }
-    for (int index = 0; index < counters.length; index++) {
-      submissions.get(index).setWaitCounter(counters[index]);
-    }
-    startSync();
+    write.whenComplete(
+        (ignored, failure) -> {
+          if (failure != null) {
+            Failure cause = Failures.createStateNotSaved(failure);
+            submissions.forEach(submission -> submission.setWaitFailure(cause));
+          }
+        });
   }
 
   /** Completes once no process can send a waiting submission of the ID. Runs on any thread. */

@@ -5,6 +5,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One call of {@link BankClient#submit}. After the inbox, only the connection's thread uses it. */
 final class Submission {
@@ -18,6 +19,7 @@ final class Submission {
   private final CompletableFuture<Outcome> future = new CompletableFuture<>();
   private long startNanos;
   private long waitCounter;
+  private @Nullable Failure waitFailure;
   private int storeTickCount;
   private boolean isSent;
   private boolean isResubmission;
@@ -80,6 +82,17 @@ final class Submission {
 
   void setWaitCounter(long counter) {
     waitCounter = counter;
+  }
+
+  void setWaitFailure(Failure failure) {
+    waitFailure = failure;
+  }
+
+  /** Another process may have refused the ID of a submission that waited without a record. */
+  void refuseIfWaitFailed() {
+    if (waitFailure != null) {
+      refuse(waitFailure);
+    }
   }
 
   CompletableFuture<Outcome> getFuture() {

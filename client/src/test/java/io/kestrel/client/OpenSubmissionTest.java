@@ -6,6 +6,8 @@ import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +109,27 @@ class OpenSubmissionTest extends ScriptedTestBase {
     assertUnknown(first);
     assertThat(isRecorded(transfer)).isFalse();
     assertSaved(openBank(openSharingConnection(), BANK_ID).submit(transfer), TIMEOUT.plus(TIMEOUT));
+  }
+
+  @Test
+  void doesNotSendAnIdWhoseWaitNoOtherProcessCouldSee() throws IOException {
+    network = createNetwork(4);
+    delaySessions(TIMEOUT);
+    BankClient bank = openBank(openSharingConnection(), BANK_ID);
+    BankClient other = openBank(openSharingConnection(), BANK_ID);
+    Path unwritableLog = Files.createDirectory(directory.resolve("client.state.sent"));
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    scheduler.advance(Duration.ofMillis(100));
+    Files.delete(unwritableLog);
+
+    assertRefused(
+        other.withTimeout(Duration.ofSeconds(1)).submit(transfer),
+        ErrorCode.DEADLINE_EXCEEDED,
+        TIMEOUT);
+
+    assertRefused(first, ErrorCode.STATE_NOT_SAVED, TIMEOUT);
+    assertSaved(bank.submit(createTransfer(3)), TIMEOUT);
+    assertThat(isRecorded(transfer)).isFalse();
   }
 
   private RegionConnection openSharingConnection() {

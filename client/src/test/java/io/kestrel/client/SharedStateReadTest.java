@@ -8,21 +8,23 @@ import io.kestrel.client.state.StateFile;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The processes of a state file share one lower bound on their reads. */
 class SharedStateReadTest extends ScriptedTestBase {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void readsNothingBehindAReceiptOfAnotherProcess(boolean isStale) {
+  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+  void readsNothingBehindAReceiptOfAnotherProcess(boolean isStale, boolean isStateSaved)
+      throws IOException {
     network = createNetwork(4);
     ScriptedNetwork lagging = network;
     BankClient gateway = openSharingBank();
@@ -33,7 +35,11 @@ class SharedStateReadTest extends ScriptedTestBase {
     // The other process reaches voters that have executed more.
     network = createNetwork(4);
     Transfer transfer = createTransfer(1);
+    if (!isStateSaved) {
+      Files.createDirectory(directory.resolve("state.tmp"));
+    }
     assertSaved(openSharingBank().submit(transfer), Duration.ofSeconds(1));
+    Files.deleteIfExists(directory.resolve("state.tmp"));
 
     assertFails(gateway.getLedgerHead(), ErrorCode.DEADLINE_EXCEEDED);
 

@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +96,22 @@ class StateStoreTest extends ScriptedTestBase {
     assertRefused(bank.submit(transfer), ErrorCode.STATE_NOT_SAVED, TIMEOUT);
 
     assertThat(countReceivedRequests()).isEqualTo(1);
+  }
+
+  @Test
+  void paysAndReadsButRefusesNothingWithADamagedLog() throws IOException {
+    assertSaved(openBank(openStoredConnection(false), BANK_ID).submit(transfer), TIMEOUT);
+    Path log = directory.resolve("client.state.sent");
+    Files.write(log, new byte[(int) Files.size(log)]);
+
+    BankClient restarted = openActiveBank(openStoredConnection(false));
+    assertThat(await(restarted.getLedgerHead()).value().size()).isEqualTo(2);
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    scheduler.advance(TIMEOUT);
+
+    assertThat(await(restarted.submit(transfer)))
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class, unknown -> assertThat(unknown.detail()).contains("damaged"));
   }
 
   private RegionConnection openStoredConnection(boolean isCustomStore) {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The older records of an {@link IdLog}: a directory of {@link IdRun} files that processes share. A
@@ -23,6 +25,9 @@ import java.util.concurrent.Executor;
  */
 final class IdArchive {
   private static final int MAX_LISTING_COUNT = 16;
+
+  /** The name of a run with checksums has its record count. */
+  private static final Pattern COUNTED_NAME = Pattern.compile(".+\\.(\\d{1,9})\\.run");
 
   private final Path directory;
   private final Executor mergeExecutor;
@@ -48,7 +53,7 @@ final class IdArchive {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.run")) {
         Map<IdRun, Path> filesByRun = new HashMap<>();
         for (Path file : files) {
-          filesByRun.put(IdRun.mapFile(file), file);
+          filesByRun.put(mapRun(file), file);
         }
         return filesByRun;
       } catch (NoSuchFileException deletedByMerge) {
@@ -57,6 +62,13 @@ final class IdArchive {
         }
       }
     }
+  }
+
+  private static IdRun mapRun(Path file) throws IOException {
+    Matcher name = COUNTED_NAME.matcher(String.valueOf(file.getFileName()));
+    return name.matches()
+        ? IdRun.mapFile(file, Integer.parseInt(name.group(1)))
+        : IdRun.mapFileWithoutChecksums(file);
   }
 
   private void mergeRuns() {
@@ -84,13 +96,13 @@ final class IdArchive {
 
   private void publishUnion(List<IdRun> inputs, Path temporaryFile) throws IOException {
     try {
-      IdRun.writeUnion(inputs, temporaryFile);
+      int recordCount = IdRun.writeUnion(inputs, temporaryFile);
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
         channel.force(true);
       }
       Files.move(
           temporaryFile,
-          directory.resolve(UUID.randomUUID() + ".run"),
+          directory.resolve(UUID.randomUUID() + "." + recordCount + ".run"),
           StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);

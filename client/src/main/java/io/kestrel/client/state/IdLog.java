@@ -1,15 +1,14 @@
 package io.kestrel.client.state;
 
+import static io.kestrel.client.state.IdLogReader.DAMAGE_KEY;
 import static io.kestrel.client.state.IdRun.RECORD_BYTES;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,12 +19,13 @@ import org.jspecify.annotations.Nullable;
  * An {@link IdMap} that processes share: a file of 16-byte records, each a key and a value, to
  * which they append without a lock. A full file replaces the one with the suffix {@code .old},
  * whose records move to an {@link IdArchive} first. A look-up reads only what is new in the files.
+ * {@link IdLogFormat} detects their damage.
  */
 final class IdLog implements IdMap {
   private final Path path;
   private final Path oldPath;
-  private final LogReader currentReader;
-  private final LogReader oldReader;
+  private final IdLogReader currentReader;
+  private final IdLogReader oldReader;
   private final IdArchive archive;
   private final StateLock lock;
 
@@ -41,13 +41,17 @@ final class IdLog implements IdMap {
   private Collection<IdRun> archivedRuns = List.of();
   private @Nullable IdTable archivedBefore;
 
+  // The first record that this object has synced. Files that lack it have been replaced.
+  private long firstKey;
+  private long firstValue;
+
   IdLog(Path path, StateLock lock, Executor mergeExecutor) {
     this.path = path;
     this.lock = lock;
     this.writer = new IdLogWriter(path);
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
-    this.currentReader = new LogReader(path);
-    this.oldReader = new LogReader(oldPath);
+    this.currentReader = new IdLogReader(path);
+    this.oldReader = new IdLogReader(oldPath);
     this.archive =
         new IdArchive(path.resolveSibling(path.getFileName() + ".archive"), mergeExecutor);
   }
@@ -65,20 +69,25 @@ final class IdLog implements IdMap {
     // In this order a concurrent rotation hides no record.
     currentReader.readNewRecords();
     oldReader.readNewRecords();
-    if (!oldReader.table.equals(archivedBefore)) {
+    if (!oldReader.getTable().equals(archivedBefore)) {
       archivedRuns = archive.mapRuns().keySet();
-      archivedBefore = oldReader.table;
+      archivedBefore = oldReader.getTable();
     }
-    long[] values = new long[keys.length];
-    List<IdTable> tables =
-        List.of(unsyncedEntries, syncingEntries, currentReader.table, oldReader.table);
-    for (int index = 0; index < keys.length; index++) {
-      values[index] = IdRun.findMaxValue(archivedRuns, keys[index]);
-      for (IdTable table : tables) {
-        values[index] = Math.max(values[index], table.getValue(keys[index]));
-      }
-    }
-    return values;
+    boolean isDamaged =
+        findInTables(DAMAGE_KEY) > 0
+            || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
+            || (firstValue > 0 && findValue(firstKey) < firstValue);
+    return Arrays.stream(keys).map(key -> isDamaged ? UNKNOWN_VALUE : findValue(key)).toArray();
+  }
+
+  private long findValue(long key) {
+    return Math.max(findInTables(key), IdRun.findMaxValue(archivedRuns, key));
+  }
+
+  private long findInTables(long key) {
+    return Math.max(
+        Math.max(unsyncedEntries.getValue(key), syncingEntries.getValue(key)),
+        Math.max(currentReader.getTable().getValue(key), oldReader.getTable().getValue(key)));
   }
 
   @Override
@@ -109,11 +118,20 @@ final class IdLog implements IdMap {
 
   private void appendEntries(IdTable entries) throws IOException {
     try {
-      writer.appendRecords(entries.encodeRecords());
+      byte[] records = IdLogFormat.addTrailers(entries.encodeRecords());
+      writer.appendRecords(records);
+      rememberFirstRecord(ByteBuffer.wrap(records));
     } finally {
       synchronized (this) {
         syncingEntries = new IdTable();
       }
+    }
+  }
+
+  private synchronized void rememberFirstRecord(ByteBuffer records) {
+    if (firstValue == 0) {
+      firstKey = records.getLong();
+      firstValue = records.getLong();
     }
   }
 
@@ -134,64 +152,10 @@ final class IdLog implements IdMap {
   }
 
   private void archiveOldFile() throws IOException {
-    LogReader reader = new LogReader(oldPath);
+    IdLogReader reader = new IdLogReader(oldPath);
     reader.readNewRecords();
-    if (reader.table.getEntryCount() > 0) {
-      archive.addRun(reader.table.toRun());
-    }
-  }
-
-  /** Follows one file name. A file is recognized by its first record, since inodes are reused. */
-  private static final class LogReader {
-    private final Path file;
-    private ByteBuffer firstRecord = ByteBuffer.allocate(0);
-    private IdTable table = new IdTable();
-    private long offset;
-    private long readMillis;
-
-    LogReader(Path file) {
-      this.file = file;
-    }
-
-    void readNewRecords() throws IOException {
-      // During an outage every transfer causes a look-up, which should not open a file.
-      File named = file.toFile();
-      long modifiedMillis = named.lastModified();
-      if (modifiedMillis == 0) {
-        requireSearchableDirectory();
-      }
-      if ((modifiedMillis == readMillis && named.length() == offset) || !named.isFile()) {
-        return;
-      }
-      readMillis = modifiedMillis;
-      try (FileChannel channel = FileChannel.open(file)) {
-        ByteBuffer first = readBytes(channel, 0, RECORD_BYTES);
-        if (!first.equals(firstRecord)) {
-          firstRecord = first;
-          table = new IdTable();
-          offset = 0;
-        }
-        while (channel.size() - offset >= RECORD_BYTES) {
-          ByteBuffer records = readBytes(channel, offset, 1024 * RECORD_BYTES);
-          for (; records.remaining() >= RECORD_BYTES; offset += RECORD_BYTES) {
-            table.putValue(records.getLong(), records.getLong());
-          }
-        }
-      }
-    }
-
-    /** {@link File} reports a file in an inaccessible directory as absent. */
-    private void requireSearchableDirectory() throws IOException {
-      if (!file.resolveSibling(".").toFile().exists() && !Files.notExists(file)) {
-        throw new FileSystemException(file.toString(), null, "its directory is inaccessible");
-      }
-    }
-
-    private static ByteBuffer readBytes(FileChannel channel, long position, int maxByteCount)
-        throws IOException {
-      ByteBuffer bytes = ByteBuffer.allocate(maxByteCount);
-      channel.read(bytes, position);
-      return bytes.flip();
+    if (reader.getTable().getEntryCount() > 0) {
+      archive.addRun(reader.getTable().toRun());
     }
   }
 }

@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
 interface IdMap {
   int GENERATION_ENTRY_COUNT = 1 << 18;
 
+  /** The value of a key whose record a damaged file may have lost. */
+  long UNKNOWN_VALUE = Long.MAX_VALUE;
+
   /** Merges runs on at most one daemon thread, which ends when it is idle. */
   Executor MERGE_EXECUTOR =
       new ThreadPoolExecutor(

@@ -49,7 +49,7 @@ final class IdTable {
   }
 
   IdRun toRun() {
-    return IdRun.createOnHeap(listSortedKeys(), this::getValue);
+    return IdRun.createWithoutChecksums(ByteBuffer.wrap(encodeRecords()));
   }
 
   byte[] encodeRecords() {

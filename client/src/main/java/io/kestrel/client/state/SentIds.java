@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The transfer IDs that a client has sent, so that it refuses none that may be recorded.
@@ -102,17 +103,22 @@ public final class SentIds {
         : 0;
   }
 
-  /** Makes the wait counter of each ID odd, and returns the counters. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public long[] recordWaiting(int bankId, List<UUID> ids) throws IOException {
+  /** The odd counters of waiting IDs, and the write that shows them to other processes. */
+  public record WaitRecord(List<Long> counters, CompletableFuture<Void> write) {}
+
+  /** Makes the wait counter of each ID odd. */
+  public WaitRecord recordWaiting(int bankId, List<UUID> ids) throws IOException {
     long[] keys = computeWaitKeys(bankId, ids);
-    long[] counters = sentIds.getValues(keys);
-    for (int index = 0; index < keys.length; index++) {
-      if (counters[index] % 2 == 0) {
-        putValue(keys[index], ++counters[index]);
-      }
-    }
-    return counters;
+    List<Long> counters =
+        Arrays.stream(sentIds.getValues(keys)).mapToObj(counter -> counter | 1).toList();
+    // An odd counter is written again, since its earlier write may still fail.
+    return new WaitRecord(
+        counters,
+        CompletableFuture.allOf(
+            IntStream.range(0, keys.length)
+                .mapToObj(index -> putValue(keys[index], counters.get(index)))
+                .distinct()
+                .toArray(CompletableFuture<?>[]::new)));
   }
 
   /** A counter above that of {@link #recordWaiting} shows that the ID has been refused since. */
@@ -150,7 +156,13 @@ public final class SentIds {
   }
 
   private long getValue(long key) throws IOException {
-    return sentIds.getValues(new long[] {key})[0];
+    long value = sentIds.getValues(new long[] {key})[0];
+    if (value == IdMap.UNKNOWN_VALUE) {
+      throw new IOException(
+          "the .sent files beside the state file are damaged; stop their processes, remove those"
+              + " files, and use resubmit for earlier IDs");
+    }
+    return value;
   }
 
   static long[] computeKeys(int bankId, List<UUID> ids) {

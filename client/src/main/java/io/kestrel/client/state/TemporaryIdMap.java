@@ -76,8 +76,7 @@ final class TemporaryIdMap implements IdMap {
   private IdRun mergeRuns(List<IdRun> inputs) throws IOException {
     Path file = Files.createTempFile(directory, "kestrel-ids", ".run");
     try {
-      IdRun.writeUnion(inputs, file);
-      return IdRun.mapFile(file);
+      return IdRun.mapFile(file, IdRun.writeUnion(inputs, file));
     } finally {
       Files.delete(file);
     }
