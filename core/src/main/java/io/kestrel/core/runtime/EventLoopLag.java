@@ -10,6 +10,14 @@ import java.util.concurrent.TimeUnit;
 public final class EventLoopLag {
   private static final int SAMPLE_COUNT = 64;
 
+  /**
+   * A shortage of CPU delays most ticks somewhat, and a pause only one. So the lag is limited to a
+   * multiple of the highest delay among this many latest ticks.
+   */
+  private static final int LATEST_SAMPLE_COUNT = 8;
+
+  private static final int MAX_LAG_PER_LATEST_DELAY = 10;
+
   /** The timeouts allow for shorter lags, such as a collector's pauses. */
   private static final long MIN_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -30,11 +38,22 @@ public final class EventLoopLag {
       secondNanos = Math.max(secondNanos, Math.min(nanos, highestNanos));
       highestNanos = Math.max(highestNanos, nanos);
     }
-    lagNanos = secondNanos < MIN_LAG_NANOS ? 0 : Math.min(secondNanos, MAX_LAG_NANOS);
+    long limitedNanos = Math.min(secondNanos, MAX_LAG_PER_LATEST_DELAY * findLatestDelayNanos());
+    lagNanos = limitedNanos < MIN_LAG_NANOS ? 0 : Math.min(limitedNanos, MAX_LAG_NANOS);
+  }
+
+  private long findLatestDelayNanos() {
+    long highestNanos = 0;
+    for (int age = 1; age <= LATEST_SAMPLE_COUNT; age++) {
+      highestNanos =
+          Math.max(highestNanos, samplesNanos[Math.floorMod(nextIndex - age, SAMPLE_COUNT)]);
+    }
+    return highestNanos;
   }
 
   /**
-   * Returns the second highest recent lag, so that one pause does not count, or 0 if it is small.
+   * Returns the second highest recent lag, so that one pause does not count. Returns less once
+   * the ticks are punctual again, and 0 instead of a small value.
    */
   public long getLagNanos() {
     return lagNanos;

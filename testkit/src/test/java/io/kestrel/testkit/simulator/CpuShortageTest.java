@@ -77,7 +77,6 @@ class CpuShortageTest {
   }
 
   @Test
-  @ExpectedToFail("The lag outlasts two pauses by 64 ticks")
   void pausesThatHaveEndedDoNotDelayTheReplacementOfAHungLeader() {
     simulation = new Simulation(SimulationSettings.create(1, 4)).start();
     for (boolean paused : List.of(true, false, true, false)) {
