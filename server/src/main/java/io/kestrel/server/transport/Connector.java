@@ -40,11 +40,17 @@ final class Connector {
   private final EventLoop loop;
   private final TlsContexts tls;
   private final Diagnostics diagnostics;
-  private final HostResolver resolver = new HostResolver(InetAddress::getByName);
+  private final HostResolver resolver;
+  private final AddressSelector addressSelector = new AddressSelector();
   private final int maxInboundHandshakeCount = OpenFileLimit.computePeerHandshakeLimit();
   private final SequencedSet<Channel> inboundHandshakes = new LinkedHashSet<>();
 
   Connector(EventLoop loop, TlsContexts tls, Diagnostics diagnostics) {
+    this(loop, tls, diagnostics, InetAddress::getAllByName);
+  }
+
+  Connector(EventLoop loop, TlsContexts tls, Diagnostics diagnostics, HostResolver.Lookup lookup) {
+    this.resolver = new HostResolver(lookup);
     this.loop = loop;
     this.tls = tls;
     this.diagnostics = diagnostics;
@@ -117,7 +123,7 @@ final class Connector {
                   if (failure instanceof Exception exception) {
                     onFailed.accept(exception);
                   } else {
-                    onResolved.accept(new InetSocketAddress(resolved, hostPort.port()));
+                    onResolved.accept(addressSelector.selectAddress(resolved, hostPort.port()));
                   }
                 });
   }
@@ -127,6 +133,12 @@ final class Connector {
     if (loop.isShuttingDown()) {
       return;
     }
+    result.addListener(
+        _ -> {
+          if (!result.isSuccess() && !result.isCancelled()) {
+            addressSelector.recordFailure(address);
+          }
+        });
     ChannelFactory<Channel> channelFactory = EventLoops::createSocketChannel;
     new Bootstrap()
         .group(loop)

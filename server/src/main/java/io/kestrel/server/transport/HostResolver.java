@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import java.util.List;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
@@ -16,10 +17,10 @@ import java.util.concurrent.Executors;
 final class HostResolver {
   /** A blocking look-up. */
   interface Lookup {
-    InetAddress findAddress(String host) throws UnknownHostException;
+    InetAddress[] findAddresses(String host) throws UnknownHostException;
   }
 
-  private final Map<String, CompletableFuture<InetAddress>> runningLookups =
+  private final Map<String, CompletableFuture<List<InetAddress>>> runningLookups =
       new ConcurrentHashMap<>();
   private final Executor executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("resolver-", 1).factory());
@@ -29,16 +30,16 @@ final class HostResolver {
     this.lookup = lookup;
   }
 
-  CompletableFuture<InetAddress> resolveHost(String host) {
-    CompletableFuture<InetAddress> result = new CompletableFuture<>();
-    CompletableFuture<InetAddress> running = runningLookups.putIfAbsent(host, result);
+  CompletableFuture<List<InetAddress>> resolveHost(String host) {
+    CompletableFuture<List<InetAddress>> result = new CompletableFuture<>();
+    CompletableFuture<List<InetAddress>> running = runningLookups.putIfAbsent(host, result);
     if (running != null) {
       return running;
     }
     executor.execute(
         () -> {
           try {
-            result.complete(lookup.findAddress(host));
+            result.complete(List.of(lookup.findAddresses(host)));
           } catch (UnknownHostException | RuntimeException exception) {
             result.completeExceptionally(exception);
           } finally {

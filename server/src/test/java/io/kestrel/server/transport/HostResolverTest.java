@@ -23,9 +23,9 @@ class HostResolverTest {
                 timeout.join();
                 throw new UnknownHostException(host);
               }
-              return InetAddress.getLoopbackAddress();
+              return new InetAddress[] {InetAddress.getLoopbackAddress()};
             });
-    List<CompletableFuture<InetAddress>> blocked =
+    List<CompletableFuture<List<InetAddress>>> blocked =
         IntStream.range(0, 13).mapToObj(index -> resolver.resolveHost("lost-" + index)).toList();
 
     try {

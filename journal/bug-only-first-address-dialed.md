@@ -1,0 +1,14 @@
+# A replica dialed only the first address of a peer's name
+
+**Found by** an independent, model-run reading of the code, and then shown in a test on real sockets.
+
+**Symptom.** A peer stayed unreachable if its name had several addresses and the first did not lead to it, as with an outdated record or an address family without a route.
+
+**Cause.** Each dial resolved the name again, but took only the first result.
+
+**Fix.** A dial takes the first address that has not failed, or else the one that failed longest ago. A failed handshake counts too, since another replica may have the address. The check of a joiner's addresses dials in the same way.
+A replica still listens on one address of its name, which its peers now find. `kestrel bootstrap` still uses each target's first address, and then goes on to the next target.
+
+**Cost.** After an outage of a peer, a dial may try an address that drops packets, and lose 3 s.
+
+**Test.** `ConnectorTest.reachesAPeerAtTheSecondAddressOfItsName`.
