@@ -52,8 +52,8 @@ public final class EventLoopLag {
   }
 
   /**
-   * Returns the second highest recent lag, so that one pause does not count. Returns less once
-   * the ticks are punctual again, and 0 instead of a small value.
+   * Returns the second highest recent lag, so that one pause does not count. Returns less once the
+   * ticks are punctual again, and 0 instead of a small value.
    */
   public long getLagNanos() {
     return lagNanos;

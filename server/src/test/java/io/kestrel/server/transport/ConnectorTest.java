@@ -28,7 +28,10 @@ class ConnectorTest {
               peer.loops.getBackgroundLoop(),
               new TlsContexts(SIGNING, PrivateKey.generate(random)),
               peer.diagnostics,
-              _ -> new InetAddress[] {InetAddress.ofLiteral("127.0.0.2"), InetAddress.getLoopbackAddress()});
+              _ ->
+                  new InetAddress[] {
+                    InetAddress.ofLiteral("127.0.0.2"), InetAddress.getLoopbackAddress()
+                  });
 
       boolean isConnected = false;
       for (int dialCount = 0; !isConnected && dialCount < MAX_DIAL_COUNT; dialCount++) {
@@ -38,7 +41,10 @@ class ConnectorTest {
             TrafficClass.TUNNEL,
             peer.key,
             connection -> {
-              connection.moveToLoop(peer.loops.getReplicaLoop(), _ -> result.complete(true), _ -> result.complete(false));
+              connection.moveToLoop(
+                  peer.loops.getReplicaLoop(),
+                  _ -> result.complete(true),
+                  _ -> result.complete(false));
             },
             _ -> result.complete(false));
         isConnected = result.get(1, TimeUnit.MINUTES);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgerSize the common size, or its own if it has not reached that
  * @param lieAttempts attempts by behavior, for each behavior that it was told to show
  * @param failure why its process ended, if the runner did not end it
+ * @param hasUnrecoveredDisk whether it has not voted since an event gave it an old or empty disk
  */
 public record ReplicaRecord(
     String id,
@@ -20,6 +21,7 @@ public record ReplicaRecord(
     String ledgerRoot,
     Map<String, Long> lieAttempts,
     @Nullable String failure,
+    boolean hasUnrecoveredDisk,
     ResourceUsage usage) {
 
   public boolean isByzantine() {

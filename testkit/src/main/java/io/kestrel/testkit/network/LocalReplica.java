@@ -45,6 +45,9 @@ public final class LocalReplica {
   private int killCount = 1;
   private int suspensionCount;
 
+  /** The index of the first process on the latest old or empty disk, or -1 if it had none. */
+  private int replacedDiskProcessIndex = -1;
+
   /** Creates a replica that is down until {@link #start}. */
   LocalReplica(
       ReplicaPlan plan,
@@ -145,6 +148,19 @@ public final class LocalReplica {
   /** Changes the disk of a replica that is down. */
   public synchronized void replaceDisk(Disk disk) throws IOException {
     files.replaceDisk(disk);
+    if (disk != Disk.INTACT) {
+      replacedDiskProcessIndex = processes.size();
+    }
+  }
+
+  /** Returns whether it has an old or empty disk, and no process on that disk reported a vote. */
+  public synchronized boolean hasUnrecoveredDisk() {
+    return replacedDiskProcessIndex >= 0
+        && processes.stream()
+            .skip(replacedDiskProcessIndex)
+            .map(ControlledProcess::getLastObservation)
+            .filter(Objects::nonNull)
+            .noneMatch(Observation::isVoting);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.kestrel.testkit.report;
 
 import io.kestrel.core.runtime.Stage;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.check.HistoryChecker;
 import io.kestrel.testkit.history.EventRecord;
@@ -119,7 +120,25 @@ public final class ReportBuilder {
                 }
               });
     }
+    run.regions().forEach(region -> checkLostDisks(run, region, errors));
     return errors;
+  }
+
+  /** Events do not wait for a recovery, so on a slow machine their faults can add up. */
+  private static void checkLostDisks(RunRecord run, String region, List<String> errors) {
+    List<ReplicaRecord> voters =
+        run.replicas().stream()
+            .filter(replica -> replica.member() && replica.region().equals(region))
+            .toList();
+    List<String> names =
+        voters.stream().filter(ReplicaRecord::hasUnrecoveredDisk).map(ReplicaRecord::id).toList();
+    int faultTolerance = Configuration.computeFaultTolerance(voters.size());
+    if (names.size() > faultTolerance) {
+      errors.add(
+          ("voters=%s have not voted since they lost their disks, expected at most f=%d; a region"
+                  + " cannot recover from that, so use more cores or more time between the events")
+              .formatted(names, faultTolerance));
+    }
   }
 
   private static @Nullable Double findWorstP99Millis(Collection<RegionStatistics> regions) {

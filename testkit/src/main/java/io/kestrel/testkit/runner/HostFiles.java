@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -22,30 +23,38 @@ import tools.jackson.databind.json.JsonMapper;
  * since the merge plans them again from the seed.
  */
 record HostFiles(Path directory) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
-  private static final JsonMapper MAPPER = new JsonMapper();
+  /** The fields that version 1 lacks are 0 or false. */
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   /**
    * The content of {@code host.json}, which is written last and gives the version of all the files.
    *
    * @param runId equal on machines that ran the same workload, hosts file and options
+   * @param startEpochSecond the part of the keys' seed that is not in the workload
    * @param ledgerSize the entries in this directory's ledger; 0 if it has none
    */
-  record Manifest(int version, String host, String runId, long ledgerSize, HostRecord record) {}
+  record Manifest(
+      int version,
+      String host,
+      String runId,
+      long startEpochSecond,
+      long ledgerSize,
+      HostRecord record) {}
 
   void writeManifest(Manifest manifest) {
     MAPPER.writeValue(directory.resolve("host.json"), manifest);
   }
 
-  Manifest readManifest(String expectedRunId) {
+  Manifest readManifest() {
     Path file = directory.resolve("host.json");
     try {
       Manifest manifest = MAPPER.readValue(file, Manifest.class);
-      if (manifest.version != VERSION || !manifest.runId.equals(expectedRunId)) {
+      if (manifest.version < 1 || manifest.version > VERSION) {
         throw new InputException(
-            "%s is of another run; use the workload, hosts file and options of 'kestrel bench-host'"
-                .formatted(file));
+            "%s has version=%d, expected 1 to %d".formatted(file, manifest.version, VERSION));
       }
       return manifest;
     } catch (JacksonException exception) {

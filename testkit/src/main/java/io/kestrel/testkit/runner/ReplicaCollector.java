@@ -92,6 +92,7 @@ final class ReplicaCollector {
         observation == null ? new MerkleFrontier().getRoot().toString() : observation.ledgerRoot(),
         lieAttempts,
         replica.findFailure(),
+        replica.hasUnrecoveredDisk(),
         replica.getResourceUsage());
   }
 

@@ -119,6 +119,7 @@ final class RunEvaluator {
         commonRoot,
         replica.lieAttempts(),
         replica.failure(),
+        replica.hasUnrecoveredDisk(),
         replica.usage());
   }
 

@@ -22,9 +22,17 @@ record RunPlan(
 
   static RunPlan create(
       Workload workload, String engineName, NetworkPlan.AddressAllocator addressAllocator) {
+    return create(workload, workload.seed(), engineName, addressAllocator);
+  }
+
+  /** {@code keySeed} determines the keys, and so the network ID, but no traffic and no target. */
+  static RunPlan create(
+      Workload workload,
+      long keySeed,
+      String engineName,
+      NetworkPlan.AddressAllocator addressAllocator) {
     NetworkPlan network =
-        new NetworkPlan(
-            workload.topology().replicaCounts(), workload.seed(), engineName, addressAllocator);
+        new NetworkPlan(workload.topology().replicaCounts(), keySeed, engineName, addressAllocator);
     network.setTuningTable(workload.tuningTable());
     List<EventExecution> events = EventExecution.planEvents(workload, network);
     return new RunPlan(workload, network, new TrafficPlanner(workload), events);

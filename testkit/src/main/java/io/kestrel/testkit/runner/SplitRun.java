@@ -33,15 +33,12 @@ public final class SplitRun {
 
   private final HostLayout layout;
   private final RunOptions options;
-  private final RunPlan plan;
-  private final String runId;
+  private final Workload workload;
 
   public SplitRun(Workload workload, HostLayout layout, RunOptions options) {
+    this.workload = workload;
     this.layout = layout;
     this.options = options;
-    plan = RunPlan.create(workload, options.engineName(), layout.createAllocator());
-    String definition = workload + " " + plan.network().getGenesis().getNetworkId();
-    runId = HexFormat.of().formatHex(Sha256.createDigest().digest(definition.getBytes(UTF_8)));
   }
 
   /**
@@ -49,12 +46,14 @@ public final class SplitRun {
    * data behind, the replicas continue from it.
    */
   public void runHost(String host, Instant warmupStart) throws IOException, InterruptedException {
+    RunPlan plan = createPlan(warmupStart.getEpochSecond());
+    String runId = computeRunId(plan);
     HostRole role = layout.createRole(host, warmupStart);
     Path directory =
         options
             .dataDirectory()
             .resolve("kestrel-%.8s-%s-%s".formatted(runId, warmupStart.getEpochSecond(), host));
-    validateStart(role, warmupStart, Files.exists(directory));
+    validateStart(plan, role, warmupStart, Files.exists(directory));
     HostFiles files = new HostFiles(options.outputDirectory());
     try (HostRun run = new HostRun(plan, role, options, directory)) {
       HostRecord record = run.execute();
@@ -65,17 +64,18 @@ public final class SplitRun {
       for (SubmissionTable table : run.getSubmissions()) {
         files.writeOutcomes(table);
       }
-      files.writeManifest(new Manifest(HostFiles.VERSION, host, runId, ledgerSize, record));
+      files.writeManifest(
+          new Manifest(
+              HostFiles.VERSION, host, runId, warmupStart.getEpochSecond(), ledgerSize, record));
     }
   }
 
   /** Checks the output directories of all hosts together, and writes the files of a whole run. */
   public Report mergeRecords(List<Path> hostDirectories) throws IOException {
-    plan.requireEnoughHeap();
     Map<String, HostFiles> filesByHost = new HashMap<>();
     Map<String, Manifest> manifestsByHost = new HashMap<>();
     for (Path directory : hostDirectories) {
-      Manifest manifest = new HostFiles(directory).readManifest(runId);
+      Manifest manifest = new HostFiles(directory).readManifest();
       filesByHost.put(manifest.host(), new HostFiles(directory));
       manifestsByHost.put(manifest.host(), manifest);
     }
@@ -86,6 +86,16 @@ public final class SplitRun {
           "no record of hosts=" + missingHosts + ", expected one of each host");
     }
     List<Manifest> manifests = layout.getHosts().stream().map(manifestsByHost::get).toList();
+    RunPlan plan = createPlan(manifests.getFirst().startEpochSecond());
+    plan.requireEnoughHeap();
+    String runId = computeRunId(plan);
+    for (Manifest manifest : manifests) {
+      if (!manifest.runId().equals(runId)) {
+        throw new InputException(
+            "%s is of another run; use the workload, hosts file and options of 'kestrel bench-host'"
+                .formatted(requireNonNull(filesByHost.get(manifest.host())).directory()));
+      }
+    }
     Manifest longest =
         manifests.stream().max(Comparator.comparingLong(Manifest::ledgerSize)).orElseThrow();
     if (longest.ledgerSize() == 0) {
@@ -102,8 +112,26 @@ public final class SplitRun {
             submissions, requireNonNull(filesByHost.get(longest.host()))::scanLedger, options);
   }
 
+  /**
+   * Each start has its own network ID. Otherwise a replica of an earlier run that is still up would
+   * serve configuration proofs that are valid in this one, and list other keys.
+   */
+  RunPlan createPlan(long startEpochSecond) {
+    return RunPlan.create(
+        workload,
+        workload.seed() ^ (startEpochSecond << Integer.SIZE),
+        options.engineName(),
+        layout.createAllocator());
+  }
+
+  static String computeRunId(RunPlan plan) {
+    String definition = plan.workload() + " " + plan.network().getGenesis().getNetworkId();
+    return HexFormat.of().formatHex(Sha256.createDigest().digest(definition.getBytes(UTF_8)));
+  }
+
   /** Formatting the disks again after the start would let a voter forget its votes. */
-  private void validateStart(HostRole role, Instant warmupStart, boolean isResumed) {
+  private static void validateStart(
+      RunPlan plan, HostRole role, Instant warmupStart, boolean isResumed) {
     Duration delay = Duration.between(Instant.now(), warmupStart);
     if (!isResumed && (delay.isNegative() || delay.compareTo(HostRun.MAX_START_DELAY) > 0)) {
       throw new InputException(

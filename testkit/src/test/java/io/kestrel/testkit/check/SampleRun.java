@@ -61,7 +61,8 @@ public final class SampleRun {
       long size, String root, Map<String, Long> lieAttempts, String failure) {
     ReplicaRecord.ResourceUsage usage =
         new ReplicaRecord.ResourceUsage(1.5, 2, 3, 4, Map.of(), Map.of());
-    return new ReplicaRecord("lagos-1", "lagos", true, size, root, lieAttempts, failure, usage);
+    return new ReplicaRecord(
+        "lagos-1", "lagos", true, size, root, lieAttempts, failure, false, usage);
   }
 
   void appendTransfer(TransferFields transfer) {

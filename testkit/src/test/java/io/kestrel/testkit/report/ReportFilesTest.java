@@ -3,6 +3,7 @@ package io.kestrel.testkit.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.testkit.check.SampleRun;
+import io.kestrel.testkit.history.ReplicaRecord;
 import io.kestrel.testkit.history.RunRecord;
 import io.kestrel.testkit.history.SubmissionTable.Status;
 import io.kestrel.testkit.workload.Workload;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -80,6 +83,29 @@ class ReportFilesTest {
     run.replicas.add(SampleRun.createReplica(32, "root32", Map.of("censor", 0L), null));
 
     assertThat(writeFiles().at("/errors/0").asString()).contains("no attempt at behavior=censor");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void namesTheVotersOfARegionWithMoreThanFUnrecoveredDisks(int diskCount) throws IOException {
+    var usage = SampleRun.createReplica(32, "root32", Map.of(), null).usage();
+    for (int index = 1; index <= 4; index++) {
+      run.replicas.add(
+          new ReplicaRecord(
+              "lagos-" + index,
+              "lagos",
+              true,
+              32,
+              "root32",
+              Map.of(),
+              null,
+              index <= diskCount,
+              usage));
+    }
+
+    assertThat(writeFiles().at("/errors"))
+        .hasSize(diskCount - 1)
+        .allMatch(error -> error.asString().startsWith("voters=[lagos-1, lagos-2] have not voted"));
   }
 
   @Test

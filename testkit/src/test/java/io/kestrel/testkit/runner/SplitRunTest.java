@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,15 +73,52 @@ class SplitRunTest {
 
   @Test
   void refusesToFormatDisksAfterTheStartAndToMergeWithoutEveryHost() {
-    SplitRun run =
-        new SplitRun(
-            WORKLOAD,
-            layout,
-            new RunOptions(directory, directory, "linear", "cuts", false, _ -> {}));
+    SplitRun run = createRun();
 
     assertThatThrownBy(() -> run.runHost("127.0.0.1", Instant.EPOCH))
         .hasMessageContaining("--start-at");
     assertThatThrownBy(() -> run.mergeRecords(List.of()))
         .hasMessageContaining("no record of hosts");
+  }
+
+  @Test
+  void onlyHostsWithTheSameStartShareANetworkId() {
+    assertThat(createRun().createPlan(1_000).network().getGenesis().getNetworkId())
+        .isEqualTo(createRun().createPlan(1_000).network().getGenesis().getNetworkId())
+        .isNotEqualTo(createRun().createPlan(1_210).network().getGenesis().getNetworkId());
+  }
+
+  @Test
+  void refusesToMergeRecordsOfDifferentStarts() throws IOException {
+    SplitRun run = createRun();
+    List<Path> directories = new ArrayList<>();
+    for (String host : layout.getHosts()) {
+      long startEpochSecond = host.equals("127.0.0.4") ? 1_210 : 1_000;
+      String runId = SplitRun.computeRunId(run.createPlan(startEpochSecond));
+      directories.add(Files.createDirectory(directory.resolve(host)));
+      new HostFiles(directories.getLast())
+          .writeManifest(
+              new HostFiles.Manifest(HostFiles.VERSION, host, runId, startEpochSecond, 0, null));
+    }
+
+    assertThatThrownBy(() -> run.mergeRecords(directories))
+        .hasMessageContaining("127.0.0.4 is of another run");
+  }
+
+  @Test
+  void manifestOfVersion1HasTheKeysOfTheWorkloadsSeed() throws IOException {
+    Files.writeString(directory.resolve("host.json"), "{\"version\": 1, \"ledgerSize\": 0}");
+
+    RunPlan plan =
+        createRun().createPlan(new HostFiles(directory).readManifest().startEpochSecond());
+
+    assertThat(SplitRun.computeRunId(plan))
+        .isEqualTo(
+            SplitRun.computeRunId(RunPlan.create(WORKLOAD, "linear", layout.createAllocator())));
+  }
+
+  private SplitRun createRun() {
+    return new SplitRun(
+        WORKLOAD, layout, new RunOptions(directory, directory, "linear", "cuts", false, _ -> {}));
   }
 }

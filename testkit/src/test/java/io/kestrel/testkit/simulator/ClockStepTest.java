@@ -107,6 +107,26 @@ class ClockStepTest extends MembershipScenario {
     assertThat(getChainTimeMillis() - startMillis).isBetween(118_000L, 121_000L);
   }
 
+  /** The two clocks could as well be a liar's and a wrong one, and a step cannot be undone. */
+  @Test
+  void chainTimeStepsAheadOnlyOnceAQuorumOfClocksAgrees() {
+    startNetwork(4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    SimulatedReplica absent = followers.getFirst();
+    absent.kill();
+    long startMillis = getChainTimeMillis();
+    List.of(absent, getLeader(FRANKFURT), followers.getLast())
+        .forEach(voter -> voter.setClockOffsetMillis(HOUR_MILLIS));
+
+    simulation.runFor(Duration.ofSeconds(30));
+    saveTransfer(FRANKFURT);
+    assertThat(getChainTimeMillis() - startMillis).isBetween(28_000L, 32_000L);
+    absent.start();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(getChainTimeMillis() - startMillis).isGreaterThan(HOUR_MILLIS + 30_000);
+  }
+
   @Test
   void jumpOfChainTimePastTheExpiryOfSentRequestsRefusesNoTransfer() {
     startNetwork(4, 4, 4);
