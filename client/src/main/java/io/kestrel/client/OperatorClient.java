@@ -45,15 +45,30 @@ public final class OperatorClient extends PrincipalClient {
   private static final long COMMAND_FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Principal principal;
+  private final boolean allowsIncompleteHistory;
 
   OperatorClient(ConnectionCore core, Duration timeout, Principal principal) {
+    this(core, timeout, principal, false);
+  }
+
+  private OperatorClient(
+      ConnectionCore core, Duration timeout, Principal principal, boolean allowsIncompleteHistory) {
     super(core, timeout);
     this.principal = principal;
+    this.allowsIncompleteHistory = allowsIncompleteHistory;
   }
 
   /** Returns a client of the same operator whose calls have another deadline. */
   public OperatorClient withTimeout(Duration timeout) {
-    return new OperatorClient(core, timeout, principal);
+    return new OperatorClient(core, timeout, principal, allowsIncompleteHistory);
+  }
+
+  /**
+   * Returns a client that may retire a region although no other holds the whole history. What only
+   * that region holds is lost with its disks.
+   */
+  public OperatorClient withIncompleteHistoryAllowed(boolean isAllowed) {
+    return new OperatorClient(core, getTimeout(), principal, isAllowed);
   }
 
   /**
@@ -220,10 +235,14 @@ public final class OperatorClient extends PrincipalClient {
             new StatusPoll(core.getScheduler(), core.getRouter(), callContext).broadcastCall(call));
   }
 
-  private static ClientFrame.Builder createCommandCall(SignedCommand command, boolean isDryRun) {
+  private ClientFrame.Builder createCommandCall(SignedCommand command, boolean isDryRun) {
     ByteString bytes = UnsafeByteOperations.unsafeWrap(command.toEncodedCommand().bytes());
     return ClientFrame.newBuilder()
-        .setSubmitCommand(SubmitCommand.newBuilder().setCommand(bytes).setDryRun(isDryRun));
+        .setSubmitCommand(
+            SubmitCommand.newBuilder()
+                .setCommand(bytes)
+                .setDryRun(isDryRun)
+                .setAllowIncompleteHistory(allowsIncompleteHistory));
   }
 
   private static CommandReceipt verifyCommandEntry(

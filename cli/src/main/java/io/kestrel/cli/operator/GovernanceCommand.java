@@ -77,7 +77,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    try (OperatorSession session = options.openSession()) {
+    try (OperatorSession session =
+        new OperatorSession(options.readProfile(), options.timeout, allowsIncompleteHistory())) {
       List<Operation> operations = List.of(createValidOperation(session));
       Scope scope = getScope(session);
       Operators operators = session.getAdministrator().getOperators(scope);

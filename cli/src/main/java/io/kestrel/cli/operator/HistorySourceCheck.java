@@ -22,8 +22,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * Refuses a command that could take the last source of some entries from the backfills. Replicas
- * fetch neither from a retired region nor from a member that their region has stopped listing.
+ * Refuses a command that could take the last source of some entries from the network. Replicas do
+ * that too, but those of Kestrel 0.2.0 do not, and a submission reaches only one.
  */
 final class HistorySourceCheck {
   /** A voter's first answer after a change only starts its flush. */
@@ -97,7 +97,7 @@ final class HistorySourceCheck {
                         RegionStatus.summarize(region, reports)
                             .holdsHistory(membership.getLedgerSize())))) {
       throw new CommandFailure(
-          "none of the remaining regions=%s confirms that it holds the whole history, and they cannot fetch from a retired region. Wait for their backfill; or add --allow-incomplete-history if the region is lost for good."
+          "none of the remaining regions=%s confirms that it holds the whole history. Wait for their backfill; or add --allow-incomplete-history if the region is lost for good."
               .formatted(remaining));
     }
   }

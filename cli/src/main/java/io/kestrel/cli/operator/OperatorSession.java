@@ -43,6 +43,11 @@ final class OperatorSession implements AutoCloseable {
   private final Administrator administrator;
 
   OperatorSession(ClientProfile profile, TimeoutOption timeout) throws IOException {
+    this(profile, timeout, false);
+  }
+
+  OperatorSession(ClientProfile profile, TimeoutOption timeout, boolean allowsIncompleteHistory)
+      throws IOException {
     if (profile.bankId() != null) {
       throw new InputException(
           "the profile has bank_id=" + profile.bankId() + ", expected an operator's profile");
@@ -51,7 +56,10 @@ final class OperatorSession implements AutoCloseable {
     region = profile.region();
     key = KeyFiles.readPrivateKey(profile.keyFile());
     connection = profile.openConnection(ClientSettings.DEFAULT.withTimeout(timeout.getTimeout()));
-    operator = connection.openOperator(Signer.create(key));
+    operator =
+        connection
+            .openOperator(Signer.create(key))
+            .withIncompleteHistoryAllowed(allowsIncompleteHistory);
     administrator = new Administrator(connection, operator);
   }
 

@@ -72,7 +72,8 @@ public final class ProposalCommand {
       throws IOException, InterruptedException {
     CommandProposal proposal =
         files.stream().map(CommandProposal::read).reduce(CommandProposal::merge).orElseThrow();
-    try (OperatorSession session = options.openSession()) {
+    try (OperatorSession session =
+        new OperatorSession(options.readProfile(), options.timeout, incompleteHistory.isAllowed)) {
       proposal.requireNetwork(session.getNetworkId());
       Operators operators = session.getAdministrator().getOperators(proposal.getCommand().scope());
       // Under rules version 1, a dry run does not recognize a command that has executed.

@@ -85,6 +85,10 @@ abstract class OperatorTestBase {
                     });
           }
         };
+    restartRegion(region, hooks);
+  }
+
+  void restartRegion(String region, ServerHooks hooks) throws IOException {
     for (int number = 1; number <= 4; number++) {
       network.stopReplica(region + "-" + number);
       network.startReplica(region + "-" + number, hooks);

@@ -5,9 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.CommandResult;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.NetworkListener;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.SyncFrame;
+import io.kestrel.core.sync.SyncResponse;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.workload.Action.Behavior;
@@ -22,6 +31,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Added and retired regions, with their receipts, backups and evidence. */
 class RegionCommandsTest extends OperatorTestBase {
@@ -112,6 +123,58 @@ class RegionCommandsTest extends OperatorTestBase {
             network.runApprovedCommand(
                 "region", "retire", "lagos", "--successor=nairobi", "--region=nairobi"))
         .contains("Recorded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votersRetireTheLastSourceOfTheHistoryOnlyWithTheOption(boolean isProposal) throws Exception {
+    addNairobi();
+    restartRegion(
+        "nairobi",
+        new ServerHooks() {
+          @Override
+          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+            return environment.withNetwork(new ConfirmationDroppingNetwork(environment.network()));
+          }
+        });
+    runCommand(network.addProfile("status", "--wait=2m"));
+    Path file = network.getFile("retirement.proposal");
+    String option = "--allow-incomplete-history";
+
+    assertThatThrownBy(
+            () -> network.runApprovedCommand("region", "retire", "lagos", "--successor=nairobi"))
+        .hasMessageContaining("none of the remaining regions confirms");
+
+    if (isProposal) {
+      network.runApprovedCommand(
+          "region", "retire", "lagos", "--successor=nairobi", option, "--propose", file);
+      runCommand(network.addProfile("proposal", "submit", file, "--region=nairobi", option));
+    } else {
+      network.runApprovedCommand(
+          "region", "retire", "lagos", "--successor=nairobi", "--region=nairobi", option);
+    }
+    assertThat(runCommand(network.addProfile("region", "list", "--region=nairobi")))
+        .containsPattern("lagos +retired");
+  }
+
+  private record ConfirmationDroppingNetwork(Network delegate) implements Network {
+    @Override
+    public void start(NetworkListener listener) {
+      delegate.start(listener);
+    }
+
+    @Override
+    public void send(PublicKey peer, Topic topic, byte[] message) {
+      if (topic != Topic.SYNC
+          || !(SyncFrame.fromBytes(message).message() instanceof SyncResponse.Stored)) {
+        delegate.send(peer, topic, message);
+      }
+    }
+
+    @Override
+    public void connectToSeed(String address) {
+      delegate.connectToSeed(address);
+    }
   }
 
   @Test

@@ -25,8 +25,10 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves the client protocol from one replica's executed state. Used on the replica thread. */
@@ -50,6 +52,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       IndexCoverage coverage,
       BooleanSupplier storesHistory,
       BooleanSupplier clusterStoresHistory,
+      Function<List<Integer>, BooleanSupplier> retirementPollFactory,
       RulesReport rulesReport) {}
 
   private final Scheduler scheduler;
@@ -108,6 +111,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new ConfigurationReads(storage.proofs(), ledger, steps),
             new OperatorCommands(
                 backend.clusterStoresHistory(),
+                backend.retirementPollFactory(),
                 state,
                 ledger,
                 store,

@@ -9,6 +9,7 @@ import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.ledger.OperatorState;
 import io.kestrel.core.pool.ControlRecordPool;
+import io.kestrel.core.pool.LivenessCheck;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
@@ -29,6 +30,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,12 @@ import org.jspecify.annotations.Nullable;
 final class OperatorCommands {
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETIREMENT_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final String INCOMPLETE_HISTORY_REFUSAL =
+      "none of the remaining regions confirms that it holds the whole history. Wait for their"
+          + " backfill; or add --allow-incomplete-history if the region is lost for good.";
 
   private final BooleanSupplier clusterStoresHistory;
+  private final Function<List<Integer>, BooleanSupplier> retirementPollFactory;
   private final ExecutedState state;
   private final Ledger ledger;
   private final EntryStore store;
@@ -49,12 +55,14 @@ final class OperatorCommands {
 
   OperatorCommands(
       BooleanSupplier clusterStoresHistory,
+      Function<List<Integer>, BooleanSupplier> retirementPollFactory,
       ExecutedState state,
       Ledger ledger,
       EntryStore store,
       ControlRecordPool pool,
       ReadSteps steps) {
     this.clusterStoresHistory = clusterStoresHistory;
+    this.retirementPollFactory = retirementPollFactory;
     this.state = state;
     this.ledger = ledger;
     this.store = store;
@@ -92,7 +100,15 @@ final class OperatorCommands {
 
   /** Runs {@code step} at once, unless the command retires a region. */
   private void awaitRetirementCheck(Call call, Command command, Hash hash, Runnable step) {
-    Supplier<@Nullable String> refusal = pool.getLivenessCheck().startRetirementCheck(command);
+    Supplier<@Nullable String> livenessRefusal =
+        pool.getLivenessCheck().startRetirementCheck(command);
+    BooleanSupplier keepsHistory = startHistoryCheck(call, command);
+    Supplier<@Nullable String> refusal =
+        () -> {
+          String historyRefusal = keepsHistory.getAsBoolean() ? null : INCOMPLETE_HISTORY_REFUSAL;
+          String reason = livenessRefusal.get();
+          return reason != null ? reason : historyRefusal;
+        };
     steps.awaitCondition(
         call,
         () -> refusal.get() == null || findPosition(command, hash) != Entry.NO_POSITION,
@@ -104,6 +120,13 @@ final class OperatorCommands {
               : Failures.create(ErrorCode.BEHIND, "no cut executes here; use another replica");
         },
         step);
+  }
+
+  private BooleanSupplier startHistoryCheck(Call call, Command command) {
+    List<Integer> retiredIds = LivenessCheck.listRetiredIds(command);
+    return retiredIds.isEmpty() || call.getFrame().getSubmitCommand().getAllowIncompleteHistory()
+        ? () -> true
+        : retirementPollFactory.apply(retiredIds);
   }
 
   private void awaitOutcome(Call call, Command command, Hash hash) {

@@ -50,6 +50,7 @@ public final class PeerDirectory implements ChainListener {
   private final Map<PublicKey, Contact> contacts = new LinkedHashMap<>();
   private final Map<Integer, List<PublicKey>> votersByClusterId = new HashMap<>();
   private final Map<Integer, List<PublicKey>> relaysByClusterId = new HashMap<>();
+  private final Map<PublicKey, String> retiredSourceAddresses = new LinkedHashMap<>();
   private final EventLoopLag eventLoopLag = new EventLoopLag();
   private List<PublicKey> localPeers = List.of();
   private long membershipVersion = -1;
@@ -101,6 +102,28 @@ public final class PeerDirectory implements ChainListener {
     refresh();
     Contact contact = contacts.get(peerKey);
     return contact == null ? null : contact.peer;
+  }
+
+  /** Returns the address of a peer or of one of the {@link #listRetiredSources}, or null. */
+  public @Nullable String findAddress(PublicKey peerKey) {
+    Peer peer = findPeer(peerKey);
+    return peer != null ? peer.member().peerAddress() : retiredSourceAddresses.get(peerKey);
+  }
+
+  /**
+   * Returns the last voters of the retired clusters, and lets this replica connect to them. They do
+   * not become peers, so they are served only what is public.
+   */
+  public List<PublicKey> listRetiredSources() {
+    for (ClusterState cluster : ledger.getClusters()) {
+      if (cluster.getStatus() == ClusterStatus.RETIRED) {
+        for (Voter voter : cluster.getConfiguration().voters()) {
+          retiredSourceAddresses.put(voter.getIdentityKey(), voter.member().peerAddress());
+        }
+      }
+    }
+    retiredSourceAddresses.remove(identityKey);
+    return List.copyOf(retiredSourceAddresses.keySet());
   }
 
   public boolean isLocalPeer(PublicKey peerKey) {

@@ -95,6 +95,12 @@ public final class LivenessCheck {
                     || getAcceptedCut(chains.getChain(clusterId)).isAfter(newestCut));
   }
 
+  public static List<Integer> listRetiredIds(Command command) {
+    return listOperations(command, RegionOperation.RetireRegion.class).stream()
+        .map(RegionOperation.RetireRegion::clusterId)
+        .toList();
+  }
+
   private static CutId getAcceptedCut(Chain chain) {
     return chain.getTip().header().merge().acceptedCut();
   }
@@ -126,10 +132,7 @@ public final class LivenessCheck {
   }
 
   private @Nullable String findRetirementRefusal(Command command, Predicate<Integer> isLive) {
-    List<Integer> retiredIds =
-        listOperations(command, RegionOperation.RetireRegion.class).stream()
-            .map(RegionOperation.RetireRegion::clusterId)
-            .toList();
+    List<Integer> retiredIds = listRetiredIds(command);
     if (retiredIds.isEmpty()) {
       return null;
     }

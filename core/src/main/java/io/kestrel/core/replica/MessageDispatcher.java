@@ -1,6 +1,5 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.exchange.ExchangeMessage;
@@ -126,8 +125,7 @@ final class MessageDispatcher implements NetworkListener {
 
   @Override
   public @Nullable String findAddress(PublicKey peer) {
-    Peer known = directory.findPeer(peer);
-    return known == null ? null : known.member().peerAddress();
+    return directory.findAddress(peer);
   }
 
   @Override

@@ -301,6 +301,7 @@ public final class Replica {
         sync.getIndexCoverage(),
         sync::confirmStoredHistory,
         sync::confirmClusterHistory,
+        sync::startRetirementPoll,
         RulesReport.create(signing, clusterId, identityKey, RulesVersions.LATEST));
   }
 

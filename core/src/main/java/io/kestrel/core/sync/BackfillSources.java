@@ -2,6 +2,7 @@ package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.pool.LeaderLocator;
@@ -103,6 +104,19 @@ final class BackfillSources {
             localPeers.stream().filter(peer -> peer.equals(leader)).toList(),
             remoteVoters.stream().filter(voter -> !leaders.contains(voter)).toList(),
             remoteVoters.stream().filter(leaders::contains).toList()));
+  }
+
+  /** Returns a voter of a retired region for the next request, or null. */
+  @Nullable PublicKey selectRetiredPeer(PeerSelector peers) {
+    return hasCapacity() ? peers.selectPeer(List.of(directory.listRetiredSources())) : null;
+  }
+
+  /** Returns the ledger size at the latest retirement of a region; 0 if there was none. */
+  long getRetiredSize() {
+    return ledger.getClusters().stream()
+        .filter(cluster -> cluster.getStatus() == ClusterStatus.RETIRED)
+        .mapToLong(cluster -> cluster.getRetirementPosition() + 1)
+        .reduce(0, Math::max);
   }
 
   boolean isLocal(PublicKey peer) {

@@ -5,6 +5,8 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayDeque;
@@ -36,6 +38,9 @@ final class EntryBackfill {
    */
   private static final int FIRST_REMOTE_ENTRY_COUNT = 512;
 
+  /** The retired regions are asked once this many requests in a row to the others have failed. */
+  static final int RETIRED_SOURCE_FAILURE_COUNT = 8;
+
   /** {@code hasConflict} tells that the range's proof refuted stored nodes before it. */
   private record StoredRange(PositionRange range, boolean hasConflict) {}
 
@@ -47,6 +52,11 @@ final class EntryBackfill {
 
   /** Rates the assignees anew, since they failed {@link #peers} while they lacked the gap too. */
   private PeerSelector assignees;
+
+  /** Rates the voters of retired regions; null until they are needed. */
+  private @Nullable PeerSelector retiredPeers;
+
+  private int consecutiveFailureCount;
 
   private final Diagnostics diagnostics;
 
@@ -92,6 +102,7 @@ final class EntryBackfill {
     peers = selectorFactory.get();
     assignees = selectorFactory.get();
     assignees.limitBackoff();
+    retiredPeers = null;
     hasRejectedResponse = false;
   }
 
@@ -169,6 +180,9 @@ final class EntryBackfill {
     if (assignment != null && (missingPositions.isEmpty() || assignment.hasExpired())) {
       assignment = null;
     }
+    if (consecutiveFailureCount == RETIRED_SOURCE_FAILURE_COUNT && !reloadPending) {
+      requestFromRetiredRegion();
+    }
     boolean isSent = true;
     while (isSent
         && !reloadPending
@@ -176,6 +190,44 @@ final class EntryBackfill {
         && inFlightCount < MAX_IN_FLIGHT_COUNT
         && sources.hasCapacity()) {
       isSent = assignment == null ? requestFirstRange(_ -> true) : requestAssigned(assignment);
+    }
+  }
+
+  /**
+   * A retired region's ledger has ended, so it cannot prove to {@link #trustedTree}. It is asked
+   * for the newest missing range under the root at that range's end, which the stored entries above
+   * it prove.
+   */
+  private void requestFromRetiredRegion() {
+    long end = missingPositions.isEmpty() ? 0 : missingPositions.listRanges().getLast().end();
+    PositionRange range =
+        unrequestedRanges.stream()
+            .filter(candidate -> candidate.end() == end)
+            .findAny()
+            .orElse(null);
+    if (range == null || range.start() >= sources.getRetiredSize()) {
+      return;
+    }
+    if (retiredPeers == null) {
+      retiredPeers = selectorFactory.get();
+    }
+    PublicKey peer = sources.selectRetiredPeer(retiredPeers);
+    if (peer != null) {
+      unrequestedRanges.remove(range);
+      requestRange(retiredPeers, peer, range);
+    }
+  }
+
+  /** Runs on a worker. */
+  private TreeHead provePrefix(TreeHead tree, long size) {
+    try {
+      TreeHead prefix = MerkleFrontier.load(entries, size).getTreeHead();
+      MerkleProof.createConsistencyProof(entries, size, tree.size())
+          .verifyConsistency(prefix, tree);
+      return prefix;
+    } catch (MissingNodeException exception) {
+      throw new VerificationException(
+          "no root of size=%d is stored: %s".formatted(size, exception.getMessage()));
     }
   }
 
@@ -209,6 +261,7 @@ final class EntryBackfill {
   private void requestRange(PeerSelector selector, PublicKey peer, PositionRange range) {
     inFlightCount++;
     TreeHead tree = trustedTree;
+    boolean isRetired = selector.equals(retiredPeers);
     long maxCount =
         sources.isLocal(peer)
             ? LOCAL_REQUEST_ENTRY_COUNT
@@ -219,9 +272,25 @@ final class EntryBackfill {
         selector,
         peer,
         assignment == null || sources.isLocal(peer) ? 1 : assignment.getAssigneeCount(),
-        new SyncRequest.GetEntries(prefix, tree.size()),
-        response -> storeEntries(prefix, tree, response),
-        outcome -> onOutcome(range, outcome));
+        new SyncRequest.GetEntries(prefix, isRetired ? range.end() : tree.size()),
+        response ->
+            storeEntries(prefix, isRetired ? provePrefix(tree, range.end()) : tree, response),
+        outcome -> {
+          onOutcome(range, outcome);
+          updateFailureCount(range, isRetired, outcome instanceof RequestOutcome.Verified);
+        });
+  }
+
+  private void updateFailureCount(PositionRange range, boolean isRetired, boolean isVerified) {
+    if (!isRetired) {
+      consecutiveFailureCount =
+          isVerified ? 0 : Math.min(consecutiveFailureCount + 1, RETIRED_SOURCE_FAILURE_COUNT);
+    } else if (!isVerified) {
+      // Retired voters are usually gone, so the other regions get this range next, and one more.
+      unrequestedRanges.remove(range);
+      unrequestedRanges.addFirst(range);
+      consecutiveFailureCount = Math.max(0, consecutiveFailureCount - 2);
+    }
   }
 
   /** Runs on a worker. */

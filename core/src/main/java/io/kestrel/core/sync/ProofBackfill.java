@@ -27,6 +27,7 @@ final class ProofBackfill {
 
   private boolean scanPending = true;
   private boolean busy;
+  private long consecutiveFailureCount;
 
   /** How many damaged proofs the store had found when the last scan began. */
   private long scannedDamageCount;
@@ -62,7 +63,15 @@ final class ProofBackfill {
     if (isScanDue()) {
       scanStore();
     } else if (!gaps.isEmpty()) {
-      PublicKey peer = sources.selectPeer(peers);
+      PublicKey retiredPeer =
+          consecutiveFailureCount >= EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT
+              ? sources.selectRetiredPeer(peers)
+              : null;
+      if (retiredPeer != null) {
+        // If it fails, the other regions get the next request.
+        consecutiveFailureCount = EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT - 2;
+      }
+      PublicKey peer = retiredPeer != null ? retiredPeer : sources.selectPeer(peers);
       if (peer != null) {
         requestPage(peer, gaps.remove());
       }
@@ -123,7 +132,9 @@ final class ProofBackfill {
           busy = false;
           if (outcome instanceof RequestOutcome.Verified<Configuration>) {
             scanPending = true;
+            consecutiveFailureCount = 0;
           } else {
+            consecutiveFailureCount++;
             gaps.add(configuration);
           }
         });

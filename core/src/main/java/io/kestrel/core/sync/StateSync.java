@@ -26,7 +26,9 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class StateSync implements ExecutionListener {
   private static final long TICK_NANOS = 2 * Scheduler.TICK_NANOS;
 
   private final Genesis genesis;
+  private final PublicKey identityKey;
   private final Ledger ledger;
   private final ChainStore chains;
   private final CutExecutor executor;
@@ -92,7 +95,7 @@ public final class StateSync implements ExecutionListener {
     this.executor = executor;
     scheduler = environment.scheduler();
     Workers workers = environment.workers();
-    PublicKey identityKey = directory.getIdentityKey();
+    identityKey = directory.getIdentityKey();
     SigningContext signing =
         new SigningContext(environment.signatureScheme(), genesis.getNetworkId());
     long bytesPerSecond = settings.backfillBytesPerSecond();
@@ -250,6 +253,15 @@ public final class StateSync implements ExecutionListener {
    */
   public boolean confirmClusterHistory() {
     return clusterHistory.confirmHistory();
+  }
+
+  /**
+   * Returns a check of whether a cluster other than {@code retiredIds} stores the history. The
+   * caller repeats it.
+   */
+  public BooleanSupplier startRetirementPoll(List<Integer> retiredIds) {
+    return new RetirementPoll(retiredIds, identityKey, ledger, storedHistory, client, scheduler)
+        ::confirmHistory;
   }
 
   public SyncStatus getStatus() {

@@ -47,6 +47,7 @@ public final class SimulatedOperator {
   private final Diagnostics diagnostics;
   private final Map<Integer, OperatorClient> clientByClusterId = new HashMap<>();
   private final Map<Scope, CompletableFuture<?>> lastCommandByScope = new HashMap<>();
+  private boolean allowsIncompleteHistory;
   private OptionalInt fixedClusterId = OptionalInt.empty();
 
   SimulatedOperator(Simulation simulation) {
@@ -90,6 +91,11 @@ public final class SimulatedOperator {
   /** Makes all further attempts go through one region, instead of a random one each. */
   public void selectRegion(int clusterId) {
     fixedClusterId = OptionalInt.of(clusterId);
+  }
+
+  /** Lets further retirements leave no region with the whole history. */
+  public void allowIncompleteHistory() {
+    allowsIncompleteHistory = true;
   }
 
   /** Returns whether every submitted command has an entry. */
@@ -178,6 +184,7 @@ public final class SimulatedOperator {
     var _ =
         clientByClusterId
             .computeIfAbsent(clusterId, this::openClient)
+            .withIncompleteHistoryAllowed(allowsIncompleteHistory)
             .submitCommand(command)
             .whenComplete(
                 (entry, failure) -> {

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What releases the disk of a replica that has left, and what counts as a complete history. */
 class HandoverTest extends MembershipScenario {
@@ -221,7 +220,6 @@ class HandoverTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail("voters accept this retirement, and no backfill asks a retired region")
   void historySurvivesTheRetirementOfItsLastRegionThroughTheSdk() {
     startQuietNetwork(4, 4, 4);
     List<SimulatedReplica> remaining = simulation.getReplicas(SAO_PAULO);
@@ -231,9 +229,49 @@ class HandoverTest extends MembershipScenario {
     }
     simulation.runFor(LONG_OUTAGE);
 
+    assertThat(simulation.getNewestLedger().getTopology().clusterIds())
+        .as("regions")
+        .containsExactly(FRANKFURT, SAO_PAULO);
+
+    blockedBackfill.cancel();
+    remaining.forEach(this::waitUntilComplete);
+    runUntil(
+        "the retirement",
+        () -> simulation.getNewestLedger().getTopology().clusterIds().size() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backfillFetchesFromARetiredRegion(boolean restartsAll) {
+    startQuietNetwork(4, 4, 4);
+    List<SimulatedReplica> remaining = simulation.getReplicas(SAO_PAULO);
+    remaining.forEach(SimulatedReplica::kill);
+    // The gap spans several segments and a configuration proof.
+    simulation.getBanks().startTraffic(20);
+    waitUntilVoting(addMember(FRANKFURT));
+    simulation.runFor(LONG_OUTAGE);
+    blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
+    remaining.forEach(SimulatedReplica::start);
+    simulation.getOperator().allowIncompleteHistory();
+    for (int clusterId : List.of(SINGAPORE, FRANKFURT)) {
+      var _ = simulation.getOperator().retireRegion(clusterId, SAO_PAULO);
+    }
+    runUntil(
+        "the retirements",
+        () -> simulation.getNewestLedger().getTopology().clusterIds().size() == 1);
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::kill);
+    simulation.runFor(LONG_OUTAGE);
+    SimulatedReplica retired = simulation.getReplicas(FRANKFURT).getFirst();
+    if (restartsAll) {
+      remaining.forEach(this::restartReplica);
+      simulation.getReplicas(FRANKFURT).forEach(this::restartReplica);
+    }
+    assertThat(canBeSwitchedOff(retired)).isFalse();
+
     blockedBackfill.cancel();
 
     remaining.forEach(this::waitUntilComplete);
+    switchOff(retired);
   }
 
   @Test

@@ -1,0 +1,66 @@
+package io.kestrel.core.sync;
+
+import io.kestrel.core.ledger.Ledger;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.List;
+
+/**
+ * Finds out whether f + 1 voters of one of the clusters that a retirement leaves store the history
+ * up to the poll's start. Used on the replica thread.
+ */
+final class RetirementPoll {
+  private final List<Integer> retiredIds;
+  private final PublicKey identityKey;
+  private final Ledger ledger;
+  private final StoredHistory storedHistory;
+  private final Confirmations confirmations;
+  private final Scheduler scheduler;
+  private final long ledgerSize;
+  private long nextRoundNanos = Long.MIN_VALUE;
+
+  RetirementPoll(
+      List<Integer> retiredIds,
+      PublicKey identityKey,
+      Ledger ledger,
+      StoredHistory storedHistory,
+      SyncClient client,
+      Scheduler scheduler) {
+    this.retiredIds = retiredIds;
+    this.identityKey = identityKey;
+    this.ledger = ledger;
+    this.storedHistory = storedHistory;
+    this.confirmations = new Confirmations(client, scheduler);
+    this.scheduler = scheduler;
+    this.ledgerSize = ledger.getSize();
+  }
+
+  /** Returns the answer so far, and asks the voters again. */
+  boolean confirmHistory() {
+    boolean startsRound = scheduler.getMonotonicNanos() >= nextRoundNanos;
+    if (startsRound) {
+      nextRoundNanos = scheduler.getMonotonicNanos() + Scheduler.TICK_NANOS;
+    }
+    return ledger.getTopology().clusterIds().stream()
+        .filter(clusterId -> !retiredIds.contains(clusterId))
+        .anyMatch(clusterId -> pollCluster(ledger.getConfiguration(clusterId), startsRound));
+  }
+
+  private boolean pollCluster(Configuration configuration, boolean startsRound) {
+    int confirmedCount = 0;
+    for (Voter voter : configuration.voters()) {
+      PublicKey key = voter.getIdentityKey();
+      if (key.equals(identityKey)) {
+        confirmedCount +=
+            storedHistory.confirmSize(ledgerSize) instanceof SyncResponse.Stored ? 1 : 0;
+      } else if (confirmations.hasConfirmed(key)) {
+        confirmedCount++;
+      } else if (startsRound) {
+        confirmations.renewConfirmation(key, new SyncRequest.ConfirmStored(ledgerSize), () -> {});
+      }
+    }
+    return confirmedCount >= configuration.getWeakQuorumSize();
+  }
+}
