@@ -100,8 +100,16 @@ public final class Backup {
     return snapshot;
   }
 
-  Hash getNetworkId() {
-    return snapshot.point().chains().getFirst().header().networkId();
+  /** Returns null for a restored snapshot, which has no chain positions. */
+  @Nullable Hash findNetworkId() {
+    return snapshot.point().chains().isEmpty()
+        ? null
+        : snapshot.point().chains().getFirst().header().networkId();
+  }
+
+  /** Returns what a restore copies. No audit can check chain positions, so peers supply them. */
+  public Backup removeChainPositions() {
+    return new Backup(directory, snapshot.removeChainPositions().toBytes());
   }
 
   /**
@@ -110,13 +118,13 @@ public final class Backup {
    *
    * @throws VerificationException if a proof is damaged or invalid
    */
-  public List<String> verifyProofs() {
+  public List<String> verifyProofs(Hash networkId) {
     try (ProofFileReader reader = openProofs()) {
       if (reader.hasDamage()) {
         throw new VerificationException(
             "the configuration proofs in " + directory + " are damaged");
       }
-      return visitProofs(reader, _ -> {});
+      return visitProofs(networkId, reader, _ -> {});
     }
   }
 
@@ -128,25 +136,28 @@ public final class Backup {
    * @param requiresAllProofs false for a replica's directory, since a replica fetches the rest
    * @param onProgress receives the number of entries copied
    */
-  public void copyTo(Path target, boolean requiresAllProofs, LongConsumer onProgress)
+  public void copyTo(
+      Path target, Hash networkId, boolean requiresAllProofs, LongConsumer onProgress)
       throws IOException {
     requireEmptyTarget(target);
     FileSystemDirectory root = FileSystemDirectory.create(target);
     try (var _ = FileStorage.lockDirectory(target)) {
       if (!isNewFirstVoter(target)) {
-        new DataLabel(getNetworkId(), null, null).writeTo(root);
+        new DataLabel(networkId, null, null).writeTo(root);
       }
       copyEntries(root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY), onProgress);
-      copyProofs(root.openSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), requiresAllProofs);
+      copyProofs(
+          networkId, root.openSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), requiresAllProofs);
       new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
           .write(snapshot.sequence(), snapshotBytes);
     }
   }
 
-  private void copyProofs(Directory target, boolean requiresAllProofs) throws IOException {
+  private void copyProofs(Hash networkId, Directory target, boolean requiresAllProofs)
+      throws IOException {
     try (ProofFileReader reader = openProofs();
         FileProofStore proofs = new FileProofStore(target)) {
-      List<String> gaps = visitProofs(reader, proofs::add);
+      List<String> gaps = visitProofs(networkId, reader, proofs::add);
       if (requiresAllProofs && !gaps.isEmpty()) {
         throw new IOException(
             "%s lacks %s; let the replica finish its backfill, or use another replica"
@@ -163,8 +174,9 @@ public final class Backup {
             new FileSystemDirectory(directory.resolve(DirectoryStorage.PROOFS_DIRECTORY))));
   }
 
-  private List<String> visitProofs(ProofFileReader reader, Consumer<ConfigurationProof> visitor) {
-    return new BackupProofs(reader, new SigningContext(Ed25519.INSTANCE, getNetworkId()))
+  private List<String> visitProofs(
+      Hash networkId, ProofFileReader reader, Consumer<ConfigurationProof> visitor) {
+    return new BackupProofs(reader, new SigningContext(Ed25519.INSTANCE, networkId))
         .visitProofs(snapshot.ledgerState().getClusters(), visitor);
   }
 

@@ -55,8 +55,9 @@ public final class DataOwnership {
       storedIds.add(label.networkId());
     } else {
       Backup newest = Backup.find(root.path());
-      if (newest != null) {
-        storedIds.add(newest.getNetworkId());
+      Hash snapshotNetworkId = newest == null ? null : newest.findNetworkId();
+      if (snapshotNetworkId != null) {
+        storedIds.add(snapshotNetworkId);
       }
       scanLog((header, _) -> storedIds.add(header.networkId()));
     }

@@ -71,7 +71,7 @@ public final class BackupCommand {
     awaitSnapshot(source, backup -> !isRunning || findStaleness(backup, genesis) == null);
     Backup backup = Backup.open(source);
     String staleness = findStaleness(backup, genesis);
-    Result result = copyBackup(backup, directory, /* requiresAllProofs= */ true, output);
+    Result result = copyBackup(backup, directory, genesis, /* requiresAllProofs= */ true, output);
     String text = result.formatText("Wrote the backup to " + directory + ".");
     if (staleness != null && isRunning) {
       throw new CommandFailure(
@@ -133,24 +133,26 @@ public final class BackupCommand {
     ReplicaConfiguration configuration = replica.readConfiguration();
     Path target = configuration.dataDirectory();
     Backup.requireEmptyTarget(target);
+    Genesis genesis = GenesisFile.read(configuration.genesisFile());
     Backup backup =
         BackupVerifier.openVerified(
-            directory,
-            GenesisFile.read(configuration.genesisFile()),
-            /* requiresAllProofs= */ false,
-            audit,
-            output);
-    Result result = copyBackup(backup, target, /* requiresAllProofs= */ false, output);
+            directory, genesis, /* requiresAllProofs= */ false, audit, output);
+    Result result =
+        copyBackup(
+            backup.removeChainPositions(), target, genesis, /* requiresAllProofs= */ false, output);
     output.print(result, result.formatText("Restored " + target + ". Now start the replica."));
   }
 
   private static Result copyBackup(
-      Backup backup, Path target, boolean requiresAllProofs, OutputOptions output)
+      Backup backup, Path target, Genesis genesis, boolean requiresAllProofs, OutputOptions output)
       throws IOException {
     Result result = Result.create(target, backup.getSnapshot());
     try (ProgressBar progress = output.startProgressBar("copy")) {
       backup.copyTo(
-          target, requiresAllProofs, count -> progress.update(count, result.ledgerSize()));
+          target,
+          genesis.getNetworkId(),
+          requiresAllProofs,
+          count -> progress.update(count, result.ledgerSize()));
     }
     return result;
   }

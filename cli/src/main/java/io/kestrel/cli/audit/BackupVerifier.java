@@ -35,7 +35,7 @@ final class BackupVerifier {
     }
     new DataOwnership(directory).requireNetwork(genesis.getNetworkId());
     Backup backup = Backup.open(directory);
-    verifyProofs(backup, requiresAllProofs);
+    verifyProofs(backup, genesis.getNetworkId(), requiresAllProofs);
     Snapshot snapshot = backup.getSnapshot();
     try {
       AuditReport report =
@@ -72,17 +72,17 @@ final class BackupVerifier {
         snapshot.point().chains().stream()
             .map(chain -> chain.nextConfiguration().computeHash())
             .toList();
-    if (!actualHashes.equals(expectedHashes)) {
+    if (snapshot.sequence() != Snapshot.BACKUP_SEQUENCE && !actualHashes.equals(expectedHashes)) {
       throw new CommandFailure(
           "the snapshot's chains have configurationHashes=%s, expected the ledger's %s; use another backup"
               .formatted(actualHashes, expectedHashes));
     }
   }
 
-  private static void verifyProofs(Backup backup, boolean requiresAllProofs) {
+  private static void verifyProofs(Backup backup, Hash networkId, boolean requiresAllProofs) {
     List<String> gaps;
     try {
-      gaps = backup.verifyProofs();
+      gaps = backup.verifyProofs(networkId);
     } catch (DecodeException | VerificationException exception) {
       throw new CommandFailure(exception.getMessage() + "; use another backup", exception);
     }

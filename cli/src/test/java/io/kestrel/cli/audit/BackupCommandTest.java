@@ -54,7 +54,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests one backup of over a segment, which is taken from a replica under load. */
 @Timeout(600)
@@ -136,13 +135,16 @@ class BackupCommandTest {
   }
 
   @Test
-  void restoredReplicaVotesAndKnowsOldIds() throws IOException {
+  void restoredReplicaVotesAndKnowsOldIds(@TempDir Path forged) throws IOException {
+    var _ = copyWithOriginHeader(forged);
     network.stopReplica("lagos-2");
     Files.move(network.getFile("lagos-2/data"), network.getFile("lost"));
-    runCommand("backup", "restore", backup, "--config", network.getFile("lagos-2"));
+    runCommand("backup", "restore", forged, "--config", network.getFile("lagos-2"));
     assertThat(readSnapshot("lagos-2").frontier().getSize()).isGreaterThan(TRANSFER_COUNT);
     network.startReplica("lagos-2");
     runCommand(network.addProfile("status", "--wait=3m"));
+
+    assertThat(network.getFile("lagos-2/data/entries")).isDirectoryNotContaining("glob:**.damaged");
 
     // Every quorum now includes the restored replica.
     network.stopReplica("lagos-3");
@@ -353,14 +355,8 @@ class BackupCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restored replica trusts the chain positions of a backup",
-      withExceptions = AssertionError.class)
   void restoresNoForgedChainPosition(@TempDir Path copy) throws IOException {
-    Genesis genesis = GenesisFile.read(network.getGenesisFile());
-    BatchHeader origin =
-        BatchHeader.createOrigin(genesis.getNetworkId(), genesis.getConfigurations().getFirst());
-    copyWithChainPoint(copy, chain -> new ChainPoint(origin, chain.nextConfiguration()));
+    BatchHeader origin = copyWithOriginHeader(copy);
     Path replica = network.createReplica("lagos", "lagos-9").getParent();
 
     var _ = CommandResult.runCommand("backup", "restore", copy, "--config", replica);
@@ -368,6 +364,14 @@ class BackupCommandTest {
     assertThat(Stream.ofNullable(Backup.find(replica.resolve("data"))))
         .flatMap(restored -> restored.getSnapshot().point().chains())
         .noneMatch(chain -> chain.header().equals(origin));
+  }
+
+  private BatchHeader copyWithOriginHeader(Path copy) throws IOException {
+    Genesis genesis = GenesisFile.read(network.getGenesisFile());
+    BatchHeader origin =
+        BatchHeader.createOrigin(genesis.getNetworkId(), genesis.getConfigurations().getFirst());
+    copyWithChainPoint(copy, chain -> new ChainPoint(origin, chain.nextConfiguration()));
+    return origin;
   }
 
   private void copyWithChainPoint(Path copy, UnaryOperator<ChainPoint> edit) throws IOException {

@@ -7,6 +7,7 @@ import io.kestrel.cli.CommandResult;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.StateFile;
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.local.PortReservations;
 import io.kestrel.storage.Backup;
@@ -91,6 +92,13 @@ class ReleasedSandboxTest {
           OfflineReplica.writeConfiguration(ledger, ports));
     }
 
+    OfflineReplica.assertRecovery(
+        ledger, StoredLedger.formatTreeHead(new MerkleFrontier().getTreeHead()));
+    assertAuditPasses(backupHead);
+
+    // This replica has no peers, so the test supplies their snapshot.
+    PathUtils.copyDirectory(
+        backup.resolve("snapshots"), ledger.getDataDirectory().resolve("snapshots"));
     OfflineReplica.assertRecovery(ledger, backupHead);
     assertAuditPasses(backupHead);
   }

@@ -51,7 +51,7 @@ public final class Repair {
       return;
     }
     Snapshot adopted = Snapshot.fromBytes(peerSnapshot);
-    byte[] certified = snapshots.read(certifiedSequence);
+    byte[] certified = certifiedSequence == 0 ? null : snapshots.read(certifiedSequence);
     long certifiedSize = certified == null ? 0 : Snapshot.fromBytes(certified).frontier().getSize();
     long verifiedSize = storage.entries().quarantineUnverified(adopted.frontier(), certifiedSize);
     TransferIdIndex idIndex = storage.idIndex();

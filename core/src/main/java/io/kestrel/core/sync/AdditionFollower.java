@@ -3,7 +3,9 @@ package io.kestrel.core.sync;
 import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.ClusterState;
+import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.command.RegionOperation;
@@ -39,6 +41,11 @@ final class AdditionFollower {
   private final Map<Integer, Configuration> firstConfigurations = new TreeMap<>();
   private final Set<PublicKey> pendingPeers = new HashSet<>();
 
+  /** Replace the ledger's clusters while the ledger has fewer than {@link #backupSize} entries. */
+  private List<ClusterState> backupClusters = List.of();
+
+  private long backupSize;
+
   /** A peer's statements about one cluster, and the one that is proved, if any. */
   private record Page(List<AdditionStatement> claims, Optional<AdditionStatement> proved) {}
 
@@ -56,9 +63,15 @@ final class AdditionFollower {
     this.proofRequester = proofRequester;
   }
 
+  void startFromBackup(LedgerSnapshot backupState) {
+    backupClusters = backupState.getClusters();
+    backupSize = backupState.getSize();
+    listTrustedClusterIds().forEach(id -> directory.addDiscovered(getBaseConfiguration(id)));
+  }
+
   /** Returns the clusters of the executed topology, and then those that are proved beyond it. */
   List<Integer> listTrustedClusterIds() {
-    List<Integer> clusterIds = new ArrayList<>(ledger.getTopology().clusterIds());
+    List<Integer> clusterIds = new ArrayList<>(listExecutedClusterIds());
     firstConfigurations.keySet().stream()
         .filter(clusterId -> findExecutedConfiguration(clusterId) == null)
         .forEach(clusterIds::add);
@@ -142,7 +155,17 @@ final class AdditionFollower {
   }
 
   private @Nullable Configuration findExecutedConfiguration(int clusterId) {
-    ClusterState cluster = ledger.findCluster(clusterId);
-    return cluster == null ? null : cluster.findConfiguration();
+    List<ClusterState> clusters =
+        ledger.getSize() < backupSize ? backupClusters : ledger.getClusters();
+    return clusterId < clusters.size() ? clusters.get(clusterId).findConfiguration() : null;
+  }
+
+  private List<Integer> listExecutedClusterIds() {
+    return ledger.getSize() >= backupSize
+        ? ledger.getTopology().clusterIds()
+        : backupClusters.stream()
+            .filter(cluster -> cluster.getStatus() == ClusterStatus.ACTIVE)
+            .map(ClusterState::getClusterId)
+            .toList();
   }
 }

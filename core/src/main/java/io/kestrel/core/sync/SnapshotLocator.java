@@ -3,6 +3,7 @@ package io.kestrel.core.sync;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.ledger.ClusterState;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
@@ -87,10 +88,15 @@ final class SnapshotLocator {
     this.onCertified = onCertified;
   }
 
+  /** Searches among the voters of an audited backup, until the ledger has reached that. */
+  void startFromBackup(LedgerSnapshot backupState) {
+    additions.startFromBackup(backupState);
+  }
+
   /** Continues from the proofs on disk, which this replica or its operator has verified. Blocks. */
   void loadStoredProofs() {
-    for (int clusterId : ledger.getTopology().clusterIds()) {
-      adoptIfNewer(importer.followStoredProofs(ledger.getConfiguration(clusterId)));
+    for (int clusterId : additions.listTrustedClusterIds()) {
+      adoptIfNewer(importer.followStoredProofs(additions.getBaseConfiguration(clusterId)));
     }
   }
 

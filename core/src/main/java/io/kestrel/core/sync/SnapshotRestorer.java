@@ -1,12 +1,14 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import org.jspecify.annotations.Nullable;
 
 /** Restores a snapshot from the disk or from a download. Used on the replica thread. */
 final class SnapshotRestorer {
@@ -42,6 +44,9 @@ final class SnapshotRestorer {
   void restoreAtStart(ExecutionPoint initialPoint) {
     long indexedSize = indexer.loadCoverage();
     for (long sequence : storage.snapshots().listSequences().reversed()) {
+      if (sequence == Snapshot.BACKUP_SEQUENCE) {
+        break;
+      }
       byte[] bytes = storage.snapshots().read(sequence);
       if (bytes != null) {
         Snapshot snapshot = Snapshot.fromBytes(bytes);
@@ -57,6 +62,12 @@ final class SnapshotRestorer {
     storage.entries().reset(new MerkleFrontier());
     indexer.recordJump(indexedSize, 0);
     executor.restore(initialPoint);
+  }
+
+  /** Returns the state of the backup that filled the data directory, until it is pruned. Blocks. */
+  @Nullable LedgerSnapshot readBackupState() {
+    byte[] bytes = storage.snapshots().read(Snapshot.BACKUP_SEQUENCE);
+    return bytes == null ? null : Snapshot.fromBytes(bytes).ledgerState();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.ledger.Ledger;
+import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.merge.CutExecutor;
@@ -201,6 +202,10 @@ public final class StateSync implements ExecutionListener {
 
   /** Starts after the replay of the log, once the network has started. */
   public void start() {
+    LedgerSnapshot backupState = restorer.readBackupState();
+    if (backupState != null) {
+      locator.startFromBackup(backupState);
+    }
     locator.loadStoredProofs();
     additionCollector.loadStoredProofs();
     entryBackfill.compareReplayedEntries();
