@@ -109,7 +109,7 @@ final class OperatorCommands {
           String reason = livenessRefusal.get();
           return reason != null ? reason : historyRefusal;
         };
-    steps.awaitCondition(
+    steps.pollCondition(
         call,
         () -> refusal.get() == null || findPosition(command, hash) != Entry.NO_POSITION,
         RETIREMENT_CHECK_TIMEOUT_NANOS,

@@ -85,6 +85,40 @@ final class ReadSteps {
     }
   }
 
+  /** Like {@link #awaitCondition}, for a condition that can come to hold while no cut executes. */
+  void pollCondition(
+      Call call,
+      BooleanSupplier condition,
+      long timeoutNanos,
+      Supplier<Failure> timeoutFailure,
+      Runnable step) {
+    if (condition.getAsBoolean()) {
+      step.run();
+      return;
+    }
+    this.<ExecutedState>awaitWithTimeout(
+        call,
+        callback -> {
+          WaitList<ExecutedState> waits = new WaitList<>();
+          scheduleRelease(waits);
+          return waits.add(_ -> condition.getAsBoolean(), callback);
+        },
+        timeoutNanos,
+        timeoutFailure,
+        _ -> step.run());
+  }
+
+  private void scheduleRelease(WaitList<ExecutedState> waits) {
+    scheduler.schedule(
+        Scheduler.TICK_NANOS,
+        () -> {
+          waits.release(state);
+          if (!waits.isEmpty()) {
+            scheduleRelease(waits);
+          }
+        });
+  }
+
   /**
    * Has a worker fill a page under a checkpoint that covers all that has executed, so that every
    * position that the caller took from the ledger's state can be proved. A call that names a

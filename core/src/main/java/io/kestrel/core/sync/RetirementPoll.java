@@ -17,9 +17,7 @@ final class RetirementPoll {
   private final Ledger ledger;
   private final StoredHistory storedHistory;
   private final Confirmations confirmations;
-  private final Scheduler scheduler;
   private final long ledgerSize;
-  private long nextRoundNanos = Long.MIN_VALUE;
 
   RetirementPoll(
       List<Integer> retiredIds,
@@ -33,22 +31,17 @@ final class RetirementPoll {
     this.ledger = ledger;
     this.storedHistory = storedHistory;
     this.confirmations = new Confirmations(client, scheduler);
-    this.scheduler = scheduler;
     this.ledgerSize = ledger.getSize();
   }
 
   /** Returns the answer so far, and asks the voters again. */
   boolean confirmHistory() {
-    boolean startsRound = scheduler.getMonotonicNanos() >= nextRoundNanos;
-    if (startsRound) {
-      nextRoundNanos = scheduler.getMonotonicNanos() + Scheduler.TICK_NANOS;
-    }
     return ledger.getTopology().clusterIds().stream()
         .filter(clusterId -> !retiredIds.contains(clusterId))
-        .anyMatch(clusterId -> pollCluster(ledger.getConfiguration(clusterId), startsRound));
+        .anyMatch(clusterId -> pollCluster(ledger.getConfiguration(clusterId)));
   }
 
-  private boolean pollCluster(Configuration configuration, boolean startsRound) {
+  private boolean pollCluster(Configuration configuration) {
     int confirmedCount = 0;
     for (Voter voter : configuration.voters()) {
       PublicKey key = voter.getIdentityKey();
@@ -57,7 +50,7 @@ final class RetirementPoll {
             storedHistory.confirmSize(ledgerSize) instanceof SyncResponse.Stored ? 1 : 0;
       } else if (confirmations.hasConfirmed(key)) {
         confirmedCount++;
-      } else if (startsRound) {
+      } else {
         confirmations.renewConfirmation(key, new SyncRequest.ConfirmStored(ledgerSize), () -> {});
       }
     }
