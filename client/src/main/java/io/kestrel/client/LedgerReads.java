@@ -330,20 +330,13 @@ final class LedgerReads {
         .thenApply(isDecided -> isDecided ? selectNewestPage(pages) : Optional.empty());
   }
 
-  /**
-   * Returns none if the newest page is not also the longest, since its voter may have truncated it.
-   */
+  /** The page's voter chose its length, so a caller that needs more must follow the links. */
   private static Optional<Verified<List<EntryReceipt>>> selectNewestPage(
       List<Verified<List<EntryReceipt>>> pages) {
     return pages.stream()
-        .filter(
-            page ->
-                pages.stream()
-                    .allMatch(
-                        other ->
-                            getNewestPosition(page) >= getNewestPosition(other)
-                                && page.value().size() >= other.value().size()))
-        .findFirst();
+        .max(
+            Comparator.comparingLong(LedgerReads::getNewestPosition)
+                .thenComparingInt(page -> page.value().size()));
   }
 
   private static long getNewestPosition(Verified<List<EntryReceipt>> page) {

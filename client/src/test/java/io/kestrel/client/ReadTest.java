@@ -34,8 +34,20 @@ class ReadTest extends ScriptedTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void oneVoterDoesNotTruncateTheNewestEntriesOfAList(int liarIndex) {
+    assertThat(readNewestPositions(10, liarIndex, List.of(2L))).containsExactly(2L, 1L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void olderAndLongerPageOfOneVoterDoesNotBlockTheNewestEntry(int liarIndex) {
+    assertThat(readNewestPositions(1, liarIndex, List.of(1L, 0L))).containsExactly(2L);
+  }
+
+  /** Reads a list of three entries, of which one voter returns {@code falsePositions}. */
+  private List<Long> readNewestPositions(int maxCount, int liarIndex, List<Long> falsePositions) {
     BankClient bank = openActiveBank();
     network.recordTransfer(BANK_ID, createTransfer(2));
+    network.recordTransfer(BANK_ID, createTransfer(3));
     getHome()
         .getVoters()
         .get(liarIndex)
@@ -45,19 +57,18 @@ class ReadTest extends ScriptedTestBase {
                     ? ServerFrame.newBuilder()
                         .setEntries(
                             network.proveEntries(
-                                getHome(), 2, 0, call.getConsistencySize(), List.of(1L)))
+                                getHome(), 3, 0, call.getConsistencySize(), falsePositions))
                         .build()
                     : null);
-
     Verified<List<EntryReceipt>> page =
         await(
             bank.runRead(
                 (callContext, head) ->
                     bank.core
                         .getReads()
-                        .readNewestEntries(callContext, head, new EntryList.Bank(BANK_ID), 0, 10)));
-
-    assertThat(page.value()).extracting(EntryReceipt::getPosition).containsExactly(1L, 0L);
+                        .readNewestEntries(
+                            callContext, head, new EntryList.Bank(BANK_ID), 0, maxCount)));
+    return page.value().stream().map(EntryReceipt::getPosition).toList();
   }
 
   @Test
