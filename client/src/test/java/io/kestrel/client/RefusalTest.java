@@ -16,8 +16,10 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -292,6 +294,27 @@ class RefusalTest extends ScriptedTestBase {
     }
 
     assertThat(await(bank.submit(createTransfer(1)))).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void throttledBankSendsNewTransfersWhileItsExpiredRequestsAwaitABackfill() {
+    BankClient bank = openActiveBank();
+    overrideSubmitsDuringBackfill(createFailure(ErrorCode.QUOTA_EXCEEDED));
+    List<CompletableFuture<Outcome>> expiredOutcomes =
+        Stream.generate(() -> bank.submit(createTransfer(1))).limit(600).toList();
+    scheduler.advance(LIFETIME.plusSeconds(2));
+    overrideSubmitsDuringBackfill(null);
+
+    assertSaved(bank.submit(createTransfer(2)), Duration.ofSeconds(1));
+    assertThat(expiredOutcomes).noneMatch(CompletableFuture::isDone);
+  }
+
+  private void overrideSubmitsDuringBackfill(ServerFrame answer) {
+    ServerFrame lookupFailure = createFailure(ErrorCode.CATCHING_UP);
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> call.hasSubmit() ? answer : call.hasFindTransfers() ? lookupFailure : null);
+    }
   }
 
   private void overrideSubmits(ServerFrame answer) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +55,16 @@ class DurableNamesTest {
 
     assertThat(listSyncedPaths(() -> new FileSystemDirectory(directory).openSubdirectory("log")))
         .contains(directory);
+  }
+
+  @Test
+  void syncsReplacementBeforeItsRename() throws Throwable {
+    Path temporaryFile = Files.writeString(directory.resolve("state.tmp"), "new");
+    Path file = Files.writeString(directory.resolve("state"), "old");
+
+    assertThat(listSyncedPaths(() -> AtomicFiles.replaceFile(temporaryFile, file)))
+        .contains(temporaryFile);
+    assertThat(file).hasContent("new");
   }
 
   private List<Path> listSyncedPaths(Executable action) throws Throwable {

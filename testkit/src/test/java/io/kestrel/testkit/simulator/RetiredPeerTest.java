@@ -9,6 +9,7 @@ import io.kestrel.core.sync.SyncFrame;
 import io.kestrel.core.sync.SyncMessage;
 import io.kestrel.core.sync.SyncRequest;
 import io.kestrel.core.sync.SyncResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -58,5 +59,25 @@ final class RetiredPeerTest extends MembershipScenario {
     runUntil("all answers", () -> answers.size() == 4);
 
     assertThat(answers).hasOnlyElementsOfType(SyncResponse.Unavailable.class);
+  }
+
+  @Test
+  void retiredVoterJumpsPastItsRetirement() {
+    startNetworkWithHistory(4, 4, 4);
+    SimulatedReplica retired = listFollowers(SAO_PAULO).getFirst();
+    simulation.runFor(LONG_OUTAGE);
+    retired.kill();
+    simulation.runFor(LONG_OUTAGE.multipliedBy(2));
+    simulation.await(
+        "retirement", simulation.getOperator().retireRegion(SAO_PAULO, FRANKFURT), TIMEOUT);
+    long ledgerSize = simulation.getNewestLedger().getSize();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    retired.start();
+
+    runUntil(
+        "it has the retirement", () -> retired.getReplica().getLedger().getSize() >= ledgerSize);
+    assertThat(retired.getReplica().getLedger().getTopology().clusterIds())
+        .doesNotContain(SAO_PAULO);
   }
 }

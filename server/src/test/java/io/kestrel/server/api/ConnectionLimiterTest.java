@@ -1,0 +1,36 @@
+package io.kestrel.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.server.RecordingDiagnostics;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectionLimiterTest {
+  @ParameterizedTest
+  @CsvSource({"true, 2000", "false, 500"})
+  void pausesAcceptingAfterEachConnection(boolean usesReplicaLoop, long expectedPauseMicros) {
+    EmbeddedChannel listener = new EmbeddedChannel();
+    EmbeddedChannel connection = new EmbeddedChannel();
+    connection.freezeTime();
+    listener
+        .pipeline()
+        .addLast(
+            new ConnectionLimiter(
+                (usesReplicaLoop ? connection : listener).eventLoop(), new RecordingDiagnostics()));
+
+    listener.writeInbound(connection);
+
+    advanceTime(connection, expectedPauseMicros - 1);
+    assertThat(listener.config().isAutoRead()).isFalse();
+    advanceTime(connection, 1);
+    assertThat(listener.config().isAutoRead()).isTrue();
+  }
+
+  private static void advanceTime(EmbeddedChannel channel, long micros) {
+    channel.advanceTimeBy(micros, TimeUnit.MICROSECONDS);
+    channel.runScheduledPendingTasks();
+  }
+}
