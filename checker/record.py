@@ -38,8 +38,13 @@ class Record:
 
     def __init__(self, workload_file, output_directory):
         self.output_directory = output_directory
+        defaults = {
+            "name": workload_file.name.removesuffix(".toml"),
+            "warmup_s": 20,
+            "duration_s": 60,
+        }
         try:
-            self.workload = tomllib.loads(workload_file.read_text())
+            self.workload = defaults | tomllib.loads(workload_file.read_text())
             self.report = json.loads((output_directory / "report.json").read_text())
         except ValueError as error:
             raise RecordError(f"{workload_file} or report.json is malformed: {error}") from error

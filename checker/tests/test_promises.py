@@ -10,7 +10,7 @@ from pathlib import Path
 from uuid import UUID
 
 from checker.__main__ import run_command
-from checker.record import RecordError
+from checker.record import Record, RecordError
 from checker.run import check_run
 from checker.tests.sample_run import (
     CREDIT_LIMIT,
@@ -398,6 +398,12 @@ class CommandTest(RecordTest):
     def test_exits_with_0_for_correct_record(self):
         self.sample.write_files(self.directory)
         self.assertEqual(self.get_exit_code(), 0)
+
+    def test_applies_the_defaults_of_a_workload_file(self):
+        self.replace_text("workload.toml", f'name = "sample"\nduration_s = {DURATION_S}', "")
+        workload_file = (self.directory / "workload.toml").rename(self.directory / "sample.toml")
+        workload = Record(workload_file, self.directory).workload
+        self.assertEqual((workload["warmup_s"], workload["duration_s"]), (20, 60))
 
     def test_exits_with_1_for_violation(self):
         self.sample.entries.pop()
