@@ -193,6 +193,10 @@ final class GapRepairer {
       fetch = null;
     } else if (fetch != null && fetch.hasTimedOut(nowNanos)) {
       finishFetch(fetch, fetch.deliveredHeight > fetch.startHeight);
+    } else if (fetch != null && isOvertakenLocally(fetch, nowNanos)) {
+      // The backup stays, since its source may only be slow.
+      claims.recordFailure(fetch.source, nowNanos);
+      fetch = null;
     }
     if (!isCatchingUp() || chain.getHeight() >= catchUpHeight + getMaxFetchBatchCount()) {
       catchUpHeight = chain.getHeight();
@@ -217,6 +221,20 @@ final class GapRepairer {
     } else {
       lastFetchFailed = false;
     }
+  }
+
+  /** Returns whether a local peer has batches for which a new backup has been silent a round trip. */
+  private boolean isOvertakenLocally(OpenFetch open, long nowNanos) {
+    return open.endHeight != Long.MAX_VALUE
+        && open.deliveredHeight == open.startHeight
+        && nowNanos - open.startNanos > roundTrips.getEstimator(open.source).getSmoothedNanos()
+        && claims.selectSource(
+                verifier.getReceivedHeight(),
+                nowNanos,
+                0,
+                peer -> directory.isLocalPeer(peer) ? timing.getPolicy().jitterNanos() : Long.MAX_VALUE,
+                _ -> 0)
+            != null;
   }
 
   /** The peers that had pruned the heights below the snapshot can serve those above it. */
