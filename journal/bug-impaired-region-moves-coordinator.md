@@ -11,7 +11,8 @@
 Letting requests expire would have changed the merge rules, which old and new replicas must compute alike.
 Checking the majority only at the complaint failed with a one-way outage: at its end, the batches were imported, old and not yet ordered. The coordinator therefore gets half of the timeout when the majority returns.
 
-The first cause fits the stalls of a flapping region on separate machines, where healthy regions lacked its last batches for 1.6 s. That run was not repeated.
+The first cause fits the stalls of a flapping region on separate machines, where healthy regions lacked its last batches for 1.6 s. We repeated it on one machine, with five regions of 4 voters on 6 cores, 600 transfers/s and 0.1% packet loss.
+The coordinator changed once, 0.8 s after its first pause. During the 16 pauses from the third on, the healthy regions' p99 was at most 0.8 s, against 0.6 s before the fault. Nothing was refused. The run at peak load was not repeated.
 
 **Cost.** If the coordinator is lost while a majority returns from an outage, its replacement starts 0.7 s later. Up to 64 batches may cross a second link.
 

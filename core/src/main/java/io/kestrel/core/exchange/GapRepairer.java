@@ -223,7 +223,9 @@ final class GapRepairer {
     }
   }
 
-  /** Returns whether a local peer has batches for which a new backup has been silent a round trip. */
+  /**
+   * Returns whether a local peer has batches for which a new backup has been silent a round trip.
+   */
   private boolean isOvertakenLocally(OpenFetch open, long nowNanos) {
     return open.endHeight != Long.MAX_VALUE
         && open.deliveredHeight == open.startHeight
@@ -232,7 +234,8 @@ final class GapRepairer {
                 verifier.getReceivedHeight(),
                 nowNanos,
                 0,
-                peer -> directory.isLocalPeer(peer) ? timing.getPolicy().jitterNanos() : Long.MAX_VALUE,
+                peer ->
+                    directory.isLocalPeer(peer) ? timing.getPolicy().jitterNanos() : Long.MAX_VALUE,
                 _ -> 0)
             != null;
   }

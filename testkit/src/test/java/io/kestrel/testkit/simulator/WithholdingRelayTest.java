@@ -27,12 +27,16 @@ class WithholdingRelayTest {
   void silentSourceDelaysNoReceiptBeyond1500Millis(long seed, String liarIndexes) {
     simulation =
         new Simulation(
-            SimulationSettings.create(seed, 4, 4, 4, 4).withSnapshotInterval(SnapshotInterval.DEFAULT));
+            SimulationSettings.create(seed, 4, 4, 4, 4)
+                .withSnapshotInterval(SnapshotInterval.DEFAULT));
     simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE.withUdpBlocked(true));
     List<Liar> liars = new ArrayList<>();
     for (int clusterId = 0; clusterId < liarIndexes.length(); clusterId++) {
       liars.add(new Liar(simulation.getGenesis(), clusterId));
-      simulation.getReplicas(clusterId).get(liarIndexes.charAt(clusterId) - '0').setHooks(liars.getLast());
+      simulation
+          .getReplicas(clusterId)
+          .get(liarIndexes.charAt(clusterId) - '0')
+          .setHooks(liars.getLast());
     }
     simulation.start();
     submitTransfers(Duration.ofSeconds(3));
@@ -40,7 +44,8 @@ class WithholdingRelayTest {
     liars.forEach(liar -> liar.setBehaviors(Set.of(Behavior.WITHHOLD)));
 
     for (CompletableFuture<Duration> latency : submitTransfers(Duration.ofSeconds(6))) {
-      assertThat(simulation.await("an outcome", latency, TIMEOUT)).isLessThan(Duration.ofMillis(1_500));
+      assertThat(simulation.await("an outcome", latency, TIMEOUT))
+          .isLessThan(Duration.ofMillis(1_500));
     }
   }
 
