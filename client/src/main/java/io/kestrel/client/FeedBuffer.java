@@ -21,11 +21,6 @@ final class FeedBuffer {
   /** Limits the ranges that the entries retain. One entry has up to 35 KB. */
   static final int MAX_RETAINED_BYTES = 16 << 20;
 
-  /**
-   * About the memory of a proof of its own, which an entry gets if it would retain more of others.
-   */
-  private static final int MAX_EXTRA_BYTES_PER_ENTRY = 2 << 10;
-
   private record Item(TransferReceipt receipt, long previousPosition) {}
 
   private final EntryList list;
@@ -90,26 +85,8 @@ final class FeedBuffer {
       nextPosition = receipt.getPosition() + 1;
     }
     pageStarts.headSet(nextPosition).clear();
-    detachSparseEntries(entries);
+    RangeReceipt.detachSparseEntries(entries);
     return entries;
-  }
-
-  /**
-   * Otherwise a voter could send each entry in a large range, which the application would retain.
-   */
-  private static void detachSparseEntries(List<TransferReceipt> entries) {
-    Map<RangeReceipt, Long> excessBytes = new HashMap<>();
-    for (TransferReceipt entry : entries) {
-      RangeReceipt range = entry.getSharedRange();
-      long previousBytes = excessBytes.computeIfAbsent(range, RangeReceipt::sumEntryBytes);
-      excessBytes.put(
-          range, previousBytes - entry.getEntryBytes().length - MAX_EXTRA_BYTES_PER_ENTRY);
-    }
-    entries.replaceAll(
-        entry ->
-            excessBytes.getOrDefault(entry.getSharedRange(), 0L) > 0
-                ? new TransferReceipt(new RangeReceipt(entry.getProof()), 0)
-                : entry);
   }
 
   /**

@@ -4,11 +4,18 @@ import io.kestrel.protocol.merkle.RangeTree;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.Receipt;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A verified receipt that the entries of its range share. Thread-safe. */
 final class RangeReceipt {
+  /**
+   * About the memory of a proof of its own, which an entry gets if it would retain more of others.
+   */
+  private static final int MAX_EXTRA_BYTES_PER_ENTRY = 2 << 10;
+
   private final Receipt receipt;
   private @Nullable RangeTree tree;
 
@@ -44,5 +51,24 @@ final class RangeReceipt {
         receipt.checkpoint(),
         new ProvenRange(
             position, List.of(range.entries().get(index)), tree.createInclusionProof(position)));
+  }
+
+  /**
+   * Gives a proof of its own to each of {@code entries} whose range is mostly other entries.
+   * Otherwise a voter could send each entry in a large range, which the application would retain.
+   */
+  static void detachSparseEntries(List<TransferReceipt> entries) {
+    Map<RangeReceipt, Long> excessBytes = new HashMap<>();
+    for (TransferReceipt entry : entries) {
+      RangeReceipt range = entry.getSharedRange();
+      long previousBytes = excessBytes.computeIfAbsent(range, RangeReceipt::sumEntryBytes);
+      excessBytes.put(
+          range, previousBytes - entry.getEntryBytes().length - MAX_EXTRA_BYTES_PER_ENTRY);
+    }
+    entries.replaceAll(
+        entry ->
+            excessBytes.getOrDefault(entry.getSharedRange(), 0L) > 0
+                ? new TransferReceipt(new RangeReceipt(entry.getProof()), 0)
+                : entry);
   }
 }

@@ -80,6 +80,7 @@ final class StatementScan {
 
   private Optional<List<TransferReceipt>> addPage(List<EntryReceipt> page) {
     page.forEach(entry -> entries.add((TransferReceipt) entry));
+    RangeReceipt.detachSparseEntries(entries.subList(entries.size() - page.size(), entries.size()));
     page.forEach(entry -> entryBytes += entry.getEntryBytes().length);
     nextPosition = page.get(page.size() - 1).getPosition() + 1;
     return isComplete() ? Optional.of(entries) : Optional.empty();

@@ -5,8 +5,8 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +22,9 @@ final class StatementWalk {
   private final String currency;
   private final long endPosition;
   private final int maxCount;
-  private final Deque<TransferReceipt> entries = new ArrayDeque<>();
+
+  /** Newest first. */
+  private final List<TransferReceipt> entries = new ArrayList<>();
 
   /** The next entry to undo, and the balance just after it. */
   private long position;
@@ -77,12 +79,14 @@ final class StatementWalk {
         .readLinkedPage(callContext, checkpoint, list, position, pageSize)
         .thenApply(
             page -> {
+              int previousCount = entries.size();
               for (EntryReceipt entry : page.value().entries()) {
                 if (!isComplete()) {
                   undoEntry((TransferReceipt) entry);
                   position = list.getPreviousPosition(entry);
                 }
               }
+              RangeReceipt.detachSparseEntries(entries.subList(previousCount, entries.size()));
               return isComplete()
                   ? Optional.of(page.withValue(createStatement()))
                   : Optional.empty();
@@ -92,7 +96,7 @@ final class StatementWalk {
   private void undoEntry(TransferReceipt entry) {
     balance -= entry.getBalanceChange(accountId);
     if (entry.getPosition() < endPosition) {
-      entries.addFirst(entry);
+      entries.add(entry);
       entryBytes += entry.getEntryBytes().length;
     } else {
       closingBalance = balance;
@@ -107,7 +111,9 @@ final class StatementWalk {
   }
 
   private AccountStatement createStatement() {
+    List<TransferReceipt> oldestFirst = new ArrayList<>(entries);
+    Collections.reverse(oldestFirst);
     return new AccountStatement(
-        accountId, currency, position, endPosition, balance, closingBalance, List.copyOf(entries));
+        accountId, currency, position, endPosition, balance, closingBalance, oldestFirst);
   }
 }

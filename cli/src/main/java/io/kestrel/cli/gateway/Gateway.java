@@ -44,7 +44,7 @@ final class Gateway implements AutoCloseable {
   Gateway(InetSocketAddress address, AccessToken token, BankClient bank) throws IOException {
     this.token = token;
     this.bank = bank;
-    routes.addAll(new SubmissionRoutes(bank, metrics).listRoutes());
+    routes.addAll(new SubmissionRoutes(bank, metrics, responseWriter).listRoutes());
     routes.addAll(new ReadRoutes(bank).listRoutes());
     configureServerLimits(bank.getTimeout());
     server = HttpServer.create(address, MAX_CONNECTION_COUNT, "/", this::handleExchange);
@@ -160,7 +160,13 @@ final class Gateway implements AutoCloseable {
             "method=%s, expected %s".formatted(exchange.getRequestMethod(), route.method()));
       }
       responseWriter.requireCapacity();
-      return route.handler().handleCall(new HttpCall(exchange, route, pathMatch));
+      HttpCall call = new HttpCall(exchange, route, pathMatch);
+      if (!route.method().equals("GET")) {
+        return route.handler().handleCall(call);
+      }
+      // Otherwise the response would wait for the body without being counted.
+      exchange.getRequestBody().close();
+      return responseWriter.admitReadResponse(route.handler().handleCall(call));
     }
     throw new HttpError(
         HTTP_NOT_FOUND,

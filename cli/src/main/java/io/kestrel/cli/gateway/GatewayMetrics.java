@@ -32,10 +32,13 @@ final class GatewayMetrics {
     openTransferCount += transferCount;
   }
 
-  synchronized void finishSubmission(List<Outcome> outcomes, long durationNanos) {
-    openTransferCount -= outcomes.size();
+  synchronized void finishSubmission(int transferCount, long durationNanos) {
+    openTransferCount -= transferCount;
     submissionDurations.addDuration(durationNanos);
-    outcomes.forEach(outcome -> outcomeCounts.merge(getLabel(outcome), 1L, Long::sum));
+  }
+
+  synchronized void countOutcome(Outcome outcome) {
+    outcomeCounts.merge(getLabel(outcome), 1L, Long::sum);
   }
 
   private static String getLabel(Outcome outcome) {

@@ -29,6 +29,12 @@ final class ReadRoutes {
   private static final int DEFAULT_PAGE_COUNT = 100;
   private static final int MAX_WAIT_SECONDS = 30;
 
+  /** The SDK ends a page with the answer that reaches 4 MiB of large entries. */
+  private static final int STATEMENT_BASE_BYTES = 5 << 20;
+
+  /** An entry of ordinary size with its proof, its view and the copies of its JSON. */
+  private static final int STATEMENT_ENTRY_BYTES = 6 << 10;
+
   record LedgerHead(int bankId, long ledgerSize, Hash ledgerRoot, boolean stale, long ageMs) {}
 
   record FeedPage(List<TransferView> entries, long nextPosition) {}
@@ -36,6 +42,13 @@ final class ReadRoutes {
   private final BankClient bank;
   private final SharedFeed feed;
   private final ConcurrencyLimit openReads = new ConcurrencyLimit("open reads", 128);
+  private final ConcurrencyLimit statementBytes =
+      new ConcurrencyLimit(
+          "bytes of statements being read",
+          Math.clamp(Runtime.getRuntime().maxMemory() / 4, 1, Integer.MAX_VALUE));
+
+  /** Each holds the region's whole membership history. */
+  private final ConcurrencyLimit openExports = new ConcurrencyLimit("self-contained receipts", 2);
 
   ReadRoutes(BankClient bank) {
     this.bank = bank;
@@ -100,21 +113,23 @@ final class ReadRoutes {
         found.value().isPresent() ? HTTP_OK : absentStatus, LookupView.create(found));
   }
 
-  private Response exportReceipt(HttpCall call, Verified<Optional<TransferReceipt>> found) {
+  private Response exportReceipt(HttpCall call, Verified<Optional<TransferReceipt>> found)
+      throws InterruptedException {
     boolean isSelfContained = call.getNumber("self_contained", 0, 1, 0) == 1;
-    return found
-        .value()
-        .map(
-            receipt ->
-                new Response(
-                    HTTP_OK,
-                    "application/octet-stream",
-                    awaitAnswer(
-                            isSelfContained
-                                ? bank.exportReceipt(receipt)
-                                : bank.exportCompactReceipt(receipt))
-                        .toBytes()))
-        .orElseGet(() -> describeLookup(found));
+    if (found.value().isEmpty()) {
+      return describeLookup(found);
+    }
+    TransferReceipt receipt = found.value().orElseThrow();
+    if (!isSelfContained) {
+      return createFileResponse(awaitAnswer(bank.exportCompactReceipt(receipt)).toBytes());
+    }
+    try (var _ = openExports.awaitUnits(1, bank.getTimeout())) {
+      return createFileResponse(awaitAnswer(bank.exportReceipt(receipt)).toBytes());
+    }
+  }
+
+  private static Response createFileResponse(byte[] content) {
+    return new Response(HTTP_OK, "application/octet-stream", content);
   }
 
   private Response readBalance(HttpCall call) {
@@ -126,15 +141,20 @@ final class ReadRoutes {
             : BalanceView.createClosing(readDay(call, date, 0)));
   }
 
-  private Response readStatement(HttpCall call) {
+  private Response readStatement(HttpCall call) throws InterruptedException {
     LocalDate date = call.findDate("date");
-    if (date != null) {
-      return Response.createJson(
-          HTTP_OK, DayStatementView.create(readDay(call, date, getPageCount(call))));
+    if (date == null) {
+      call.requireAbsent("from", "with date");
     }
-    call.requireAbsent("from", "with date");
-    return Response.createJson(
-        HTTP_OK, StatementView.create(readAccount(call, getPageCount(call))));
+    int maxCount = getPageCount(call);
+    int maxBytes = STATEMENT_BASE_BYTES + maxCount * STATEMENT_ENTRY_BYTES;
+    try (var _ = statementBytes.awaitUnits(maxBytes, bank.getTimeout())) {
+      return Response.createJson(
+          HTTP_OK,
+          date == null
+              ? StatementView.create(readAccount(call, maxCount))
+              : DayStatementView.create(readDay(call, date, maxCount)));
+    }
   }
 
   private Verified<DayStatement> readDay(HttpCall call, LocalDate date, int maxCount) {
@@ -158,10 +178,14 @@ final class ReadRoutes {
   private Response readFeed(HttpCall call) throws InterruptedException {
     long firstPosition = call.getNumber("from", 0, Long.MAX_VALUE, 0);
     Duration wait = Duration.ofSeconds(call.getNumber("wait_seconds", 0, MAX_WAIT_SECONDS, 0));
-    List<TransferReceipt> entries = feed.readEntries(firstPosition, getPageCount(call), wait);
-    long nextPosition = entries.isEmpty() ? firstPosition : entries.getLast().getPosition() + 1;
-    return Response.createJson(
-        HTTP_OK, new FeedPage(entries.stream().map(TransferView::create).toList(), nextPosition));
+    return feed.readEntries(
+        firstPosition,
+        getPageCount(call),
+        wait,
+        entries -> {
+          long nextPosition = entries.isEmpty() ? firstPosition : entries.getLast().position() + 1;
+          return Response.createJson(HTTP_OK, new FeedPage(entries, nextPosition));
+        });
   }
 
   private Response readCheckpoint() {

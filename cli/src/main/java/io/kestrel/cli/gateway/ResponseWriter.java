@@ -1,5 +1,6 @@
 package io.kestrel.cli.gateway;
 
+import io.kestrel.server.monitoring.PageServer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,19 +11,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ResponseWriter {
   static final int MAX_UNREAD_BYTES = 32 << 20;
 
-  /**
-   * The JDK's server keeps a buffer of twice the longest write for as long as a connection lasts.
-   */
-  private static final int SLICE_BYTES = 4 << 10;
-
   /** No call without the token has a longer answer, so such a caller cannot use up the limit. */
   private static final int MAX_UNCOUNTED_BYTES = 4 << 10;
 
   private final AtomicLong unreadBytes = new AtomicLong();
 
-  /**
-   * Refuses a new call while the limit is reached. A call that has started always gets its answer.
-   */
+  /** Refuses a new call while the limit is reached. A submitted transfer always gets its answer. */
   void requireCapacity() {
     if (unreadBytes.get() >= MAX_UNREAD_BYTES) {
       throw HttpError.createOverloaded(
@@ -31,14 +25,20 @@ final class ResponseWriter {
     }
   }
 
+  /** Checks the limit again, since all open reads may have started before it was reached. */
+  Response admitReadResponse(Response response) {
+    if (response.body().length > MAX_UNCOUNTED_BYTES) {
+      requireCapacity();
+    }
+    return response;
+  }
+
   /** Writes {@code body}, which counts toward the limit if it {@code isApiResponse}. */
   void writeBody(byte[] body, boolean isApiResponse, OutputStream output) throws IOException {
     int countedBytes = isApiResponse && body.length > MAX_UNCOUNTED_BYTES ? body.length : 0;
     unreadBytes.addAndGet(countedBytes);
     try {
-      for (int offset = 0; offset < body.length; offset += SLICE_BYTES) {
-        output.write(body, offset, Math.min(SLICE_BYTES, body.length - offset));
-      }
+      PageServer.writeInSlices(body, output);
     } finally {
       unreadBytes.addAndGet(-countedBytes);
     }

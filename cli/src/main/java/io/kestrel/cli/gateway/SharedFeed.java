@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.kestrel.cli.client.TransferView;
 import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
@@ -16,16 +17,17 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves polls from the one feed that a bank may have on a connection. It keeps the latest entries,
- * so a repeated poll or a second consumer nearby does not reopen the feed. Thread-safe.
+ * so a repeated poll or a second consumer nearby does not reopen the feed. It keeps their views, of
+ * under 1 KiB, since a receipt can retain 37 KB. Thread-safe.
  */
 final class SharedFeed {
   // Above the most that the SDK returns at once, so no entry is dropped before it is served.
   private static final int MAX_RETAINED_COUNT = 32_768;
-  private static final int MAX_RETAINED_BYTES = 32 << 20;
 
   /** How long a poll without entries keeps the others waiting. */
   private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
@@ -37,8 +39,7 @@ final class SharedFeed {
   private final Lock lock = new ReentrantLock(true);
 
   // Guarded by the lock. The map holds every entry of the bank from firstPosition to endPosition.
-  private final NavigableMap<Long, TransferReceipt> retainedEntries = new TreeMap<>();
-  private long retainedBytes;
+  private final NavigableMap<Long, TransferView> retainedEntries = new TreeMap<>();
   private long firstPosition;
   private long endPosition;
   private @Nullable Feed feed;
@@ -50,9 +51,10 @@ final class SharedFeed {
 
   /**
    * Returns the entries from {@code position} on, or none if the feed is up to date after {@code
-   * wait}.
+   * wait}. One {@code formatter} runs at a time, which bounds its memory.
    */
-  List<TransferReceipt> readEntries(long position, int maxCount, Duration wait)
+  Response readEntries(
+      long position, int maxCount, Duration wait, Function<List<TransferView>, Response> formatter)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + wait.toNanos();
     while (true) {
@@ -61,12 +63,12 @@ final class SharedFeed {
       }
       try {
         boolean isLastRead = System.nanoTime() - deadlineNanos >= 0;
-        List<TransferReceipt> entries = readPage(position, maxCount, isLastRead);
+        List<TransferView> entries = readPage(position, maxCount, isLastRead);
         if (!entries.isEmpty()) {
           requireAccess();
         }
         if (!entries.isEmpty() || isLastRead) {
-          return entries;
+          return formatter.apply(entries);
         }
       } finally {
         lock.unlock();
@@ -98,10 +100,9 @@ final class SharedFeed {
       feed = null;
     }
     retainedEntries.clear();
-    retainedBytes = 0;
   }
 
-  private List<TransferReceipt> readPage(long position, int maxCount, boolean isLastRead) {
+  private List<TransferView> readPage(long position, int maxCount, boolean isLastRead) {
     if (feed == null || position < firstPosition || position > endPosition) {
       closeFeed();
       feed = bank.openFeed(position);
@@ -138,13 +139,10 @@ final class SharedFeed {
   }
 
   private void retainEntry(TransferReceipt entry) {
-    retainedEntries.put(entry.getPosition(), entry);
+    retainedEntries.put(entry.getPosition(), TransferView.create(entry));
     endPosition = entry.getPosition() + 1;
-    retainedBytes += entry.getEntryBytes().length;
-    while (retainedEntries.size() > MAX_RETAINED_COUNT || retainedBytes > MAX_RETAINED_BYTES) {
-      TransferReceipt oldest = retainedEntries.pollFirstEntry().getValue();
-      retainedBytes -= oldest.getEntryBytes().length;
-      firstPosition = oldest.getPosition() + 1;
+    if (retainedEntries.size() > MAX_RETAINED_COUNT) {
+      firstPosition = retainedEntries.pollFirstEntry().getKey() + 1;
     }
   }
 }

@@ -13,7 +13,6 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,7 +23,11 @@ final class SubmissionRoutes {
 
   record BatchResult(int settledCount, List<OutcomeView> outcomes) {}
 
+  /** What a response needs of an outcome, whose receipt can retain 256 KiB of entries. */
+  private record Answer(int status, OutcomeView view) {}
+
   private final BankClient bank;
+  private final ResponseWriter responseWriter;
   private final GatewayMetrics metrics;
 
   /** As many as a replica's pool holds for one bank. */
@@ -33,7 +36,11 @@ final class SubmissionRoutes {
   private final ConcurrencyLimit bodyBytes =
       new ConcurrencyLimit("bytes of bodies being read", 16 * HttpCall.MAX_BODY_BYTES);
 
-  SubmissionRoutes(BankClient bank, GatewayMetrics metrics) {
+  private final ConcurrencyLimit treeBytes =
+      new ConcurrencyLimit("bytes of bodies being parsed", 4 * TransferParser.MAX_TREE_BYTES);
+
+  SubmissionRoutes(BankClient bank, GatewayMetrics metrics, ResponseWriter responseWriter) {
+    this.responseWriter = responseWriter;
     this.metrics = metrics;
     this.bank = bank;
   }
@@ -44,38 +51,50 @@ final class SubmissionRoutes {
         Route.create("POST", "/v1/batches", this::submitBatch));
   }
 
-  private Response submitTransfer(HttpCall call) throws IOException {
-    Transfer transfer = parseBody(call, TransferParser::parseTransfer);
-    Outcome outcome = submitAll(List.of(transfer)).getFirst();
-    return Response.createJson(selectStatus(outcome), OutcomeView.create(transfer.id(), outcome));
+  private Response submitTransfer(HttpCall call) throws IOException, InterruptedException {
+    Answer answer = submitAll(List.of(parseBody(call, TransferParser::parseTransfer))).getFirst();
+    return Response.createJson(answer.status(), answer.view());
   }
 
-  private Response submitBatch(HttpCall call) throws IOException {
-    List<Transfer> transfers = parseBody(call, TransferParser::parseBatch);
-    List<OutcomeView> views = new ArrayList<>();
-    int settledCount = 0;
-    for (Outcome outcome : submitAll(transfers)) {
-      views.add(OutcomeView.create(transfers.get(views.size()).id(), outcome));
-      settledCount += selectStatus(outcome) == HTTP_OK ? 1 : 0;
-    }
-    return Response.createJson(HTTP_OK, new BatchResult(settledCount, views));
+  private Response submitBatch(HttpCall call) throws IOException, InterruptedException {
+    List<Answer> answers = submitAll(parseBody(call, TransferParser::parseBatch));
+    int settledCount = (int) answers.stream().filter(answer -> answer.status() == HTTP_OK).count();
+    return Response.createJson(
+        HTTP_OK, new BatchResult(settledCount, answers.stream().map(Answer::view).toList()));
   }
 
-  private <T> T parseBody(HttpCall call, Function<byte[], T> parser) throws IOException {
+  private <T> T parseBody(HttpCall call, Function<byte[], T> parser)
+      throws IOException, InterruptedException {
     try (var _ = bodyBytes.reserveUnits(call.getMaxBodyBytes())) {
-      return parser.apply(call.readBody());
+      byte[] body = call.readBody();
+      try (var _ =
+          treeBytes.awaitUnits(TransferParser.estimateTreeBytes(body), bank.getTimeout())) {
+        return parser.apply(body);
+      }
     }
   }
 
-  private List<Outcome> submitAll(List<Transfer> transfers) {
+  private List<Answer> submitAll(List<Transfer> transfers) {
+    // The limit may have been reached while the body arrived.
+    responseWriter.requireCapacity();
     try (var _ = openTransfers.reserveUnits(transfers.size())) {
       long startNanos = System.nanoTime();
       metrics.startSubmission(transfers.size());
-      List<CompletableFuture<Outcome>> futures = transfers.stream().map(bank::submit).toList();
-      List<Outcome> outcomes = futures.stream().map(CompletableFuture::join).toList();
-      metrics.finishSubmission(outcomes, System.nanoTime() - startNanos);
-      return outcomes;
+      List<CompletableFuture<Answer>> futures =
+          transfers.stream().map(this::startTransfer).toList();
+      List<Answer> answers = futures.stream().map(CompletableFuture::join).toList();
+      metrics.finishSubmission(transfers.size(), System.nanoTime() - startNanos);
+      return answers;
     }
+  }
+
+  private CompletableFuture<Answer> startTransfer(Transfer transfer) {
+    return bank.submit(transfer)
+        .thenApply(
+            outcome -> {
+              metrics.countOutcome(outcome);
+              return new Answer(selectStatus(outcome), OutcomeView.create(transfer.id(), outcome));
+            });
   }
 
   /** Only moved money is a success, so a caller that checks nothing but the status is safe. */

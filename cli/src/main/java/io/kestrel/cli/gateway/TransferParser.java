@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -22,8 +25,22 @@ import tools.jackson.databind.json.JsonMapper;
 final class TransferParser {
   static final int MAX_BATCH_COUNT = 4096;
 
+  /** A transfer has at most 14 tokens. */
+  private static final int MAX_TOKEN_COUNT = 16 * MAX_BATCH_COUNT;
+
+  private static final int MAX_TREE_BYTES_PER_TOKEN = 96;
+  static final int MAX_TREE_BYTES = MAX_TOKEN_COUNT * MAX_TREE_BYTES_PER_TOKEN;
+
+  /** The parser caches thousands of names across calls. */
+  private static final int MAX_NAME_LENGTH = 256;
+
+  private static final StreamReadConstraints CONSTRAINTS =
+      StreamReadConstraints.builder()
+          .maxTokenCount(MAX_TOKEN_COUNT)
+          .maxNameLength(MAX_NAME_LENGTH)
+          .build();
   private static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(JsonFactory.builder().streamReadConstraints(CONSTRAINTS).build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
@@ -32,6 +49,11 @@ final class TransferParser {
   private static final int MAX_QUOTED_LENGTH = 80;
 
   private TransferParser() {}
+
+  /** Returns a bound on the memory of parsing {@code body}, each of whose bytes can be a token. */
+  static int estimateTreeBytes(byte[] body) {
+    return Math.min(body.length, MAX_TOKEN_COUNT) * MAX_TREE_BYTES_PER_TOKEN;
+  }
 
   static Transfer parseTransfer(byte[] body) {
     return parseObject(parseJson(body), "");
@@ -66,6 +88,10 @@ final class TransferParser {
   private static JsonNode parseJson(byte[] body) {
     try {
       return MAPPER.readTree(body);
+    } catch (StreamConstraintsException exception) {
+      throw HttpError.createMalformed(
+          "invalid JSON: %s; expected at most %d transfers"
+              .formatted(exception.getOriginalMessage(), MAX_BATCH_COUNT));
     } catch (JacksonException exception) {
       throw HttpError.createMalformed("invalid JSON: " + exception.getOriginalMessage());
     }

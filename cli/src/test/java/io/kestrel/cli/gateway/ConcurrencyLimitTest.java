@@ -3,6 +3,7 @@ package io.kestrel.cli.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimitTest {
@@ -17,5 +18,17 @@ class ConcurrencyLimitTest {
               HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(429));
     }
     assertThat(limit.reserveUnits(3)).isNotNull();
+  }
+
+  @Test
+  void givesAnOversizedWaiterAllUnitsAndRefusesTheNextAfterItsTimeout()
+      throws InterruptedException {
+    ConcurrencyLimit limit = new ConcurrencyLimit("bytes", 3);
+    try (var _ = limit.awaitUnits(5, Duration.ZERO)) {
+      assertThatThrownBy(() -> limit.awaitUnits(1, Duration.ofMillis(1)))
+          .hasMessageContaining("limit of 3 bytes");
+    }
+    assertThat(limit.reserveUnits(3)).isNotNull();
+    assertThatThrownBy(() -> limit.reserveUnits(1)).isInstanceOf(HttpError.class);
   }
 }

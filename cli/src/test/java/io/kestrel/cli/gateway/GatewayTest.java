@@ -32,11 +32,16 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -287,6 +292,29 @@ class GatewayTest {
       }
     } finally {
       clients.forEach(HttpClient::shutdownNow);
+    }
+  }
+
+  @Test
+  void concurrentStatementsFitASmallHeap() throws Exception {
+    try (GatewayProcess small =
+            new GatewayProcess(
+                network.getProfileFile(3), "-Xmx96m", "-XX:+ExitOnOutOfMemoryError");
+        ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      String batch =
+          formatBatch(Stream.generate(UUID::randomUUID).limit(4_096).toList())
+              .replace(":100,", ":300,\"reference\":\"" + "r".repeat(140) + "\",")
+              .replace(":500,", ":300,");
+      assertReply(small.sendPost("/v1/batches", batch), 200, "saved");
+
+      Callable<Integer> call =
+          () -> small.sendGet("/v1/accounts/300/statement?count=4096").status();
+      assertThat(callers.invokeAll(Collections.nCopies(96, call)))
+          .extracting(Future::get)
+          .contains(200)
+          .isSubsetOf(200, 429, 504);
+      assertThat(small.sendGet("/v1/accounts/300/statement?count=4096").getJson().path("entries"))
+          .hasSize(4_096);
     }
   }
 

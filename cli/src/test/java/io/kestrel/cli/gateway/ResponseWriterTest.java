@@ -15,6 +15,10 @@ class ResponseWriterTest {
           @Override
           public void write(int value) throws IOException {
             assertThatThrownBy(writer::requireCapacity).hasMessageContaining("unread responses");
+            assertThatThrownBy(
+                    () -> writer.admitReadResponse(Response.createJson(200, "x".repeat(5_000))))
+                .hasMessageContaining("unread responses");
+            var _ = writer.admitReadResponse(Response.createJson(200, "x"));
             throw new IOException("the response timed out");
           }
         };

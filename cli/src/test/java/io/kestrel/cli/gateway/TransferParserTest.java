@@ -8,6 +8,8 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.fixture.ByteMutator;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TransferParserTest {
@@ -49,5 +51,30 @@ class TransferParserTest {
         assertThat(failure).as(text).isInstanceOf(HttpError.class);
       }
     }
+  }
+
+  @Test
+  void stopsParsingABodyWithMoreTokensThanAFullBatch() {
+    byte[] body = ("[" + "[[]],".repeat(400_000) + "0]").getBytes(StandardCharsets.UTF_8);
+    assertThatThrownBy(() -> TransferParser.parseBatch(body))
+        .isInstanceOf(HttpError.class)
+        .hasMessageContainingAll("Token count", "at most 4096 transfers");
+  }
+
+  @Test
+  void parsesAFullBatchWithEveryKey() {
+    String body =
+        IntStream.range(0, TransferParser.MAX_BATCH_COUNT)
+            .mapToObj(index -> SAMPLE.replace("3f2b8c1e", "%08x".formatted(index)))
+            .collect(Collectors.joining(",", "{\"transfers\": [", "]}"));
+    assertThat(TransferParser.parseBatch(body.getBytes(StandardCharsets.UTF_8)))
+        .hasSize(TransferParser.MAX_BATCH_COUNT);
+  }
+
+  @Test
+  void rejectsALongKeyBeforeTheParserCachesIt() {
+    assertThatThrownBy(() -> parseText(SAMPLE.replace("reference", "k".repeat(40_000))))
+        .isInstanceOf(HttpError.class)
+        .hasMessageContaining("Name length");
   }
 }

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.kestrel.server.runtime.OpenFileLimit;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 public final class PageServer implements AutoCloseable {
 
   private static final int MAX_HEADER_BYTES = 32 << 10;
+  private static final int SLICE_BYTES = 4 << 10;
   private static final int TIMEOUT_SECONDS = 60;
   private static final String SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
@@ -67,7 +69,16 @@ public final class PageServer implements AutoCloseable {
       headers.set("X-Content-Type-Options", "nosniff");
       headers.set("Cache-Control", "no-store");
       exchange.sendResponseHeaders(page.statusCode(), body.length);
-      exchange.getResponseBody().write(body);
+      writeInSlices(body, exchange.getResponseBody());
+    }
+  }
+
+  /**
+   * The JDK's server keeps a buffer of twice the longest write for as long as a connection lasts.
+   */
+  public static void writeInSlices(byte[] body, OutputStream output) throws IOException {
+    for (int offset = 0; offset < body.length; offset += SLICE_BYTES) {
+      output.write(body, offset, Math.min(SLICE_BYTES, body.length - offset));
     }
   }
 
