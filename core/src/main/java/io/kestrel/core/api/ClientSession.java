@@ -45,28 +45,30 @@ final class ClientSession {
         entries -> ServerFrame.newBuilder().setFeed(entries);
     ProofQueue.Context context =
         new ProofQueue.Context(outbox, certifier, store, environment.scheduler());
+    // A client can ask for these any number of times, or delay its receipts until each needs a
+    // block
+    // from the disk, so they take its holder's turns at a worker.
+    ProofQueue.Prover chargedProver =
+        (_, work) -> {
+          Principal holder = credentials.findHolder();
+          if (holder == null) {
+            environment
+                .workers()
+                .submit(Workers.Pool.CLIENT_READS, work, result -> result.delivery().run());
+          } else {
+            holder.pushes.addTask(outbox, work);
+          }
+        };
     ProofQueue.Prover receiptProver =
         (isRecent, work) -> {
           // Recent entries are in memory, and a hand-off would cost more than their proofs.
           if (isRecent) {
             work.get().delivery().run();
           } else {
-            environment
-                .workers()
-                .submit(Workers.Pool.READS, work, result -> result.delivery().run());
+            chargedProver.runStep(false, work);
           }
         };
     this.newReceipts = new ProofQueue(context, receiptFrame, receiptProver);
-    // A client can ask for these any number of times, so they take its holder's turns at a worker.
-    ProofQueue.Prover chargedProver =
-        (isRecent, work) -> {
-          Principal holder = credentials.findHolder();
-          if (holder == null) {
-            receiptProver.runStep(isRecent, work);
-          } else {
-            holder.pushes.addTask(outbox, work);
-          }
-        };
     this.earlierReceipts = new ProofQueue(context, receiptFrame, chargedProver);
     this.feed = new ProofQueue(context, feedFrame, chargedProver);
   }

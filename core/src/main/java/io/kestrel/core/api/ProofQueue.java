@@ -91,7 +91,7 @@ final class ProofQueue {
       return;
     }
     long ledgerSize = checkpoint.statement().size();
-    long firstRecentPosition = store.getSize() - EntryStore.RECENT_ENTRY_COUNT;
+    long firstRecentPosition = store.getFirstRecentPosition();
     Deque<PendingRange> covered = new ArrayDeque<>();
     boolean recent = true;
     for (PendingRange range : ranges) {

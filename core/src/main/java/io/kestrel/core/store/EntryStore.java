@@ -14,9 +14,6 @@ import java.util.function.Consumer;
  * when it is far behind.
  */
 public interface EntryStore extends EntrySink, MerkleNodeSource {
-  /** About this many of the newest entries are in memory. */
-  int RECENT_ENTRY_COUNT = 32_768;
-
   /**
    * Continues the ledger at the size of {@code frontier}. Stored entries above it are hidden until
    * they are appended again; a file that then differs counts as damaged. Entries below it that are
@@ -26,6 +23,9 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   void reset(MerkleFrontier frontier);
 
   long getSize();
+
+  /** Returns the position from which all entries are in memory. Thread-safe. */
+  long getFirstRecentPosition();
 
   /** Hashes all entries, and returns a copy of their frontier. Called on the replica thread. */
   MerkleFrontier copyFrontier();

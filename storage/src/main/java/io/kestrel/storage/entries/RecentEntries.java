@@ -157,6 +157,10 @@ final class RecentEntries {
     return frontier.getSize();
   }
 
+  synchronized long getFirstPosition() {
+    return blocksByStart.isEmpty() ? size : blocksByStart.firstKey();
+  }
+
   synchronized long getWrittenSize() {
     return writtenSize;
   }

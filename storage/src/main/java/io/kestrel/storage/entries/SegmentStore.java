@@ -119,6 +119,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
+  public long getFirstRecentPosition() {
+    return recentEntries.getFirstPosition();
+  }
+
+  @Override
   public MerkleFrontier copyFrontier() {
     return hasher.awaitFrontier(getSize()).copy();
   }

@@ -135,6 +135,11 @@ public final class WriteOnceEntryStore implements EntryStore {
   }
 
   @Override
+  public long getFirstRecentPosition() {
+    return getSize();
+  }
+
+  @Override
   public MerkleFrontier copyFrontier() {
     return frontier.copy();
   }

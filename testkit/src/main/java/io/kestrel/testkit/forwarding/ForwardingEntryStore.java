@@ -48,6 +48,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public long getFirstRecentPosition() {
+    return delegate.getFirstRecentPosition();
+  }
+
+  @Override
   public MerkleFrontier copyFrontier() {
     return delegate.copyFrontier();
   }

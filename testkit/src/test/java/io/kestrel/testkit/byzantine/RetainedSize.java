@@ -15,17 +15,24 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates the memory of a replica's state machines by following their fields. */
-final class RetainedSize {
+/**
+ * Estimates the memory of a replica's state machines, or of an answer of the SDK, by following
+ * their fields.
+ */
+public final class RetainedSize {
   private static final int OBJECT_BYTES = 32;
 
   /** Storage and the simulator are left out: they hold the ledger and the other replicas. */
   private static final List<String> PACKAGES =
-      List.of("io.kestrel.core.", "io.kestrel.consensus.", "io.kestrel.protocol.");
+      List.of(
+          "io.kestrel.core.",
+          "io.kestrel.consensus.",
+          "io.kestrel.protocol.",
+          "io.kestrel.client.");
 
   private RetainedSize() {}
 
-  static long estimateBytes(Object root) throws IllegalAccessException {
+  public static long estimateBytes(Object root) throws IllegalAccessException {
     Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> unvisited = new ArrayDeque<>(List.of(root));
     long sizeBytes = 0;

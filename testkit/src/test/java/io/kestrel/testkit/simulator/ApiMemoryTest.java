@@ -19,6 +19,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.server.ServerHooks;
+import io.kestrel.testkit.byzantine.RetainedSize;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class ApiMemoryTest extends ApiScenario {
   void pagesOfLargeEntriesEndAtTheirByteLimits() {
     long firstPosition = settleTransfer(createTransfer(1, 1));
     for (int count = 0; count < 130; count++) {
-      bank.awaitReceipts(bank.submit(0, Collections.nCopies(1_024, createTransfer(1, 1))), 1);
+      recordLargeEntry();
     }
 
     ServerFrame answer = bank.makeCall(Calls.scanFeed(0, firstPosition, 1_024));
@@ -41,17 +42,38 @@ final class ApiMemoryTest extends ApiScenario {
     assertThat(answer.getSerializedSize()).isBetween(1 << 20, 1_400 << 10);
     assertThat(bank.verifyEntries(answer.getEntries())).containsKey(firstPosition);
 
-    PrivateKey key = simulation.getKeys().getBankKey(0);
-    Signer signer = Signer.create(FastSignatureScheme.INSTANCE, key);
-    BankClient client = simulation.openConnection("reader", HOME).openBank(0, 0, signer);
-    AccountStatement statement =
-        simulation
-            .await(
-                "the statement", client.getStatement(0, Long.MAX_VALUE, 200), FrameClient.TIMEOUT)
-            .value();
+    AccountStatement statement = readStatement(0);
     assertThat(statement.entries().size()).isBetween(100, 129);
     assertThat(statement.hasEarlierEntries()).isTrue();
     assertThat(statement.openingBalance()).isEqualTo(statement.entries().size() - 131);
+  }
+
+  @Test
+  void statementRetainsNoLargeEntryBetweenItsOwn() throws IllegalAccessException {
+    executeOperation(Scope.NETWORK, new RegistryOperation.OpenAccounts(0, 1_000, 1, "EUR", 0));
+    for (int count = 0; count < 30; count++) {
+      bank.awaitReceipts(bank.submit(0, List.of(createTransfer(1_000, 1))), 1);
+      recordLargeEntry();
+    }
+
+    AccountStatement statement = readStatement(1_000);
+
+    assertThat(statement.entries()).hasSize(30);
+    assertThat(RetainedSize.estimateBytes(statement)).isLessThan(30 * 4_096);
+    statement.entries().forEach(entry -> entry.getProof().range().verify(entry.getCheckpoint()));
+  }
+
+  @Test
+  void provesADelayedReceiptOnAWorkerOnceLargeEntriesHaveEvictedIt() {
+    FrameClient delayed = connect(HOME, 1).authenticateBank(0);
+    delayed.setWritable(false);
+    long callId = delayed.submit(0, List.of(createTransfer(1, 1)));
+    IntStream.range(0, 16).forEach(_ -> recordLargeEntry());
+
+    delayed.setWritable(true);
+
+    assertThat(delayed.listFrames(ServerFrame::hasReceipts)).isEmpty();
+    assertThat(delayed.awaitReceipts(callId, 1)).hasSize(1);
   }
 
   @Test
@@ -164,6 +186,22 @@ final class ApiMemoryTest extends ApiScenario {
 
     assertThat(connect(HOME, 1).authenticateOperator().getErrorCode(call))
         .isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
+  }
+
+  private void recordLargeEntry() {
+    bank.awaitReceipts(bank.submit(0, Collections.nCopies(1_024, createTransfer(1, 1))), 1);
+  }
+
+  private AccountStatement readStatement(long accountId) {
+    PrivateKey key = simulation.getKeys().getBankKey(0);
+    Signer signer = Signer.create(FastSignatureScheme.INSTANCE, key);
+    BankClient client = simulation.openConnection("reader", HOME).openBank(0, 0, signer);
+    return simulation
+        .await(
+            "the statement",
+            client.getStatement(accountId, Long.MAX_VALUE, 200),
+            FrameClient.TIMEOUT)
+        .value();
   }
 
   private static List<ErrorCode> listFailureCodes(FrameClient session) {
