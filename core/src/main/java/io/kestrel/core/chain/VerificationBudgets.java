@@ -11,8 +11,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the signatures that one peer can make the replica thread verify on one topic without
- * progress. Valid votes and batches are free, since each is verified once and there are only as
- * many as the chains have heights. The messages of a peer that is over its budget are dropped.
+ * progress. A message that cannot be decoded counts like one with invalid signatures. Valid votes
+ * and batches are free, since each is verified once and there are only as many as the chains have
+ * heights. The messages of a peer that is over its budget are dropped.
  */
 public final class VerificationBudgets {
   /** About 2% of the replica thread. */

@@ -90,7 +90,7 @@ final class MessageDispatcher implements NetworkListener {
     try {
       route.handler().accept(peer, message);
     } catch (DecodeException | VerificationException exception) {
-      if (known && exception instanceof VerificationException) {
+      if (known) {
         budgets.chargeInvalidMessage(peer, topic, message.length);
       }
       diagnostics.recordRejection(

@@ -24,7 +24,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void onMessage(Connection connection, Topic topic, byte[] message);
 
     /** Reports input whose complete messages have been delivered. */
-    default void onInput(Connection connection, int inputBytes) {}
+    default void onInput(Connection connection, int inputBytes, int frameCount) {}
 
     default void onWritable() {}
 
@@ -194,8 +194,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       try {
         if (!closed) {
           int inputBytes = buffer.readableBytes();
-          decoder.decode(buffer, owner.getMaxMessageBytes());
-          owner.onInput(this, inputBytes);
+          int frameCount = decoder.decode(buffer, owner.getMaxMessageBytes());
+          owner.onInput(this, inputBytes, frameCount);
         }
       } finally {
         buffer.release();

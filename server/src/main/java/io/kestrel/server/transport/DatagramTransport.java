@@ -97,13 +97,19 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
     this.limits = limits;
     this.diagnostics = diagnostics;
     this.connectionSink = connectionSink;
-    this.receivedSink = receivedSink;
+    KnownPeerThrottle throttle = new KnownPeerThrottle(thread, diagnostics);
+    this.receivedSink =
+        (peer, topic, message) -> {
+          if (throttle.tryAdmitMessage(peer, message.length)) {
+            receivedSink.accept(peer, topic, message);
+          }
+        };
     this.port =
         new DatagramPort(
             loop, diagnostics, datagram -> thread.dispatch(() -> onDatagram(datagram)));
     this.handshaker = new DtlsHandshaker(tls, diagnostics, this);
     this.tunnels =
-        new TunnelTable(loop, thread, connector, diagnostics, connectionSink, receivedSink);
+        new TunnelTable(loop, thread, connector, diagnostics, connectionSink, this.receivedSink);
     var _ = thread.getTermination().whenComplete((_, failure) -> onFailure.accept(failure));
   }
 

@@ -24,19 +24,22 @@ final class FrameDecoder {
   }
 
   /**
-   * Consumes all of {@code input}.
+   * Consumes all of {@code input}, and returns the number of headers in it, with keepalives.
    *
    * @throws CorruptedFrameException if a header is invalid; the stream is then unusable
    */
-  void decode(ByteBuf input, int maxMessageBytes) {
+  int decode(ByteBuf input, int maxMessageBytes) {
+    int headerCount = 0;
     while (input.isReadable()) {
       if (message == null) {
         readHeaderByte(input.readUnsignedByte(), maxMessageBytes);
+        headerCount += headerOffset == 0 ? 1 : 0;
       }
       if (message != null) {
         readMessageBytes(input, message);
       }
     }
+    return headerCount;
   }
 
   private void readHeaderByte(int value, int maxMessageBytes) {

@@ -46,6 +46,10 @@ final class Link implements Connection.Owner {
 
   private int connectedTicks;
   private int idleTicks;
+
+  /** The ticks since the queue was last empty. */
+  private int backlogTicks;
+
   private String lastDialError = "";
 
   Link(
@@ -96,12 +100,20 @@ final class Link implements Connection.Owner {
     return queue.getMemoryBytes();
   }
 
+  /** Returns the size of the queue, weighted by how long the peer has been behind. */
+  long computeBacklogWeight() {
+    return (backlogTicks + 1L) * getQueuedBytes();
+  }
+
   long measureUnsharedBytes(Set<byte[]> countedMessages) {
     return queue.measureUnsharedBytes(countedMessages);
   }
 
   void send(Topic topic, byte[] message, int maxQueuedBytes) {
     idleTicks = 0;
+    if (queue.isEmpty()) {
+      backlogTicks = 0;
+    }
     if (!queue.offer(topic, message, maxQueuedBytes)) {
       diagnostics.countEvent("peer_send_queue_full");
     } else if (isConnected()) {
@@ -134,6 +146,7 @@ final class Link implements Connection.Owner {
   }
 
   void onTick() {
+    backlogTicks = queue.isEmpty() ? 0 : backlogTicks + 1;
     if (++idleTicks >= limits.idleTimeoutTicks()) {
       disconnect();
       return;
@@ -178,8 +191,10 @@ final class Link implements Connection.Owner {
   }
 
   @Override
-  public void onInput(Connection connection, int inputBytes) {
-    if (!isKnownPeer()) {
+  public void onInput(Connection connection, int inputBytes, int frameCount) {
+    if (isKnownPeer()) {
+      table.getKnownPeerThrottle().countInput(connection, inputBytes, frameCount);
+    } else {
       table.getUnknownPeerThrottle().countInput(connection, inputBytes);
     }
   }

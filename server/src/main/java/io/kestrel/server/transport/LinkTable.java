@@ -4,6 +4,7 @@ import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,7 @@ final class LinkTable {
   private final Diagnostics diagnostics;
   private final Listener listener;
   private final UnknownPeerThrottle unknownPeerThrottle;
+  private final KnownPeerThrottle knownPeerThrottle;
 
   /** Oldest first, which is the order in which unknown peers are evicted. */
   private final Map<PublicKey, Link> links = new LinkedHashMap<>();
@@ -48,6 +50,7 @@ final class LinkTable {
   LinkTable(
       TrafficClass trafficClass,
       EventLoop loop,
+      Scheduler scheduler,
       Connector connector,
       TransportLimits limits,
       Diagnostics diagnostics,
@@ -59,6 +62,7 @@ final class LinkTable {
     this.diagnostics = diagnostics;
     this.listener = listener;
     this.unknownPeerThrottle = new UnknownPeerThrottle(diagnostics);
+    this.knownPeerThrottle = new KnownPeerThrottle(scheduler, diagnostics);
   }
 
   void startTicks() {
@@ -69,6 +73,10 @@ final class LinkTable {
 
   Listener getListener() {
     return listener;
+  }
+
+  KnownPeerThrottle getKnownPeerThrottle() {
+    return knownPeerThrottle;
   }
 
   UnknownPeerThrottle getUnknownPeerThrottle() {
@@ -194,12 +202,14 @@ final class LinkTable {
   }
 
   /**
-   * Disconnects the peers with the longest queues until all queues together are within their limit.
+   * Disconnects the peers with the largest and oldest backlogs until all queues together are within
+   * their limit. By size alone, the receivers of a new broadcast would go before stalled peers.
    */
   private void enforceTotalQueueLimit() {
     while (isOverTotalQueueLimit()) {
       diagnostics.countEvent("peer_send_queue_full");
-      Collections.max(links.values(), Comparator.comparingInt(Link::getQueuedBytes)).dropQueue();
+      Collections.max(links.values(), Comparator.comparingLong(Link::computeBacklogWeight))
+          .dropQueue();
     }
   }
 

@@ -66,13 +66,20 @@ public final class NettyNetwork implements Network {
         new LinkTable(
             TrafficClass.ORDERING,
             loops.getReplicaLoop(),
+            replicaThread,
             connector,
             limits,
             diagnostics,
             new OrderingListener());
     bulkLinks =
         new LinkTable(
-            TrafficClass.BULK, backgroundLoop, connector, limits, diagnostics, this::onBulkMessage);
+            TrafficClass.BULK,
+            backgroundLoop,
+            new ReplicaThread(backgroundLoop),
+            connector,
+            limits,
+            diagnostics,
+            this::onBulkMessage);
     this.limits = limits;
     this.diagnostics = diagnostics;
     datagrams =

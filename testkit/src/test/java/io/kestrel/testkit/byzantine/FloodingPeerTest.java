@@ -38,7 +38,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower sends the leader of its cluster far more messages than a correct voter would. */
 class FloodingPeerTest {
@@ -95,7 +94,6 @@ class FloodingPeerTest {
   }
 
   @Test
-  @ExpectedToFail("only the signatures of a member's messages have a budget")
   void decodingStaysWithinABudgetOfThePeer() {
     byte[] message = new byte[1 << 10];
 
