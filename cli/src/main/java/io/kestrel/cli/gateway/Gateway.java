@@ -27,7 +27,11 @@ import java.util.regex.Matcher;
 final class Gateway implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(Gateway.class.getName());
   private static final String DESCRIPTION_PATH = "/openapi.json";
-  private static final int MAX_CONNECTION_COUNT = 8192;
+
+  /** A connection takes up to 48 KiB before its token is checked, so all take 3/8 of the heap. */
+  private static final int MAX_CONNECTION_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (128 << 10), 1, 8192);
+
   private static final int MAX_HEADER_BYTES = 8192;
   private static final int REQUEST_TIMEOUT_SECONDS = 30;
   private static final int DRAIN_TIMEOUT_SECONDS = 10;

@@ -1,8 +1,10 @@
 package io.kestrel.cli.gateway;
 
 import static io.kestrel.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
@@ -22,6 +24,8 @@ import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.monitoring.Json;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -315,6 +319,31 @@ class GatewayTest {
           .isSubsetOf(200, 429, 504);
       assertThat(small.sendGet("/v1/accounts/300/statement?count=4096").getJson().path("entries"))
           .hasSize(4_096);
+    }
+  }
+
+  @Test
+  void incompleteRequestsWithoutTheTokenFitASmallHeap() throws IOException, InterruptedException {
+    byte[] request = ("GET /readyz HTTP/1.1\r\nA: " + "a".repeat(7_500)).getBytes(US_ASCII);
+    List<Socket> sockets = new ArrayList<>();
+    try (GatewayProcess small =
+        new GatewayProcess(network.getProfileFile(3), "-Xmx64m", "-XX:+ExitOnOutOfMemoryError")) {
+      HttpRequest.Builder checkpoint = small.createRequest("/v1/checkpoint");
+      URI address = checkpoint.build().uri();
+      try {
+        while (sockets.size() < 2_500) {
+          sockets.add(new Socket(address.getHost(), address.getPort()));
+          // The gateway closes the connections beyond its limit.
+          var _ = catchThrowable(() -> sockets.getLast().getOutputStream().write(request));
+        }
+      } finally {
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
+
+      Polling.waitUntil(() -> catchThrowable(() -> small.sendRequest(checkpoint)) == null, TIMEOUT);
+      assertReply(small.sendRequest(checkpoint), 200, "ledger_size");
     }
   }
 
