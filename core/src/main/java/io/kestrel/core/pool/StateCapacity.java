@@ -25,6 +25,12 @@ public final class StateCapacity {
   /** A replica that installs a snapshot holds the state three times, beside its buffers. */
   private static final int HEAP_BYTES_PER_STATE_BYTE = 5;
 
+  /** What a machine of 1 GiB holds. No default heap admits more, since the machines may differ. */
+  private static final long DEFAULT_MAX_STATE_BYTES = 111 << 20;
+
+  /** The part of the heap that does not count toward a larger state. */
+  private static final long RESERVED_HEAP_BYTES = 1_920 << 20;
+
   /** An account or a cap, with its share of the index. */
   private static final long ROW_BYTES = 60;
 
@@ -48,7 +54,18 @@ public final class StateCapacity {
   public StateCapacity(Ledger ledger, Scheduler scheduler, long maxHeapBytes) {
     this.ledger = ledger;
     this.scheduler = scheduler;
-    this.maxStateBytes = maxHeapBytes / HEAP_BYTES_PER_STATE_BYTE;
+    this.maxStateBytes = computeMaxStateBytes(maxHeapBytes);
+  }
+
+  public static long computeMaxStateBytes(long maxHeapBytes) {
+    return Math.max(
+        Math.min(maxHeapBytes / HEAP_BYTES_PER_STATE_BYTE, DEFAULT_MAX_STATE_BYTES),
+        (maxHeapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_STATE_BYTE);
+  }
+
+  private static long computeRequiredHeapBytes(long stateBytes) {
+    return stateBytes * HEAP_BYTES_PER_STATE_BYTE
+        + (stateBytes > DEFAULT_MAX_STATE_BYTES ? RESERVED_HEAP_BYTES : 0);
   }
 
   /** Counts the growth of an authentic command until it has executed. */
@@ -73,7 +90,7 @@ public final class StateCapacity {
     return stateBytes <= maxStateBytes
         ? null
         : "the ledger state would take stateBytes=%d, expected at most %d with this replica's heap; first give every replica of every region a heap of over %d MiB"
-            .formatted(stateBytes, maxStateBytes, (stateBytes * HEAP_BYTES_PER_STATE_BYTE) >> 20);
+            .formatted(stateBytes, maxStateBytes, computeRequiredHeapBytes(stateBytes) >> 20);
   }
 
   private long sumOtherReservations(Hash commandHash) {

@@ -1,0 +1,160 @@
+package io.kestrel.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.core.pool.StateCapacity;
+import io.kestrel.storage.StorageSettings;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sums the limits of docs/memory-limits.md, for regions of 13, 10, 7, 4 and 4 voters. */
+class MemoryLimitsTest {
+  private static final int REGION_COUNT = 5;
+  private static final int LOCAL_PEER_COUNT = 12;
+  private static final int FAULTY_PEER_COUNT = 4 + 3 + 2 + 1 + 1;
+  private static final int TRAFFIC_CLASS_COUNT = 2;
+
+  // Sizes that no constant sets. The first is measured, and the others estimated.
+  private static final long SESSION_BYTES = 12 << 10;
+  private static final long NATIVE_BYTES = 300 << 20;
+  private static final long IDLE_HEAP_BYTES = 48 << 20;
+  private static final long POOLED_TRANSFER_BYTES = 200;
+  private static final long TABLE_ROW_BYTES = 48;
+
+  private record Heap(long maxBytes, long oldGenerationBytes) {}
+
+  @Test
+  void allLimitsTogetherFitTheDefaultHeapOfTheDocumentedMachine() throws Exception {
+    // A virtual machine of 4 GiB reports somewhat less.
+    long machineBytes = 3_850L << 20;
+    Heap heap = measureDefaultHeap(machineBytes);
+    long totalBytes = sumClientBytes() + sumPeerBytes() + sumLedgerBytes(heap);
+
+    assertThat(totalBytes).isLessThan(heap.oldGenerationBytes());
+    assertThat(
+            heap.maxBytes()
+                + NATIVE_BYTES
+                + readLimit("server.api.ConnectionLimiter.MAX_BUFFER_BYTES"))
+        .isLessThan(machineBytes);
+    assertThat(Files.readString(Path.of("../docs/memory-limits.md")))
+        .contains(
+            String.format(
+                Locale.ROOT,
+                "| %,d | %,d | %,d | %,d | %,d |",
+                sumClientBytes() >> 20,
+                sumPeerBytes() >> 20,
+                sumLedgerBytes(heap) >> 20,
+                totalBytes >> 20,
+                heap.oldGenerationBytes() >> 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {950, 4_096, 65_536})
+  void everyDefaultHeapAdmitsTheSameLedgerState(long machineMebibytes) throws Exception {
+    Heap heap = measureDefaultHeap(machineMebibytes << 20);
+    assertThat(StateCapacity.computeMaxStateBytes(heap.maxBytes())).isEqualTo(111 << 20);
+  }
+
+  private static long sumClientBytes() throws ReflectiveOperationException {
+    return readLimit("server.api.ConnectionLimiter.MAX_BUFFER_BYTES")
+        + readLimit("core.api.SessionTable.MAX_SESSION_COUNT") * SESSION_BYTES
+        + readLimit("core.api.SessionTable.MAX_UNSENT_RANGE_COUNT") * TABLE_ROW_BYTES
+        + readLimit("server.api.SessionEventQueue.CAPACITY_BYTES")
+        + readLimit("core.api.CallMemory.MAX_HELD_BYTES")
+        + readLimit("core.api.Submissions.MAX_WAITING_BYTES")
+        + readLimit("core.api.Submissions.MAX_WAITING_TRANSFER_COUNT") * TABLE_ROW_BYTES
+        + readLimit("core.pool.PendingRequestTable.MAX_TRANSFER_COUNT") * POOLED_TRANSFER_BYTES;
+  }
+
+  private static long sumPeerBytes() throws ReflectiveOperationException {
+    long datagramBytes = readLimit("server.transport.DtlsSession.MAX_DATAGRAM_BYTES");
+    long messageBytes = readLimit("core.runtime.Network.MAX_MESSAGE_BYTES");
+    // An incomplete message on each connection, undelivered and unacknowledged datagrams, and
+    // commands.
+    long faultyPeerBytes =
+        2 * TRAFFIC_CLASS_COUNT * messageBytes
+            + readTransportLimit("maxQueuedBytes")
+            + 2 * readLimit("server.datagram.Packet.MAX_OUTSTANDING_SYMBOL_COUNT") * datagramBytes
+            + readLimit("core.pool.ControlRecordPool.MAX_COMMAND_COUNT_PER_SENDER")
+                * readLimit("protocol.batch.EncodedCommand.MAX_SIZE_BYTES");
+    long chainBytes =
+        readLimit("core.exchange.ChainVerifier.MAX_BUFFERED_BYTES")
+            + messageBytes
+            + readLimit("core.exchange.EarlyBatches.MAX_BYTES");
+    long reservedCount = readLimit("core.sync.ResponseQueue.RESERVED_PENDING_COUNT");
+    long unknownPeerMessageCount =
+        TRAFFIC_CLASS_COUNT * readTransportLimit("maxUnknownPeerCount")
+            + readLimit("core.sync.SyncServer.MAX_UNKNOWN_PEER_PENDING_COUNT")
+            + reservedCount;
+    return FAULTY_PEER_COUNT * faultyPeerBytes
+        + TRAFFIC_CLASS_COUNT * readTransportLimit("getMaxTotalQueuedBytes")
+        + readLimit("server.datagram.DatagramReceiver.MAX_TOTAL_FRAGMENT_COUNT") * datagramBytes
+        + LOCAL_PEER_COUNT * readLimit("consensus.FutureMessageBuffer.MAX_BYTES_PER_SENDER")
+        + REGION_COUNT * chainBytes
+        + (readLimit("core.sync.SyncServer.MAX_PENDING_COUNT") + reservedCount)
+            * readLimit("core.sync.SyncServer.MAX_ENTRIES_BYTES")
+        + unknownPeerMessageCount * readTransportLimit("maxUnknownPeerMessageBytes");
+  }
+
+  private static long sumLedgerBytes(Heap heap) throws ReflectiveOperationException {
+    // The installation of a snapshot holds the state three times.
+    return IDLE_HEAP_BYTES
+        + 3 * StateCapacity.computeMaxStateBytes(heap.maxBytes())
+        + readLimit("core.chain.ChainStore.MAX_CACHED_BYTES")
+        + readLimit("storage.log.FileLog.MAX_PENDING_BYTES")
+        + readLimit("storage.entries.SegmentStore.MAX_UNWRITTEN_BYTES")
+        + StorageSettings.DEFAULT.recentEntryBytes();
+  }
+
+  private static long readLimit(String name) throws ReflectiveOperationException {
+    return ((Number) readConstant(name)).longValue();
+  }
+
+  private static long readTransportLimit(String methodName) throws ReflectiveOperationException {
+    Object limits = readConstant("server.transport.TransportLimits.DEFAULT");
+    Method method = limits.getClass().getDeclaredMethod(methodName);
+    method.setAccessible(true);
+    return ((Number) method.invoke(limits)).longValue();
+  }
+
+  private static Object readConstant(String name) throws ReflectiveOperationException {
+    int separatorIndex = name.lastIndexOf('.');
+    Field field =
+        Class.forName("io.kestrel." + name.substring(0, separatorIndex))
+            .getDeclaredField(name.substring(separatorIndex + 1));
+    field.setAccessible(true);
+    return field.get(null);
+  }
+
+  private static Heap measureDefaultHeap(long machineBytes)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ServerJvmOptions.listOptions(List.of("-XX:MaxRAM=" + machineBytes)));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), MemoryLimitsTest.class.getName()));
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    List<String> output = process.inputReader().lines().toList();
+    assertThat(process.waitFor()).as("%s", output).isZero();
+    return new Heap(Long.parseLong(output.getFirst()), Long.parseLong(output.getLast()));
+  }
+
+  /** Prints the maximum sizes of the heap and of its old generation. */
+  public static void main(String[] arguments) {
+    System.out.println(Runtime.getRuntime().maxMemory());
+    ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getName().contains("Old"))
+        .forEach(pool -> System.out.println(pool.getUsage().getMax()));
+  }
+}
