@@ -1,14 +1,18 @@
 package io.kestrel.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.file.DurableDirectories;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -44,19 +48,24 @@ final class AccessToken {
 
   /**
    * The file appears with its content, and of several gateways that start together one creates it.
+   * A JVM may hold only one lock on a file, so its threads take turns.
    */
-  private static void createFile(Path file) throws IOException {
+  private static synchronized void createFile(Path file) throws IOException {
     byte[] bytes = new byte[GENERATED_BYTES];
     new SecureRandom().nextBytes(bytes);
     Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
-    try {
-      KeyFiles.writeSecret(temporaryFile, HexFormat.of().formatHex(bytes) + "\n");
-      Files.createLink(file, temporaryFile);
-    } catch (FileAlreadyExistsException _) {
-      // The other gateway's token applies.
+    Path lockFile = file.resolveSibling(file.getFileName() + ".lock");
+    try (FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);
+        FileLock _ = channel.lock()) {
+      if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+        KeyFiles.writeSecret(temporaryFile, HexFormat.of().formatHex(bytes) + "\n");
+        Files.move(temporaryFile, file);
+      }
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
+    // Whoever locks a later file of this name finds the token.
+    Files.deleteIfExists(lockFile);
     DurableDirectories.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
