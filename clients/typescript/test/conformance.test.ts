@@ -16,6 +16,7 @@ import {
   type Outcome,
 } from "./conformance/clients.js";
 import { killProcess, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
+import { assertStatus, findByName, killProcesses, runForClients } from "./conformance/scenario.js";
 
 /** How often the last scenario replaces every voter. */
 const ROTATION_COUNT = Number(process.env.KESTREL_ROTATION_COUNT ?? 1);
@@ -26,28 +27,12 @@ const openIds = new Map<Client, string>();
 const refusedIds = new Map<Client, string>();
 let clients: Client[];
 
-/** Runs `scenario` for all clients at once, each as a subtest. */
-async function runForEach(
+function runForEach(
   context: TestContext,
   scenario: (client: Client) => Promise<void>,
   selected = clients,
 ): Promise<void> {
-  const results = await Promise.allSettled(selected.map(scenario));
-  for (const [index, result] of results.entries()) {
-    await context.test(selected[index]!.name, () => {
-      assert.ifError(result.status === "rejected" ? result.reason : undefined);
-    });
-  }
-}
-
-async function assertStatus(outcome: Promise<Outcome>, ...expected: string[]): Promise<Outcome> {
-  const actual = await outcome;
-  assert.ok(
-    expected.includes(actual.status),
-    `${JSON.stringify(actual)}, expected ${expected.join()}`,
-  );
-  assert.doesNotMatch(actual.detail ?? "", /not recorded/i);
-  return actual;
+  return runForClients(context, selected, scenario);
 }
 
 function listReaders(selected = clients): Client[] {
@@ -57,14 +42,6 @@ function listReaders(selected = clients): Client[] {
 /** Returns the four interfaces whose state other processes may share. */
 function listFirstClients(): Client[] {
   return clients.slice(0, 4);
-}
-
-function findByName(selected: Client[], { name }: Client): Client {
-  return selected.find((client) => client.name === name)!;
-}
-
-async function killProcesses(selected: Client[]): Promise<void> {
-  await Promise.all(selected.map((client) => client.killProcess()));
 }
 
 async function waitUntilWritesAreRefused(): Promise<void> {

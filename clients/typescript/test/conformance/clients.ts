@@ -1,9 +1,10 @@
-import { execFileSync } from "node:child_process";
+import { execFileSync, type ChildProcess } from "node:child_process";
 import { createPrivateKey } from "node:crypto";
 import { once } from "node:events";
 import { readdirSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
 import { BankClient, parseBootstrapList, parseGenesis } from "../../src/index.js";
 import { CHECKOUT, findFreeAddress, killProcess, LAUNCHER, type Sandbox } from "./sandbox.js";
 
@@ -43,6 +44,8 @@ interface Options {
   timeoutSeconds?: number;
   /** The region to connect to. */
   region?: string;
+  /** Further variables for the client's process. */
+  environment?: NodeJS.ProcessEnv;
 }
 
 /** Longer than the lifetime of a request of the SDK, so that it can prove an absence. */
@@ -90,12 +93,15 @@ function formatRegionOption(region: string): string {
 function createCommandLineClient(
   sandbox: Sandbox,
   name: string,
-  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options,
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION, environment }: Options,
 ): Client {
   const options = `--json --timeout ${timeoutSeconds}s${formatRegionOption(region)} --profile ${writeProfile(sandbox, name)}`;
+  let child: ChildProcess | undefined;
   async function runCommand<T>(command: string): Promise<T> {
-    const output = await sandbox
-      .runKestrel(`${command} ${options}`)
+    const run = sandbox.startKestrel(`${command} ${options}`, environment);
+    child = run.child;
+    const output = await run
+      .then(({ stdout }) => stdout)
       .catch(
         ({ stdout, signal, message }: Error & { stdout: string; signal: string | null }) =>
           stdout || JSON.stringify({ detail: `signal=${signal}: ${message}` }),
@@ -109,20 +115,24 @@ function createCommandLineClient(
     readBalance: () => runCommand("account balance 1"),
     readFeedEnd: (position) => sandbox.runKestrel(`feed --from ${position} ${options}`),
     sentIdsFile: join(sandbox.directory, `clients/${name}.toml.state.sent`),
-    killProcess: () => Promise.resolve(),
+    killProcess: async () => child && killProcess(child),
   };
 }
 
 function createGatewayClient(
   sandbox: Sandbox,
   name: string,
-  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options,
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION, environment }: Options,
 ): Client {
   const command = `gateway --timeout ${timeoutSeconds}s${formatRegionOption(region)} --profile ${writeProfile(sandbox, name)}`;
   async function startGateway() {
     const address = await findFreeAddress();
-    const child = sandbox.startProcess(LAUNCHER, `${command} --listen ${address}`.split(" "));
-    await once(child.stdout, "data");
+    const child = sandbox.startProcess(
+      LAUNCHER,
+      `${command} --listen ${address}`.split(" "),
+      environment,
+    );
+    await Promise.race([once(child.stdout, "data"), once(child, "exit")]);
     return { address, child };
   }
   let gateway: Awaited<ReturnType<typeof startGateway>> | undefined;
@@ -154,31 +164,47 @@ function createGatewayClient(
   };
 }
 
+/** A process that answers each line with one of JSON. It starts at the first call. */
+function createDriver(startProcess: () => ReturnType<Sandbox["startProcess"]>) {
+  let driver: { child: ReturnType<typeof startProcess>; lines: AsyncIterator<string> } | undefined;
+  return {
+    callDriver: async <T>(line: string): Promise<T> => {
+      if (!driver) {
+        const child = startProcess();
+        driver = { child, lines: createInterface(child.stdout)[Symbol.asyncIterator]() };
+      }
+      driver.child.stdin.write(`${line}\n`);
+      return JSON.parse((await driver.lines.next()).value as string) as T;
+    },
+    killDriver: async () => {
+      await (driver && killProcess(driver.child));
+      driver = undefined;
+    },
+  };
+}
+
 export function createSdkClient(
   sandbox: Sandbox,
   name: string,
-  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options = {},
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION, environment }: Options = {},
   store: "file" | "custom" = "file",
 ): SdkClient {
-  function startDriver() {
+  const { callDriver, killDriver } = createDriver(() => {
     const javaHome = execFileSync(join(CHECKOUT, "bin/find-jdk"), { encoding: "utf8" }).trim();
-    const child = sandbox.startProcess(join(javaHome, "bin/java"), [
-      "--enable-native-access=ALL-UNNAMED",
-      "--sun-misc-unsafe-memory-access=allow",
-      "-XX:TieredStopAtLevel=1",
-      "-cp",
-      join(findNewestBuild(), "lib/*"),
-      join(CHECKOUT, "clients/typescript/test/conformance/SdkDriver.java"),
-      ...["genesis.bin", region, KEY_FILE, `clients/${name}.state`, store],
-    ]);
-    return { child, lines: createInterface(child.stdout)[Symbol.asyncIterator]() };
-  }
-  let driver: ReturnType<typeof startDriver> | undefined;
-  async function callDriver<T>(line: string): Promise<T> {
-    driver ??= startDriver();
-    driver.child.stdin.write(`${line}\n`);
-    return JSON.parse((await driver.lines.next()).value as string) as T;
-  }
+    return sandbox.startProcess(
+      join(javaHome, "bin/java"),
+      [
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-XX:TieredStopAtLevel=1",
+        "-cp",
+        join(findNewestBuild(), "lib/*"),
+        join(CHECKOUT, "clients/typescript/test/conformance/SdkDriver.java"),
+        ...["genesis.bin", region, KEY_FILE, `clients/${name}.state`, store],
+      ],
+      environment,
+    );
+  });
   return {
     name,
     submitTransfer: (id, euros) => callDriver(`submit ${timeoutSeconds} ${id} ${euros * 100}`),
@@ -186,10 +212,7 @@ export function createSdkClient(
     readFeedEnd: (position) => callDriver(`feed-end ${timeoutSeconds} ${position}`),
     sentIdsFile: join(sandbox.directory, `clients/${name}.state${store === "file" ? ".sent" : ""}`),
     callDriver,
-    async killProcess() {
-      await (driver && killProcess(driver.child));
-      driver = undefined;
-    },
+    killProcess: killDriver,
   };
 }
 
@@ -204,26 +227,16 @@ function findNewestBuild(): string {
 function createTypeScriptClient(
   sandbox: Sandbox,
   name: string,
-  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION }: Options,
+  { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION, environment }: Options,
 ): Client {
-  let client: BankClient | undefined;
+  const driverPath = fileURLToPath(new URL("typescript-driver.js", import.meta.url));
+  const { callDriver, killDriver } = createDriver(() =>
+    sandbox.startProcess(process.execPath, [driverPath, region, name], environment),
+  );
   return {
     name,
     sentIdsFile: join(sandbox.directory, `clients/${name}.state`),
-    async submitTransfer(id, euros) {
-      client ??= createBankClient(sandbox, 1, region, name);
-      const amount = BigInt(euros) * 100n;
-      const transfers = [{ id, payerAccount: 1n, payeeAccount: 3n, amount, currency: "EUR" }];
-      const outcome = (await client.submitTransfers(transfers, timeoutSeconds * 1_000))[0]!;
-      if (!("position" in outcome)) {
-        return outcome;
-      }
-      const result = outcome.resultCode === 0 ? "ok" : "failed";
-      return { status: outcome.status, transfer: { position: Number(outcome.position), result } };
-    },
-    async killProcess() {
-      await client?.close();
-      client = undefined;
-    },
+    submitTransfer: (id, euros) => callDriver(`submit ${timeoutSeconds} ${id} ${euros * 100}`),
+    killProcess: killDriver,
   };
 }

@@ -14,13 +14,18 @@ export const LAUNCHER = join(CHECKOUT, "bin/kestrel");
 
 /** The directory of a `kestrel dev up`, and the processes that a test has started in it. */
 export class Sandbox {
-  readonly directory = mkdtempSync(join(tmpdir(), "kestrel-conformance-"));
   private readonly processes: ChildProcess[] = [];
 
+  constructor(readonly directory = mkdtempSync(join(tmpdir(), "kestrel-conformance-"))) {}
+
   /** Runs a command whose arguments hold no space, and returns its output if it succeeds. */
-  async runKestrel(command: string): Promise<string> {
-    const options = { cwd: this.directory };
-    return (await promisify(execFile)(LAUNCHER, command.split(" "), options)).stdout;
+  async runKestrel(command: string, environment: NodeJS.ProcessEnv = {}): Promise<string> {
+    return (await this.startKestrel(command, environment)).stdout;
+  }
+
+  startKestrel(command: string, environment: NodeJS.ProcessEnv = {}) {
+    const options = { cwd: this.directory, env: { ...process.env, ...environment } };
+    return promisify(execFile)(LAUNCHER, command.split(" "), options);
   }
 
   /** Runs a command that two operators of `scope`, such as "network" or "region-lagos", sign. */
@@ -70,8 +75,12 @@ export class Sandbox {
     }
   }
 
-  startProcess(program: string, args: string[]) {
-    const child = spawn(program, args, { cwd: this.directory, stdio: ["pipe", "pipe", "inherit"] });
+  startProcess(program: string, args: string[], environment: NodeJS.ProcessEnv = {}) {
+    const child = spawn(program, args, {
+      cwd: this.directory,
+      env: { ...process.env, ...environment },
+      stdio: ["pipe", "pipe", "inherit"],
+    });
     this.processes.push(child);
     return child;
   }
