@@ -13,5 +13,3 @@ Waiting for every region in turn was rejected, because a client in a region that
 **Cost.** Such a connection makes one handshake with each voter of the network. If the other regions hang, its first refusal comes after about 3 s instead of 2 s.
 
 **Test.** `HomeSearchTest`.
-
-**Open.** A client finds no successor if every region that it knows is retired. The replicas' [proofs of additions](bug-returning-region-stranded.md) would lead it there, but the client API does not serve them.

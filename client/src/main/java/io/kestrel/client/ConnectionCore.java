@@ -91,6 +91,7 @@ final class ConnectionCore {
         new Router(
             environment,
             trustedState,
+            genesis.getConfigurations(),
             regionName,
             seedAddresses,
             runtime.workerExecutor(),

@@ -129,7 +129,7 @@ final class ProofExporter {
     if (additionReceipt == null) {
       throw new CallFailedException(
           ErrorCode.NOT_FOUND,
-          "this connection has not verified the addition of clusterId=%d; export through a connection to that region without a pinned configuration"
+          "this connection has not verified the addition of clusterId=%d; export through a connection to that region without a pinned configuration, or with a state file from before the older regions were retired"
               .formatted(clusterId));
     }
     return additionReceipt;

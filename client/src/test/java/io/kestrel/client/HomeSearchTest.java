@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedCluster;
 import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.protocol.api.AdditionProofs;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ServerFrame;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,7 +77,6 @@ class HomeSearchTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail("Replicas serve clients no proof of an addition once its signers are retired")
   void findsAnAddedSuccessorAfterEveryKnownRegionWasRetired() {
     network = createNetwork(4);
     ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);
@@ -82,6 +84,90 @@ class HomeSearchTest extends ScriptedTestBase {
     startOutage(0, Outage.CRASHED);
 
     assertSavedIn(1, createBuilder().seedAddresses(List.of(seed.getMember().apiAddress())));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void followsAChainOfAdditionsWhoseSignersChangedTheirVotersAfterwards(Outage outage) {
+    network = createNetwork(4);
+    for (int clusterId = 0; clusterId < 2; clusterId++) {
+      replaceAllVoters(clusterId);
+      network.addCluster("added-" + clusterId);
+      replaceAllVoters(clusterId);
+      network.retireCluster(clusterId, clusterId + 1);
+      startOutage(clusterId, outage);
+    }
+
+    assertSavedIn(2, createBuilderWithSeeds(replaceAllVoters(2)));
+  }
+
+  @Test
+  void findsAnAddedRegionByItsNameAfterEveryKnownRegionWasRetired() {
+    ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);
+    for (int clusterId = 0; clusterId < 4; clusterId++) {
+      network.retireCluster(clusterId, 4);
+      startOutage(clusterId, Outage.CRASHED);
+    }
+
+    assertSavedIn(
+        4,
+        RegionConnection.builder(network.getGenesis(), "new-region")
+            .seedAddresses(List.of(seed.getMember().apiAddress())));
+  }
+
+  @Test
+  void trustsNoAdditionThatOnlyFVotersHaveSignedAndTriesTheNextSeed() {
+    network = createNetwork(4);
+    ScriptedCluster added = network.addCluster("new-region");
+    network.retireCluster(0, 1);
+    startOutage(0, Outage.CRASHED);
+    AdditionProofs.Builder forged =
+        AdditionProofs.newBuilder().addProofs(getHome().signAddition(added.getConfiguration(), 1));
+    ScriptedReplica liar = added.getVoters().get(0);
+    ScriptedReplica silent = added.getVoters().get(1);
+    liar.overrideCalls(
+        call ->
+            call.hasGetAdditionProofs()
+                ? ServerFrame.newBuilder().setAdditionProofs(forged).build()
+                : null);
+    silent.overrideCalls(
+        call -> call.hasGetAdditionProofs() ? ServerFrame.getDefaultInstance() : null);
+
+    assertRefused(
+        openBank(createBuilderWithSeeds(liar)).submit(createTransfer(1)),
+        ErrorCode.UNREACHABLE,
+        TIMEOUT);
+    assertThat(events).contains("successor_not_proved").doesNotContain("topology_verified");
+    assertSavedIn(1, createBuilderWithSeeds(liar, silent, added.getVoters().get(2)));
+  }
+
+  @Test
+  void waitsForTheReceiptOfAnAdditionWhileAKnownRegionIsOnlyDown() {
+    network = createNetwork(4, 4);
+    ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);
+    network.retireCluster(0, 2);
+    startOutage(0, Outage.CRASHED);
+    forEachVoter(1, voter -> voter.delaySessions(Duration.ofSeconds(2)));
+    BankClient bank = openBank(createBuilderWithSeeds(seed));
+
+    TransferReceipt receipt = assertSaved(bank.submit(createTransfer(1)), TIMEOUT);
+
+    assertThat(events).contains("successor_not_proved");
+    assertThat(await(bank.exportReceipt(receipt)).addition()).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail("A receipt file cannot hold the proof of an addition in place of its receipt")
+  void exportsAReceiptOfASuccessorThatNoKnownRegionHasProved() {
+    network = createNetwork(4);
+    ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);
+    network.retireCluster(0, 1);
+    startOutage(0, Outage.CRASHED);
+    BankClient bank = openBank(createBuilderWithSeeds(seed));
+
+    TransferReceipt receipt = assertSaved(bank.submit(createTransfer(1)), TIMEOUT);
+
+    assertThat(await(bank.exportReceipt(receipt)).receipt()).isEqualTo(receipt.getProof());
   }
 
   @Test
@@ -106,6 +192,11 @@ class HomeSearchTest extends ScriptedTestBase {
         openBank(createBuilder()).submit(createTransfer(1)),
         ErrorCode.NO_QUORUM,
         Duration.ofMillis(3_200));
+  }
+
+  private RegionConnection.Builder createBuilderWithSeeds(ScriptedReplica... seeds) {
+    return createBuilder()
+        .seedAddresses(Arrays.stream(seeds).map(seed -> seed.getMember().apiAddress()).toList());
   }
 
   private void assertSavedIn(int clusterId, RegionConnection.Builder builder) {

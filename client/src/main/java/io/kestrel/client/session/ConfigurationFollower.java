@@ -131,6 +131,12 @@ final class ConfigurationFollower {
     return progressByClusterId.computeIfAbsent(clusterId, id -> new Progress());
   }
 
+  /** Like {@link #verifyInParallel}, but completes on the connection's thread. */
+  CompletableFuture<Configuration> verifyPage(List<ByteString> proofs, Configuration first) {
+    return verifyInParallel(proofs, first)
+        .whenCompleteAsync((configuration, failure) -> {}, connectionExecutor);
+  }
+
   /** Completes on a worker thread with the last configuration. Requires at least one proof. */
   private CompletableFuture<Configuration> verifyInParallel(
       List<ByteString> proofs, Configuration first) {

@@ -56,6 +56,7 @@ public final class Router {
   private final ConfigurationFollower configurationFollower;
   private final TopologyFollower topologyFollower;
   private final SeedLinks seeds;
+  private final SuccessorSearch successorSearch;
   private final RegionSearch regionSearch = new RegionSearch(this::openSession);
   private final List<Runnable> changeListeners = new ArrayList<>();
 
@@ -81,6 +82,7 @@ public final class Router {
   public Router(
       SessionEnvironment environment,
       TrustedState trustedState,
+      List<Configuration> genesisConfigurations,
       String regionName,
       List<String> seedAddresses,
       Executor workerExecutor,
@@ -99,6 +101,14 @@ public final class Router {
         new TopologyFollower(
             environment, trustedState, this::findTopologySession, this::updateHome);
     this.seeds = new SeedLinks(environment, seedAddresses);
+    this.successorSearch =
+        new SuccessorSearch(
+            environment,
+            trustedState,
+            seeds,
+            genesisConfigurations,
+            configurationFollower,
+            this::onSuccessorProgress);
   }
 
   public void start() {
@@ -212,7 +222,8 @@ public final class Router {
    * After a start or a suspension the known voters may have been replaced, which is no outage.
    */
   public boolean isLocatingHome() {
-    if (isSearchingRegions()) {
+    if (isSearchingRegions()
+        || (tick - searchStartTick < SEARCH_TICK_COUNT && isSearchingSuccessor())) {
       return true;
     }
     ClusterSession session = home != null ? home : fallback;
@@ -241,6 +252,17 @@ public final class Router {
       seeds.onConfigurationAdvanced();
     }
     listSessions().forEach(ClusterSession::updateLinks);
+  }
+
+  private void onSuccessorProgress() {
+    searchStartTick = tick;
+    seeds.onConfigurationAdvanced();
+    updateHome();
+  }
+
+  private boolean isSearchingSuccessor() {
+    return successorSearch.hasCandidates()
+        && listSessions().stream().noneMatch(ClusterSession::isWritable);
   }
 
   /** A home that has never accepted writes may be retired, even if it answers. */
@@ -297,6 +319,9 @@ public final class Router {
       seeds.reconnectIfIdle(needsSeeds.getConfiguration());
     } else {
       seeds.close();
+    }
+    if (isSearchingSuccessor()) {
+      successorSearch.onTick();
     }
     if (tick % REFRESH_TICK_COUNT == 0) {
       listActiveClusters().forEach(this::refreshIfBehind);

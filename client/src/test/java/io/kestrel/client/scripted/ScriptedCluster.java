@@ -7,6 +7,7 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
@@ -26,6 +27,7 @@ public final class ScriptedCluster {
   private final ScriptedNetwork network;
   private final int clusterId;
   private final List<ByteString> proofs = new ArrayList<>();
+  private final List<ByteString> additionProofs = new ArrayList<>();
   private List<ScriptedReplica> voters;
   private EpochKeys epochKeys;
   private long chainTimeOffsetMillis;
@@ -55,6 +57,21 @@ public final class ScriptedCluster {
 
   List<ByteString> getProofs() {
     return proofs;
+  }
+
+  List<ByteString> getAdditionProofs() {
+    return additionProofs;
+  }
+
+  /** Returns a proof that {@code added} is a cluster's first configuration. */
+  public ByteString signAddition(Configuration added, int signerCount) {
+    AdditionStatement statement =
+        new AdditionStatement(clusterId, getConfiguration().epoch(), added);
+    return FrameBytes.encode(
+        new Certified<>(
+            statement,
+            epochKeys.signWithFirst(
+                network.getSigningContext(), signerCount, statement.getDomain(), statement)));
   }
 
   boolean hasQuorum() {

@@ -141,6 +141,14 @@ public final class ScriptedNetwork implements FrameTransport {
   /** Records a new cluster of four voters. */
   public ScriptedCluster addCluster(String name) {
     ScriptedCluster cluster = new ScriptedCluster(this, clusters.size(), 4);
+    for (ScriptedCluster older : clusters) {
+      if (older.hasQuorum()) {
+        int signerCount = older.getConfiguration().getWeakQuorumSize();
+        cluster
+            .getAdditionProofs()
+            .add(older.signAddition(cluster.getConfiguration(), signerCount));
+      }
+    }
     clusters.add(cluster);
     appendTopologyEntry(
         List.of(new TopologyEntry.Addition(name, cluster.getConfiguration())), List.of());

@@ -5,6 +5,7 @@ import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.Failures;
 import io.kestrel.client.transport.FrameListener;
 import io.kestrel.protocol.api.Acknowledgement;
+import io.kestrel.protocol.api.AdditionProofs;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfigurationProofs;
@@ -173,6 +174,13 @@ public final class ScriptedSession {
       case SUBMIT -> orderRequest(call);
       case GET_CONFIGURATION_PROOFS ->
           reply.setConfigurationProofs(readProofs(call.getGetConfigurationProofs()));
+      case GET_ADDITION_PROOFS ->
+          reply.setAdditionProofs(
+              AdditionProofs.newBuilder()
+                  .addAllProofs(
+                      network
+                          .getCluster(call.getGetAdditionProofs().getClusterId())
+                          .getAdditionProofs()));
       case CONFIRM_CONFIGURATION ->
           reply.setStatement(confirmConfiguration(call.getConfirmConfiguration()));
       case CONFIRM_PROGRESS -> reply.setStatement(confirmProgress(call.getConfirmProgress()));

@@ -68,6 +68,7 @@ record CallRouter(
       case CONFIRM_CONFIGURATION -> queueRead(session, call, statements::confirmConfiguration);
       case CONFIRM_PROGRESS -> progress.confirmProgress(call, session.getPermissions());
       case GET_TOPOLOGY_PROOF -> queueRead(session, call, entries::getTopologyProof);
+      case GET_ADDITION_PROOFS -> queueRead(session, call, configurations::getAdditionProofs);
       case GET_CHECKPOINT -> queueRead(session, call, entries::getCheckpoint);
       case FIND_TRANSFERS -> queueRead(session, call, transfers::findTransfers);
       case GET_ENTRIES -> queueRead(session, call, entries::getEntries);

@@ -3,6 +3,7 @@ package io.kestrel.core.api;
 import com.google.protobuf.ByteString;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.protocol.api.AdditionProofs;
 import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetConfigurationProofs;
@@ -37,6 +38,22 @@ final class ConfigurationReads {
         call,
         () -> readPage(read.getClusterId(), firstEpoch, endEpoch),
         page -> call.reply(ServerFrame.newBuilder().setConfigurationProofs(page)));
+  }
+
+  void getAdditionProofs(Call call, Permissions permissions) {
+    permissions.requireAuthenticated();
+    int clusterId = call.getFrame().getGetAdditionProofs().getClusterId();
+    steps.runOnWorker(
+        call,
+        () ->
+            proofs.readAdditionProofs().stream()
+                .filter(proof -> proof.statement().getAddedClusterId() == clusterId)
+                .map(FrameBytes::encode)
+                .toList(),
+        additions ->
+            call.reply(
+                ServerFrame.newBuilder()
+                    .setAdditionProofs(AdditionProofs.newBuilder().addAllProofs(additions))));
   }
 
   /** Returns the proof that execution has just stored, on the replica thread. */

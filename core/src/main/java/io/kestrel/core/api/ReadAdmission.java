@@ -43,6 +43,7 @@ final class ReadAdmission {
       case GET_CONFIGURATION_PROOFS,
           CONFIRM_CONFIGURATION,
           GET_TOPOLOGY_PROOF,
+          GET_ADDITION_PROOFS,
           GET_CHECKPOINT,
           GET_BALANCES ->
           anyPrincipal.sharedReads;
