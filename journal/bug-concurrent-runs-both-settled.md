@@ -8,9 +8,10 @@ The runs send identical transfers, and get identical receipts.
 | --- | --- |
 | A nonce in the tag | Version 0.2.0 would report every such row as another file's. A row with a `ledger_reference` has no tag. |
 | A claim for each run | Picks one run, but not the one whose transfer was recorded, and adds a failed transfer to every plain file. |
-| **A lock beside the state file** | The later run waits, and reports `already_settled`. |
+| **A lock beside the state file, and one for each user in the temporary directory** | The later run waits, and reports `already_settled`. |
 
-The first two were not built. The wait ends at `--timeout`, so that a paused run blocks nobody. The bug stays open for runs that overlap after that, or have different state files.
+The first two were not built. The wait ends at `--timeout`, so that a paused run blocks nobody. The bug stays open for runs that overlap after that, or share neither a state file nor a user and a machine.
+Only the recorded bytes could tell those apart, and 0.2.0 compares all of them: it would advise new IDs for the rows of every file with a nonce.
 For a referenced row no fix exists: the ledger is the same whether the other run died before its payment or just after it.
 
 Test: `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns`. `EditedFileTest.reportsRowAsSettledOnOnlyOneMachine` is expected to fail.

@@ -6,6 +6,7 @@ Both cases were known from the design in [repeated-payments.md](repeated-payment
 Cost: every new name reads the bank's feed. For pacs.008 the option stays, since it settles a case that the ledger cannot.
 
 A 0.1.0 process can still pay an edited form after a later version has paid the file. It reads no claim, and its transfer has a new ID, exactly like a new payment of that bank.
-Only refusing all clients of 0.1.0 would prevent it. This case stays open.
+No fix is possible. The request for Zoe's row, edited to 5.50, has the same bytes as that for a new row of 5.50 for Anna, which 0.1.0 promises to pay.
+A later client cannot occupy that ID first, since each account and amount gives another. A replica could only refuse all clients of 0.1.0.
 
 Test: `EditedFileTest.findsEditedBatchOfTheFirstReleaseDespiteSkipHistory`. `keepsTheFirstReleaseFromPayingAnEditedBatch` is expected to fail.

@@ -8,5 +8,3 @@ Reporting the details as not comparable would have answered `ACSC` for another p
 Cost: a second read of the feed, and a hash for each such row and entry. Beyond 100 million, the run fails before it sends anything.
 
 Test: `EditedFileTest.recognizesResendOfSecondReleasePaymentWithSharedTxId`.
-
-Open: a resend that takes another payment's `TxId`, and then drops its UETR, is rejected. `recognizesResendThatKeepsOnlyTheTxIdOfAnotherPayment` is expected to fail.

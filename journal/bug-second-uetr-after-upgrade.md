@@ -6,6 +6,8 @@
 
 **Cause.** 0.2.0 recorded no claim for the added UETR, so the new one wins it in `RowSubmitter`.
 
-**Fix.** Not tried yet: search the feed for an earlier claim of the `TxId`.
+**No fix is possible.** The resend of 0.2.0 submitted the recorded `TxId` again, so a search of the feed finds nothing: the ledger is the same without that resend.
+There, the same message is the first resend with a UETR, and paying it would pay twice. Leaving all such resends `pending` would give the common case no answer.
+The exit code is 1, and `StsId` names the earlier payment.
 
-**Tests.** None yet.
+**Tests.** `EditedFileTest.paysSecondUetrAfterTheSecondReleaseAddedTheFirst` is expected to fail.

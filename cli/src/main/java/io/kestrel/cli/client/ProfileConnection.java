@@ -10,6 +10,7 @@ import io.kestrel.client.PrincipalClient;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,10 @@ public final class ProfileConnection implements AutoCloseable {
 
   public ClientProfile getProfile() {
     return profile;
+  }
+
+  Hash getNetworkId() {
+    return connection.getNetworkId();
   }
 
   public AccountReader getReader() {

@@ -108,6 +108,7 @@ final class TransferSubmitCommand implements Callable<Integer> {
       try (ProfileConnection connection = connectionOptions.openConnection()) {
         return file.submit(
                 connection.getBank(),
+                connection.getNetworkId(),
                 connection.getProfile().stateFile(),
                 receiptFile.isSelfContained(),
                 output)

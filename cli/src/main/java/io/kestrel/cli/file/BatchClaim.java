@@ -103,6 +103,10 @@ final class BatchClaim {
           ? createPending(assignment, UNFINISHED)
           : legacyRestriction;
     }
+    if (assignment.hasAmbiguousLegacyGroup()) {
+      // A conflict could reject a row that is paid and unedited.
+      return legacyRestriction;
+    }
     if (!hasUnpaidRow(assignment)
         && (lastClaim == null
             || assignment.getGroups().stream().noneMatch(ContentGroup::hasUnmatchedPayment))) {
@@ -135,7 +139,7 @@ final class BatchClaim {
     return new Restriction(
         InstructionResult.Status.CONFLICT,
         detail,
-        result -> result.receipt() == null || isAmbiguous(assignment, result));
+        result -> result.match() == null || isAmbiguous(assignment, result));
   }
 
   private static boolean isAmbiguous(OccurrenceAssignment assignment, InstructionResult result) {

@@ -53,6 +53,7 @@ final class ContentGroup {
   private final int[] occurrences;
   private final BitSet unassignedRows = new BitSet();
   private final BitSet assignedOccurrences = new BitSet();
+  private final BitSet rowsWithoutPayment = new BitSet();
   private final BitSet ambiguousRows = new BitSet();
   private boolean hasUnmatchedPayment;
   private boolean hasUnidentifiedPayment;
@@ -74,6 +75,7 @@ final class ContentGroup {
   void assignOccurrences() {
     unassignedRows.set(0, rows.size());
     assignedOccurrences.clear();
+    rowsWithoutPayment.clear();
     ambiguousRows.clear();
     assignEntries(payments, key -> key);
     assignEntries(filterPayments(key -> key.fractionsHash == 0), RowKey::withoutFractions);
@@ -82,6 +84,7 @@ final class ContentGroup {
         filterPayments(key -> key.detailsHash == RowKey.UNKNOWN_DETAILS), RowKey::reference);
     int unidentifiedCount = payments.size() - assignedOccurrences.cardinality();
     hasUnidentifiedPayment = unidentifiedCount > 0;
+    rowsWithoutPayment.or(unassignedRows);
 
     // The other payments contradict every row, and are assigned only for the result.
     ambiguousRows.or(unassignedRows);
@@ -193,6 +196,23 @@ final class ContentGroup {
   /** Returns the occurrences of the rows of which the ledger cannot tell which ones are paid. */
   IntStream listAmbiguousOccurrences() {
     return ambiguousRows.stream().map(row -> occurrences[row]);
+  }
+
+  boolean hasPayment(int occurrence) {
+    return payments.containsKey(occurrence);
+  }
+
+  IntStream listOccurrences() {
+    return IntStream.of(occurrences);
+  }
+
+  /** Returns the occurrences of the rows that no payment agrees with. */
+  IntStream listUnpaidOccurrences() {
+    return rowsWithoutPayment.stream().map(row -> occurrences[row]);
+  }
+
+  boolean hasUnpaidRow() {
+    return !rowsWithoutPayment.isEmpty();
   }
 
   boolean hasDifferentRows() {

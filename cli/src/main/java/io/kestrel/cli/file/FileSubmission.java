@@ -13,6 +13,7 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,9 @@ final class FileSubmission {
   /** The entries of version 0.1.0 that the ledger cannot tell from the rows with these IDs. */
   private final Map<UUID, TransferReceipt> droppedUetrs;
 
+  /** The result of {@link AddedUetrSearch}. */
+  private final Map<UUID, TransferReceipt> addedUetrs = new HashMap<>();
+
   /** The result of {@link ResendSearch}. */
   private final Map<UUID, UUID> resentPaymentIds;
 
@@ -52,7 +56,7 @@ final class FileSubmission {
     this.spool = spool;
     isBatch = batch != null;
     matcher = new PaymentMatcher(spool.getFileHash());
-    submitter = new RowSubmitter(bank, matcher);
+    submitter = new RowSubmitter(bank, matcher, isBatch);
     BankLedger ledger = new BankLedger(bank);
     try {
       Verified<Checkpoint> head = waitForCurrentHead(bank);
@@ -67,7 +71,9 @@ final class FileSubmission {
         resentPaymentIds = Map.of();
       } else {
         restriction =
-            batch == null ? null : new BatchClaim(ledger, history, batch, spool).claimName();
+            batch == null
+                ? searchAddedUetrs(history)
+                : new BatchClaim(ledger, history, batch, spool).claimName();
         submitter.findRecordedRows(ledger, spool);
         droppedUetrs = history.findDroppedUetrs(ledger, spool);
         resentPaymentIds = new ResendSearch(bank, matcher).findPaymentIds(spool);
@@ -87,14 +93,40 @@ final class FileSubmission {
   /** Returns false if the result's entry is the row's settled payment in every later ledger too. */
   private boolean needsCurrentLedger(InstructionResult result) {
     return result.status() != InstructionResult.Status.ALREADY_SETTLED
-        || (isBatch && !requireNonNull(result.match()).hasEqualDetails());
+        || (isBatch && !identifiesRow(requireNonNull(result.match()), result.instruction()));
+  }
+
+  /** In a batch, an entry that may have other trailing zeros may belong to another row. */
+  private boolean identifiesRow(PaymentMatcher.Match match, Instruction row) {
+    return (isBatch && row.details().fractionsHash() != 0)
+        ? match == PaymentMatcher.Match.SAME_FILE
+        : match.hasEqualDetails();
+  }
+
+  /** Returns a restriction if the search fails, so that the message still gets an answer. */
+  private @Nullable Restriction searchAddedUetrs(HistorySearch history)
+      throws IOException, InterruptedException {
+    try {
+      addedUetrs.putAll(history.findAddedUetrs(spool));
+      return null;
+    } catch (CommandFailure failure) {
+      return new Restriction(
+          InstructionResult.Status.PENDING,
+          requireNonNull(failure.getMessage()),
+          this::needsCurrentLedger);
+    }
   }
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
-    TransferReceipt earlier = droppedUetrs.get(row.transfer().id());
-    return earlier == null
-        ? submitter.submitRow(row)
-        : CompletableFuture.completedFuture(new Outcome.Conflict(earlier));
+    UUID rowId = row.transfer().id();
+    TransferReceipt earlier = (row.lacksUetr() ? droppedUetrs : addedUetrs).get(rowId);
+    if (earlier != null) {
+      return CompletableFuture.completedFuture(new Outcome.Conflict(earlier));
+    }
+    UUID paymentId = resentPaymentIds.get(rowId);
+    return paymentId != null && row.alias() != null
+        ? submitter.claimResend(row, paymentId)
+        : submitter.submitRow(row);
   }
 
   /**
@@ -177,29 +209,40 @@ final class FileSubmission {
                   droppedUetr.getResult() == ResultCode.OK ? "paid" : "recorded as failed",
                   droppedUetr.getPosition()));
     }
+    TransferReceipt addedUetr = addedUetrs.get(rowId);
+    if (addedUetr != null) {
+      return InstructionResult.createUnsent(
+          row,
+          InstructionResult.Status.PENDING,
+          "not sent: it differs only in its IDs from id=%s, which an earlier version paid at position=%d; remove it if it is that payment, or else pass --skip-history"
+              .formatted(addedUetr.getTransfer().id(), addedUetr.getPosition()));
+    }
     UUID paymentId = resentPaymentIds.getOrDefault(rowId, lookup.findPaymentId(row));
     TransferReceipt payment = lookup.findEntry(paymentId);
     if (lookup.isAbsent(paymentId) && answer.findReceipt() != null) {
       return InstructionResult.createUnsent(
           row, InstructionResult.Status.PENDING, describeOtherClaim(row, paymentId));
     }
-    // A resend with only the TxId would be paid again while that is unclaimed.
+    // A resend with only the TxId would be paid again, or rejected, until its claims are recorded.
     Transfer alias = row.alias();
     boolean hasUnclaimedId =
         !row.isCsvRow()
             && alias != null
             && answer.findReceipt() == null
-            && lookup.findEntry(alias.id()) == null;
+            && (lookup.findEntry(alias.id()) == null || resentPaymentIds.containsKey(rowId));
     PaymentMatcher.Match match = payment == null ? null : matchPayment(answer, payment, lookup);
     if (payment == null || match == null || hasUnclaimedId) {
       return InstructionResult.createPending(row, answer.outcome());
     }
     boolean isNew = payment.getPosition() >= initialLedgerSize;
     // The searches that precede the payments have not seen this entry.
-    if (isNew && !match.hasEqualDetails() && (isBatch || !row.isCsvRow())) {
-      return InstructionResult.createUnsent(
+    if (isNew && !identifiesRow(match, row) && (isBatch || !row.isCsvRow())) {
+      return new InstructionResult(
           row,
           InstructionResult.Status.PENDING,
+          null,
+          match,
+          "",
           "a concurrent run recorded id=%s at position=%d"
               .formatted(paymentId, payment.getPosition()));
     }

@@ -93,7 +93,13 @@ final class HistorySearch {
     return matches;
   }
 
-  private static UUID computeContentKey(Transfer transfer) {
+  /** Returns the result of {@link AddedUetrSearch}. */
+  Map<UUID, TransferReceipt> findAddedUetrs(InstructionSpool spool)
+      throws IOException, InterruptedException {
+    return isSkipped ? Map.of() : new AddedUetrSearch(bank).findPayments(spool);
+  }
+
+  static UUID computeContentKey(Transfer transfer) {
     return TransferIds.deriveFromBatch("", transfer, 0);
   }
 

@@ -25,5 +25,10 @@ interface LedgerClient {
   CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead();
 
   /** Reads, from its feed, the transfers that the bank has submitted. */
-  void readTransfers(Consumer<TransferReceipt> consumer);
+  default void readTransfers(Consumer<TransferReceipt> consumer) {
+    readTransfers(Long.MAX_VALUE, consumer);
+  }
+
+  /** Reads only those before {@code positionLimit}. */
+  void readTransfers(long positionLimit, Consumer<TransferReceipt> consumer);
 }

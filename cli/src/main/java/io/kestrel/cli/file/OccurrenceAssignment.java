@@ -1,5 +1,6 @@
 package io.kestrel.cli.file;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.cli.file.VariantIndex.Precision;
@@ -47,6 +48,9 @@ final class OccurrenceAssignment {
   /** The set of the rows' fractions hashes, each as the low half of a key. */
   private final TransferIdMap fractionsHashes = new TransferIdMap();
 
+  /** The keys of the rows whose {@code ledger_reference} has the form of a tag. */
+  private final TransferIdMap quotedTags = new TransferIdMap();
+
   private final VariantIndex fractionVariants = new VariantIndex(Precision.NORMALIZED_DETAILS);
   private final LegacyPayments legacyPayments = new LegacyPayments();
 
@@ -69,6 +73,9 @@ final class OccurrenceAssignment {
     while (spool.hasUnreadInstructions()) {
       Instruction row = spool.readInstruction();
       RowDetails details = row.details();
+      if (FileTag.findSoleTag(row.transfer()) != null) {
+        quotedTags.putValue(computeReferenceKey(row.transfer()), 1);
+      }
       hasTrailingZeros |= details.hasTrailingZeros();
       if (details.fractionsHash() != 0) {
         fractionsHashes.putValue(new UUID(0, details.fractionsHash()), 1);
@@ -89,14 +96,21 @@ final class OccurrenceAssignment {
         groups.values().stream().filter(ContentGroup::hasUnmatchedPayment).toList();
     readFurtherPayments(unmatchedGroups.stream().map(ContentGroup::getContent).toList())
         .forEach(this::addEntry);
+    boolean hasUnpaidRow = recordedCount < spool.getInstructionCount();
     for (ContentGroup group : unmatchedGroups) {
       group.assignOccurrences();
       group
-          .listAmbiguousOccurrences()
-          .forEach(number -> ambiguousIds.putValue(batch.deriveId(group.getContent(), number), 1));
+          .listUnpaidOccurrences()
+          .forEach(number -> legacyPayments.markUnpaid(batch.deriveId(group.getContent(), number)));
+      if (hasUnpaidRow) {
+        group
+            .listAmbiguousOccurrences()
+            .forEach(
+                number -> ambiguousIds.putValue(batch.deriveId(group.getContent(), number), 1));
+      }
     }
     hasAmbiguousLegacyPayment =
-        recordedCount < spool.getInstructionCount()
+        (hasUnpaidRow || unmatchedGroups.stream().anyMatch(ContentGroup::hasUnpaidRow))
             && legacyPayments.findAmbiguousIds(spool, this::getAssignedId);
   }
 
@@ -163,7 +177,7 @@ final class OccurrenceAssignment {
     List<Occurrence> untagged = new ArrayList<>();
     for (Occurrence occurrence : occurrences) {
       TransferReceipt payment = payments.get(occurrence.id);
-      FileTag tag = payment == null ? null : FileTag.findSoleTag(payment.getTransfer());
+      FileTag tag = payment == null ? null : findOwnTag(payment.getTransfer());
       if (payment == null || tag == null) {
         untagged.add(occurrence);
       } else {
@@ -204,6 +218,17 @@ final class OccurrenceAssignment {
       }
     }
     return entries;
+  }
+
+  private @Nullable FileTag findOwnTag(Transfer payment) {
+    return quotedTags.getValue(computeReferenceKey(payment)) == TransferIdMap.ABSENT
+        ? FileTag.findSoleTag(payment)
+        : null;
+  }
+
+  private UUID computeReferenceKey(Transfer transfer) {
+    return TransferIds.deriveId(
+        "quoted", batch.deriveId(transfer, 1) + "," + new String(transfer.reference(), US_ASCII));
   }
 
   private long getDetailsHash(FileTag tag) {
@@ -269,7 +294,14 @@ final class OccurrenceAssignment {
   long hashRecordedIds(List<Transfer> removedRows) {
     long hash = recordedIdsHash;
     for (RecordedRow entry : readFurtherPayments(removedRows)) {
-      hash = FileTag.addToFileHash(hash, entry.occurrence.id);
+      // A payment that arrived after the assignment may be a row's, so its file counts as
+      // unfinished.
+      ContentGroup group = groups.get(batch.deriveId(entry.occurrence.content, 1));
+      if (group == null
+          || !group.hasUnmatchedPayment()
+          || group.hasPayment(entry.occurrence.number)) {
+        hash = FileTag.addToFileHash(hash, entry.occurrence.id);
+      }
     }
     return hash;
   }
@@ -296,6 +328,18 @@ final class OccurrenceAssignment {
   /** Returns whether an unpaid row may be a payment of an earlier version. */
   boolean hasAmbiguousLegacyPayment() {
     return hasAmbiguousLegacyPayment;
+  }
+
+  /** Returns whether an unpaid row has the accounts and the amount of such a payment. */
+  boolean hasAmbiguousLegacyGroup() {
+    return groups.values().stream()
+        .filter(ContentGroup::hasUnpaidRow)
+        .flatMap(
+            group ->
+                group
+                    .listOccurrences()
+                    .mapToObj(number -> batch.deriveId(group.getContent(), number)))
+        .anyMatch(legacyPayments::isAmbiguous);
   }
 
   /** Returns the ID of a row that still has the ID from the file's order. */

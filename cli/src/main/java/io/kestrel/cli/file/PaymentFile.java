@@ -6,6 +6,7 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.client.BankClient;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.server.config.InputException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -136,15 +137,23 @@ public final class PaymentFile implements Closeable {
    * Submits every transfer, writes the result file, and returns whether this file paid every row.
    */
   public boolean submit(
-      BankClient bank, Path stateFile, boolean hasSelfContainedReceipts, OutputOptions output)
+      BankClient bank,
+      Hash networkId,
+      Path stateFile,
+      boolean hasSelfContainedReceipts,
+      OutputOptions output)
       throws IOException, InterruptedException {
     validateResultFile();
     ReceiptDirectory receipts =
         options.receiptDirectory == null
             ? null
             : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
-    try (RunLock lock = new RunLock(stateFile, spool.getFileHash())) {
-      lock.waitForOtherRun(bank.getTimeout(), output);
+    try (RunLock lock = new RunLock(stateFile, spool.getFileHash());
+        RunLock machineLock =
+            RunLock.createForMachine(networkId, bank.getBankId(), spool.getFileHash())) {
+      if (lock.waitForOtherRun(bank.getTimeout(), output)) {
+        machineLock.waitForOtherRun(bank.getTimeout(), output);
+      }
       return submit(new SdkLedgerClient(bank, output), receipts, output);
     }
   }

@@ -9,10 +9,12 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -42,6 +44,9 @@ final class ResendSearch {
 
   /** By their details hash, the rows without a UETR whose TxId may be shared. */
   private final Map<Long, Instruction> unmatchedRows = new HashMap<>();
+
+  /** The IDs of those whose TxId leads to another payment, so that a failed entry counts too. */
+  private final Set<UUID> mismatchedIds = new HashSet<>();
 
   /** The position of the first claim of a TxId, by a candidate's ID. */
   private final Map<UUID, Long> claimPositions = new HashMap<>();
@@ -77,6 +82,7 @@ final class ResendSearch {
           .filter(row -> !lookup.isAbsent(row.transfer().id()))
           .forEach(row -> compareRow(row, lookup));
     }
+    readResendClaims();
     if (!candidates.isEmpty() || !unmatchedRows.isEmpty()) {
       bank.readTransfers(this::addFeedEntry);
       readSharedSalts();
@@ -101,6 +107,9 @@ final class ResendSearch {
         && (isMismatch || isClaimantUnpaid)
         && row.details().hash() != FileTag.NO_DETAILS) {
       unmatchedRows.put(row.details().hash(), row.withoutDetailsText());
+      if (isMismatch) {
+        mismatchedIds.add(rowId);
+      }
     }
     FileTag tag =
         payment != null && isMismatch
@@ -119,6 +128,25 @@ final class ResendSearch {
     }
   }
 
+  private void readResendClaims() {
+    Map<UUID, UUID> rowIds = new HashMap<>();
+    for (Instruction row : unmatchedRows.values()) {
+      rowIds.put(
+          RowSubmitter.deriveResendClaimId(row.transfer(), row.details()), row.transfer().id());
+    }
+    for (List<UUID> claimIds : BankLedger.splitIntoPages(List.copyOf(rowIds.keySet()))) {
+      ledger
+          .findTransfers(claimIds)
+          .forEach(
+              (claimId, claim) -> {
+                UUID paymentId = RowSubmitter.findClaimantId(claim);
+                if (paymentId != null) {
+                  paymentIds.put(requireNonNull(rowIds.get(claimId)), paymentId);
+                }
+              });
+    }
+  }
+
   private void addFeedEntry(TransferReceipt entry) {
     Transfer transfer = entry.getTransfer();
     UUID claimantId = RowSubmitter.findClaimantId(entry);
@@ -128,7 +156,9 @@ final class ResendSearch {
     FileTag tag = FileTag.parseTag(transfer);
     Instruction row = tag == null ? null : unmatchedRows.get(tag.detailsHash());
     if (row != null
-        && entry.getResult() == ResultCode.OK
+        && (entry.getResult() == ResultCode.OK
+            || (mismatchedIds.contains(row.transfer().id())
+                && !paymentIds.containsKey(row.transfer().id())))
         && matcher.matchReceipt(row, entry, null) != PaymentMatcher.Match.OTHER_PAYMENT) {
       paymentIds.put(row.transfer().id(), transfer.id());
     }
@@ -136,14 +166,21 @@ final class ResendSearch {
 
   private void readSharedSalts() {
     for (List<UUID> ids : BankLedger.splitIntoPages(List.copyOf(salts.keySet()))) {
-      Map<UUID, TransferReceipt> claims =
-          ledger.findTransfers(ids.stream().map(RowSubmitter::deriveSharedAliasClaimId).toList());
-      for (UUID id : ids) {
-        TransferReceipt claim = claims.get(RowSubmitter.deriveSharedAliasClaimId(id));
-        UUID salt = claim == null ? null : RowSubmitter.findClaimantId(claim);
-        if (claim != null && salt != null) {
-          addSalt(id, salt, claim);
+      Map<UUID, UUID> candidateIds = new HashMap<>();
+      ids.forEach(id -> candidateIds.put(RowSubmitter.deriveSharedAliasClaimId(id), id));
+      List<UUID> claimIds = List.copyOf(candidateIds.keySet());
+      while (!claimIds.isEmpty()) {
+        List<UUID> nextIds = new ArrayList<>();
+        for (TransferReceipt claim : ledger.findTransfers(claimIds).values()) {
+          UUID candidateId = requireNonNull(candidateIds.get(claim.getTransfer().id()));
+          UUID salt = RowSubmitter.findClaimantId(claim);
+          if (salt != null) {
+            addSalt(candidateId, salt, claim);
+          }
+          nextIds.add(RowSubmitter.deriveSharedAliasClaimId(claim.getTransfer().id()));
+          candidateIds.put(nextIds.getLast(), candidateId);
         }
+        claimIds = nextIds;
       }
     }
   }

@@ -36,9 +36,11 @@ final class RowSubmitter {
 
   private final LedgerClient bank;
   private final PaymentMatcher matcher;
+  private final boolean isBatch;
   private final TransferIdMap recordedRows = new TransferIdMap();
 
-  RowSubmitter(LedgerClient bank, PaymentMatcher matcher) {
+  RowSubmitter(LedgerClient bank, PaymentMatcher matcher, boolean isBatch) {
+    this.isBatch = isBatch;
     this.bank = bank;
     this.matcher = matcher;
   }
@@ -59,6 +61,31 @@ final class RowSubmitter {
   /** Returns the ID of the claim that names the TxId of {@code uetr}, if another entry has that. */
   static UUID deriveSharedAliasClaimId(UUID uetr) {
     return TransferIds.deriveId("shared", uetr.toString());
+  }
+
+  /** Returns the ID of the claim that names the payment of a resend whose TxId leads to another. */
+  static UUID deriveResendClaimId(Transfer withoutUetr, RowDetails details) {
+    return TransferIds.deriveId(
+        "resend",
+        HistorySearch.computeContentKey(withoutUetr)
+            + ","
+            + new String(withoutUetr.reference(), US_ASCII)
+            + ","
+            + details.hash());
+  }
+
+  /** Makes the new TxId of a recorded transaction lead to {@code paymentId}. Pays nothing. */
+  CompletableFuture<Outcome> claimResend(Instruction row, UUID paymentId) {
+    Transfer alias = requireNonNull(row.alias());
+    UUID uetr = row.transfer().id();
+    return submitClaim(
+        createAliasClaim(alias.id(), uetr),
+        entry ->
+            uetr.equals(findClaimantId(entry))
+                ? CompletableFuture.completedFuture(new Outcome.Conflict(entry))
+                : submitClaim(
+                    createAliasClaim(deriveResendClaimId(alias, row.details()), paymentId),
+                    claim -> CompletableFuture.completedFuture(new Outcome.Conflict(claim))));
   }
 
   /** Finds the CSV rows that need no claim, among them those of version 0.1.0, which made none. */
@@ -108,10 +135,18 @@ final class RowSubmitter {
         matcher.createRowClaim(row),
         claim -> {
           FileTag tag = FileTag.parseTag(claim.getTransfer());
-          return tag != null && matcher.matchTag(row, tag) == PaymentMatcher.Match.SAME_FILE
+          return tag != null && isOwnRowClaim(row, tag)
               ? submitPayment(row)
               : CompletableFuture.completedFuture(new Outcome.Conflict(claim));
         });
+  }
+
+  /** A copy without trailing zeros may finish a batch, since {@link OrderClaim} binds its rows. */
+  private boolean isOwnRowClaim(Instruction row, FileTag tag) {
+    PaymentMatcher.Match match = matcher.matchTag(row, tag);
+    return (isBatch && !row.details().hasTrailingZeros())
+        ? match.hasEqualDetails()
+        : match == PaymentMatcher.Match.SAME_FILE;
   }
 
   private CompletableFuture<Outcome> submitPayment(Instruction row) {
@@ -131,7 +166,7 @@ final class RowSubmitter {
             return bank.submit(transfer);
           }
           if (!mayBePaymentOfRow(row, aliasReceipt)) {
-            return submitWithSharedAlias(transfer, aliasId);
+            return submitWithSharedAlias(transfer, aliasId, transfer.id());
           }
           // A loser of the competition is paid, so only rows with the payment's details take part.
           return matcher.matchReceipt(row, aliasReceipt, null).hasEqualDetails()
@@ -158,15 +193,21 @@ final class RowSubmitter {
                   winnerClaim,
                   entry ->
                       aliasId.equals(findClaimantId(entry))
-                          ? submitWithSharedAlias(transfer, aliasId)
+                          ? submitWithSharedAlias(transfer, aliasId, transfer.id())
                           : claimAddedId(transfer, aliasId, winnerId));
         });
   }
 
-  private CompletableFuture<Outcome> submitWithSharedAlias(Transfer transfer, UUID aliasId) {
+  /** If a claim names the TxId of another form, the next one follows, from its ID. */
+  private CompletableFuture<Outcome> submitWithSharedAlias(
+      Transfer transfer, UUID aliasId, UUID previousId) {
+    Transfer claim = createAliasClaim(deriveSharedAliasClaimId(previousId), aliasId);
     return submitClaim(
-        createAliasClaim(deriveSharedAliasClaimId(transfer.id()), aliasId),
-        _ -> bank.submit(transfer));
+        claim,
+        entry ->
+            entry.getTransfer().equals(claim)
+                ? bank.submit(transfer)
+                : submitWithSharedAlias(transfer, aliasId, claim.id()));
   }
 
   private static Transfer createAliasClaim(UUID id, UUID claimantId) {

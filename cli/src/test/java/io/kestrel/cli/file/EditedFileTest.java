@@ -43,6 +43,17 @@ class EditedFileTest {
   }
 
   @Test
+  void sortsAndExtendsBatchWhoseReferencesAreTags() {
+    String first = "file:00000000000a:00000000000b,";
+    String second = "file:00000000000c:00000000000b,";
+    submitBatch(first, second);
+
+    assertThat(submitBatch(second, first)).isEqualTo("0 already_settled already_settled");
+    assertThat(submitBatch(",", first, second))
+        .isEqualTo("1 settled already_settled already_settled");
+  }
+
+  @Test
   void sendsNoBatchRowWhileAPaymentMatchesNone() {
     submitBatch(",Zoe 2027-01-07");
 
@@ -140,6 +151,10 @@ class EditedFileTest {
 
   @Test
   void reportsFailureWhenResendDropsUetr() {
+    assertFailureWithAndWithoutUetr();
+  }
+
+  private void assertFailureWithAndWithoutUetr() {
     for (UUID uetr : Arrays.asList(UETR, null)) {
       assertThat(
               submitMessage(
@@ -147,6 +162,13 @@ class EditedFileTest {
                       "TX-1", uetr, SimulatedLedger.UNKNOWN_ACCOUNT, 5, "rent")))
           .isEqualTo("1 failed");
     }
+  }
+
+  @Test
+  void reportsFailureWhenResendWithSharedTxIdDropsUetr() {
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+
+    assertFailureWithAndWithoutUetr();
   }
 
   @Test
@@ -206,6 +228,17 @@ class EditedFileTest {
     assertThat(submitTransaction("2", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
     assertThat(submitTransaction("1", null, "fee")).isEqualTo("1 already_settled");
     assertThat(lastRun.rows().getFirst().transferId()).isEqualTo(OTHER_UETR);
+  }
+
+  @Test
+  void recognizesResendWhoseKilledFormSharedAnotherTxId() {
+    submitTransaction("1", UUID.randomUUID(), "rent");
+    submitTransaction("2", OTHER_UETR, "tax");
+    killBeforePayment(1);
+    submitTransaction("1", UETR, "fee");
+    assertThat(submitTransaction("2", UETR, "fee")).isEqualTo("0 settled");
+
+    assertThat(submitTransaction("3", UETR, "fee")).isEqualTo("0 already_settled");
   }
 
   @Test
@@ -278,6 +311,14 @@ class EditedFileTest {
     assertThat(directory.resolve("batch.result.csv")).hasContent(result);
     nextClient.isStale = true;
     assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
+  }
+
+  @Test
+  void reportsNoUnpaidPeriodAsPaidOnStaleLedger() {
+    submitBatch(",2027.1");
+    nextClient.isStale = true;
+
+    assertThat(submitBatch(",2027.10", ",2027.1")).isEqualTo("1 pending pending");
   }
 
   @Test
@@ -361,7 +402,14 @@ class EditedFileTest {
 
     assertThat(submitAmounts("6.00,2027.1", "5.00,2027.10")).isEqualTo("1 pending pending");
     assertThat(submitAmounts("5.00,2027.10", "5.00,2027.1")).isEqualTo("1 pending pending");
-    assertThat(submitAmounts("5.00,2027.1", "5.00,2027.20")).isEqualTo("1 already_settled settled");
+    assertThat(submitAmounts("6.00,January", "5.00,2027.10")).isEqualTo("1 pending pending");
+  }
+
+  @Test
+  void extendsBatchOfTheSecondReleaseWhosePaidRowsHaveNoFractions() {
+    recordSecondReleaseRow("Anna");
+
+    assertThat(submitAmounts("5.00,7.50", "5.00,Anna")).isEqualTo("1 settled already_settled");
   }
 
   @Test
@@ -461,6 +509,14 @@ class EditedFileTest {
   }
 
   @Test
+  void paysClaimedBatchRowWhoseTrailingZerosASpreadsheetDropped() {
+    killBeforePayment(1);
+    submitBatch("INV-1,7.50");
+
+    assertThat(submitBatch("INV-1,7.5")).isEqualTo("0 settled");
+  }
+
+  @Test
   void sendsNoBatchWhosePeriodsAreExchangedDuringARun() {
     killBeforePayment(1);
     submitAmounts("5.00,2027.1", "6.00,2027.10");
@@ -511,11 +567,7 @@ class EditedFileTest {
   @CsvSource({"true", "false"})
   void recognizesResendOfSecondReleasePaymentWithSharedTxId(boolean hasFirstUetr) {
     submitMessage(SimulatedRun.formatTransaction("TX-1", hasFirstUetr ? UETR : null, 3, 6, "rent"));
-    // Version 0.2.0 recorded the same payment, and no claim.
-    SimulatedLedger otherLedger = new SimulatedLedger();
-    nextClient = otherLedger.createClient();
-    submitTransaction("TX-1", OTHER_UETR, "fee");
-    nextClient.submit(otherLedger.listPayments().getFirst().getTransfer()).join();
+    recordSecondReleaseTransaction("TX-1", OTHER_UETR, "fee");
 
     assertThat(submitTransaction("TX-9", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
     assertThat(submitTransaction("TX-9", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
@@ -524,14 +576,77 @@ class EditedFileTest {
     assertThat(ledger.listPayments()).hasSize(2);
   }
 
-  @Test
-  @ExpectedToFail("The TxId leads to its first UETR, and is not the salt of the other payment.")
-  void recognizesResendThatKeepsOnlyTheTxIdOfAnotherPayment() {
-    submitTransaction("TX-1", UETR, "rent");
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void recognizesResendThatKeepsOnlyTheTxIdOfAnotherPayment(boolean hasFirstUetr) {
+    submitTransaction("TX-1", hasFirstUetr ? UETR : null, "rent");
     submitTransaction("TX-2", OTHER_UETR, "fee");
+    assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 conflict");
     submitTransaction("TX-1", OTHER_UETR, "fee");
 
     assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 already_settled");
+    assertThat(lastRun.rows().getFirst().transferId()).isEqualTo(OTHER_UETR);
+    assertThat(submitTransaction("TX-1", null, "tax")).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @Test
+  void sendsNoUetrThatTheSecondReleaseMayHaveAdded() {
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+
+    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(1);
+    assertThat(submitTransaction("TX-3", OTHER_UETR, "fee")).isEqualTo("0 settled");
+  }
+
+  @Test
+  @ExpectedToFail("The UETR is not recorded, so the message equals that of a recurring payment.")
+  void sendsNoRewrittenResendWithAUetrThatTheSecondReleaseAdded() {
+    recordSecondReleaseTransaction("TX-1", null, "2027-01-07");
+    submitTransaction("TX-2", UETR, "07.01.2027");
+
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  void paysCopyOfSecondReleaseTransactionWithSkipHistory() {
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+    String message =
+        SimulatedRun.formatMessage(
+            List.of(SimulatedRun.formatTransaction("TX-2", UETR, 3, 5, "rent")));
+
+    assertThat(submitFile("message.xml", message, "--skip-history")).isEqualTo("0 settled");
+  }
+
+  @Test
+  void sendsNoUetrThatMayHaveBeenAddedToAPaymentOfTheFirstRelease() {
+    UUID id = TransferIds.deriveFromTransactionId("TX-1");
+    nextClient
+        .submit(new Transfer(id, 1, 3, 5_00, "EUR", TransferIds.deriveReference(id, "INV-1")))
+        .join();
+    String transaction = SimulatedRun.formatTransaction("TX-2", UETR, 3, 5, "rent");
+
+    assertThat(submitMessage(transaction.replace("NOTPROVIDED", "INV-1"))).isEqualTo("1 pending");
+    assertThat(submitMessage(transaction.replace("NOTPROVIDED", "INV-2"))).isEqualTo("0 settled");
+  }
+
+  @Test
+  void answersMessageWhoseFirstClaimIsRefused() {
+    SimulatedLedger.Client client = nextClient;
+    runBeforeSubmission(_ -> true, 1, () -> client.isStale = true);
+
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 pending");
+  }
+
+  @Test
+  @ExpectedToFail("A resend by version 0.2.0 that adds the first UETR records nothing.")
+  void paysSecondUetrAfterTheSecondReleaseAddedTheFirst() {
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+
+    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
   }
 
   @ParameterizedTest
@@ -616,6 +731,14 @@ class EditedFileTest {
     nextClient
         .submit(new FileTag(detailsHash, fileHash).appendTo(TransferIds.replaceId(content, id)))
         .join();
+  }
+
+  /** Records the payment of a transaction, and none of its claims. */
+  private void recordSecondReleaseTransaction(String transactionId, UUID uetr, String note) {
+    SimulatedLedger otherLedger = new SimulatedLedger();
+    nextClient = otherLedger.createClient();
+    submitTransaction(transactionId, uetr, note);
+    nextClient.submit(otherLedger.listPayments().getFirst().getTransfer()).join();
   }
 
   private void killBeforePayment(int paymentNumber) {

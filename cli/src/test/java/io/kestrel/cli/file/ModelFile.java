@@ -14,7 +14,24 @@ final class ModelFile {
   enum Kind {
     IDS,
     BATCH,
-    PACS008
+    /** A batch of which version 0.1.0 has paid the first rows. */
+    FIRST_RELEASE_BATCH,
+    SECOND_RELEASE_BATCH,
+    PACS008,
+    /** Messages of one transaction each, whose payments draw from the same TxIds. */
+    SHARED_TXIDS;
+
+    boolean isBatch() {
+      return this == BATCH || isLegacyBatch();
+    }
+
+    boolean isLegacyBatch() {
+      return this == FIRST_RELEASE_BATCH || this == SECOND_RELEASE_BATCH;
+    }
+
+    boolean isMessage() {
+      return this == PACS008 || this == SHARED_TXIDS;
+    }
   }
 
   /**
@@ -25,6 +42,10 @@ final class ModelFile {
    * @param isRewritten whether the date in its details has another format
    */
   record Row(int payment, int transactionNumber, boolean hasUetr, boolean isRewritten, int amount) {
+    boolean hasEqualCells(Row other) {
+      return payment == other.payment && isRewritten == other.isRewritten && amount == other.amount;
+    }
+
     boolean sharesId(Row other) {
       return (hasUetr && other.hasUetr)
           || (transactionNumber != 0 && transactionNumber == other.transactionNumber);
@@ -34,27 +55,41 @@ final class ModelFile {
   /**
    * {@code mayConflict} says that a row was removed or changed, in this version or an earlier one.
    */
-  record Version(List<Row> rows, String text, boolean mayConflict) {}
+  record Version(List<Row> rows, String text, boolean mayConflict, boolean hasLostZeros) {}
 
   private final Kind kind;
   private final Random random;
   private final boolean allowsConflicts;
   private final int referenceInterval;
+
+  /** Whether the details of some payments differ only in trailing zeros, which saving keeps. */
+  private final boolean hasPeriods;
+
   private final List<Row> rows = new ArrayList<>();
   private final Set<Row> submittedRows = new HashSet<>();
   private final Set<Row> finalRows = new HashSet<>();
   private int paymentCount;
   private boolean isResaved;
+  private boolean hasLostZeros;
   private boolean mayConflict;
 
   ModelFile(Kind kind, Random random) {
     this.kind = kind;
     this.random = random;
-    allowsConflicts = random.nextInt(3) == 0;
+    allowsConflicts = kind != Kind.SHARED_TXIDS && random.nextBoolean();
+    hasPeriods = kind.isBatch() && random.nextBoolean();
     referenceInterval = List.of(1, 3, Integer.MAX_VALUE).get(random.nextInt(3));
     for (int count = random.nextInt(1, 7); count > 0; count--) {
       insertRow();
     }
+  }
+
+  boolean differsOnlyInZeros(Row row, Row other) {
+    return hasPeriods
+        && !row.isRewritten
+        && !other.isRewritten
+        && row.payment != other.payment
+        && row.payment / 4 == other.payment / 4;
   }
 
   void addFinalRow(Row row) {
@@ -65,15 +100,26 @@ final class ModelFile {
     for (int count = random.nextInt(4); count > 0; count--) {
       applyEdit();
     }
-    submittedRows.addAll(rows);
-    return new Version(List.copyOf(rows), formatFile(), mayConflict);
+    List<Row> fileRows =
+        kind == Kind.SHARED_TXIDS
+            ? List.of(rows.get(random.nextInt(Math.min(rows.size(), 3))))
+            : List.copyOf(rows);
+    submittedRows.addAll(fileRows);
+    return new Version(fileRows, formatFile(fileRows), mayConflict, hasLostZeros);
   }
 
   private void applyEdit() {
-    switch (random.nextInt(allowsConflicts ? 9 : 6)) {
+    if (kind == Kind.SHARED_TXIDS) {
+      rows.replaceAll(this::changeIds);
+      return;
+    }
+    switch (random.nextInt(allowsConflicts ? 11 : 6)) {
       case 0 -> insertRow();
       case 1, 2 -> Collections.shuffle(rows, random);
-      case 3 -> isResaved = !isResaved;
+      case 3 -> {
+        isResaved = !isResaved;
+        hasLostZeros = !hasPeriods;
+      }
       case 4, 5 -> rows.replaceAll(this::changeIds);
       case 6 -> {
         mayConflict = true;
@@ -97,6 +143,7 @@ final class ModelFile {
                     row.isRewritten,
                     kind == Kind.PACS008 ? row.amount : random.nextInt(5, 7)));
       }
+      case 8, 9 -> moveAmountToNewRow();
       default -> {
         mayConflict = true;
         if (rows.size() > 1) {
@@ -104,6 +151,19 @@ final class ModelFile {
         }
       }
     }
+  }
+
+  private void moveAmountToNewRow() {
+    if (kind.isMessage()) {
+      return;
+    }
+    mayConflict = true;
+    int index = random.nextInt(rows.size());
+    Row row = rows.get(index);
+    rows.set(index, new Row(row.payment, 1, row.hasUetr, row.isRewritten, row.amount + 1));
+    rows.add(
+        random.nextInt(rows.size() + 1),
+        new Row(++paymentCount, 1, row.hasUetr, row.isRewritten, row.amount));
   }
 
   private void insertRow() {
@@ -115,7 +175,7 @@ final class ModelFile {
   /** A resend keeps an ID of a form that has a final status, or one of every earlier form. */
   private Row changeIds(Row row) {
     boolean hasUetr = random.nextBoolean();
-    int transactionNumber = kind == Kind.PACS008 ? random.nextInt(hasUetr ? 0 : 1, 4) : 1;
+    int transactionNumber = kind.isMessage() ? random.nextInt(hasUetr ? 0 : 1, 4) : 1;
     Row resend = new Row(row.payment, transactionNumber, hasUetr, row.isRewritten, row.amount);
     Predicate<Row> isSamePayment = other -> other.payment == row.payment;
     return finalRows.stream().filter(isSamePayment).anyMatch(resend::sharesId)
@@ -124,19 +184,20 @@ final class ModelFile {
         : row;
   }
 
-  private String formatFile() {
-    List<String> lines = rows.stream().map(this::formatRow).toList();
-    if (kind == Kind.PACS008) {
+  private String formatFile(List<Row> fileRows) {
+    List<String> lines = fileRows.stream().map(this::formatRow).toList();
+    if (kind.isMessage()) {
       return SimulatedRun.formatMessage(lines);
     }
     String text =
         (kind == Kind.IDS ? "id," : "")
-            + "from,to,amount,currency,ledger_reference,note\n"
+            + "from,to,amount,currency,ledger_reference,note,rate\n"
             + String.join("", lines);
     return isResaved
         ? "\uFEFF"
             + text.replace(',', ';')
                 .replace(".00", "")
+                .replace("0.5", "0,5")
                 .replace("Name", "NAME")
                 .replace("\n", "\r\n")
         : text;
@@ -146,23 +207,27 @@ final class ModelFile {
     long payeeAccount = row.payment % 5 == 0 ? SimulatedLedger.UNKNOWN_ACCOUNT : 3;
     int amount = row.amount;
     String note =
-        "Name %d on %s".formatted(row.payment, row.isRewritten ? "07.01.2027" : "2027-01-07");
+        hasPeriods && !row.isRewritten
+            ? (2027 + row.payment / 4) + ".1" + "0".repeat(row.payment % 4)
+            : "Name %d on %s".formatted(row.payment, row.isRewritten ? "07.01.2027" : "2027-01-07");
     String uuid = "af2b8c1e-5d4a-4b6f-9a7c-%012d".formatted(row.payment);
     String cells =
-        "1,%d,%d.00,EUR,%s,%s\n"
+        "1,%d,%d.00,EUR,%s,%s,%s\n"
             .formatted(
                 payeeAccount,
                 amount,
                 row.payment % referenceInterval == 0 ? "INV-" + row.payment / 4 : "",
-                note);
+                note,
+                hasLostZeros ? "0.5" : "0.50");
     return switch (kind) {
       case IDS -> (row.hasUetr ? uuid : uuid.replace("-", "")) + "," + cells;
-      case BATCH -> cells;
-      case PACS008 ->
+      case BATCH, FIRST_RELEASE_BATCH, SECOND_RELEASE_BATCH -> cells;
+      case PACS008, SHARED_TXIDS ->
           SimulatedRun.formatTransaction(
               row.transactionNumber == 0
                   ? null
-                  : "M%d-%d".formatted(row.transactionNumber, row.payment),
+                  : "M%d-%d"
+                      .formatted(row.transactionNumber, kind == Kind.PACS008 ? row.payment : 0),
               row.hasUetr ? UUID.fromString(uuid) : null,
               payeeAccount,
               amount,

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,11 +44,32 @@ class PaymentFileModelTest {
     }
   }
 
+  /** A delayed payment arrives between two reads of a batch from which a row was removed. */
+  @Test
+  void rejectsNoRowWhosePaymentArrivesDuringTheRun() {
+    new History(ModelFile.Kind.BATCH, 106).runAndCheck();
+  }
+
   /** {@code index} counts the runs in the order of their starts. */
-  private record Run(int index, ModelFile.Version version, SimulatedRun result) {}
+  private record Run(
+      int index,
+      int earlierPaymentCount,
+      List<SimulatedLedger.Client> earlierSenders,
+      ModelFile.Version version,
+      SimulatedRun result) {
+    @Override
+    public String toString() {
+      return "run %d (%s) of%n%s".formatted(index, result.formatStatuses(), version.text());
+    }
+  }
 
   /** An entry, with the run and the row that submitted it. */
-  private record Payment(TransferReceipt entry, Run run, ModelFile.Row row) {}
+  private record Payment(TransferReceipt entry, Run run, ModelFile.Row row) {
+    @Override
+    public String toString() {
+      return "id=%s for %s by %s".formatted(entry.getTransfer().id(), row, run);
+    }
+  }
 
   private final class History {
     private static final int RUN_COUNT = 8;
@@ -68,14 +90,24 @@ class PaymentFileModelTest {
     }
 
     void runAndCheck() {
+      if (kind.isLegacyBatch()) {
+        submitLegacyVersion();
+      }
       while (versions.size() < RUN_COUNT) {
         submitNextVersion();
       }
+      checkResults();
       // Without faults, each round of repeats finishes at least one version.
       while (!unfinishedVersions.isEmpty()) {
         List<ModelFile.Version> repeats = List.copyOf(unfinishedVersions);
         unfinishedVersions.clear();
         repeats.forEach(version -> submitVersion(version, ledger.createClient()));
+        // An edited batch of an earlier release may stay pending until its rows are restored.
+        if (kind.isLegacyBatch()
+            && unfinishedVersions.equals(repeats)
+            && !repeats.contains(versions.getFirst())) {
+          break;
+        }
         assertThat(unfinishedVersions)
             .as("versions that stay pending")
             .hasSizeLessThan(repeats.size());
@@ -83,6 +115,21 @@ class PaymentFileModelTest {
       do {
         checkResults();
       } while (ledger.deliverDelayedRequest(random));
+    }
+
+    private void submitLegacyVersion() {
+      ModelFile.Version version = file.createNextVersion();
+      versions.add(version);
+      unfinishedVersions.add(version);
+      SimulatedLedger.Client client = ledger.createClient();
+      SimulatedRun result =
+          LegacyRun.submitBatch(
+              client,
+              "payroll",
+              version.text(),
+              random.nextInt(1, 2 * version.rows().size() + 1),
+              kind == ModelFile.Kind.SECOND_RELEASE_BATCH);
+      runs.put(client, new Run(startedCount++, 0, List.of(), version, result));
     }
 
     private void submitNextVersion() {
@@ -116,18 +163,22 @@ class PaymentFileModelTest {
 
     private void submitVersion(ModelFile.Version version, SimulatedLedger.Client client) {
       int index = startedCount++;
-      Path path = directory.resolve(index + (kind == ModelFile.Kind.PACS008 ? ".xml" : ".csv"));
+      Path path = directory.resolve(index + (kind.isMessage() ? ".xml" : ".csv"));
+      int earlierPaymentCount = ledger.listPayments().size();
+      List<SimulatedLedger.Client> earlierSenders = ledger.listSenders();
+      boolean isUnchanged = kind.isLegacyBatch() && version.equals(versions.getFirst());
       SimulatedRun result;
       try {
         result =
-            kind == ModelFile.Kind.BATCH
-                ? SimulatedRun.submitFile(client, path, version.text(), "--batch=payroll")
+            kind.isBatch()
+                ? SimulatedRun.submitFile(
+                    client, path, version.text(), "--batch=payroll", "--unchanged=" + isUnchanged)
                 : SimulatedRun.submitFile(client, path, version.text());
       } catch (CommandFailure _) {
         unfinishedVersions.add(version);
         return;
       }
-      runs.put(client, new Run(index, version, result));
+      runs.put(client, new Run(index, earlierPaymentCount, earlierSenders, version, result));
       List<ModelFile.Row> finalRows =
           IntStream.range(0, version.rows().size())
               .filter(row -> !result.rows().get(row).status().equals("pending"))
@@ -154,6 +205,9 @@ class PaymentFileModelTest {
           ModelFile.Row row = run.version.rows().get(index);
           SimulatedRun.Row result = run.result.rows().get(index);
           Payment payment = payments.get(row.payment());
+          if (isUndecidable(run, row, result, payments)) {
+            continue;
+          }
           assertThat(isTrueResult(run, row, result, payment))
               .as("%s of %s in %s, with %s", result, row, run, payment)
               .isTrue();
@@ -167,18 +221,45 @@ class PaymentFileModelTest {
       }
     }
 
+    /**
+     * Returns whether the result names another row's entry that the ledger cannot tell from the
+     * row's own: one of an earlier release, or one that differs in trailing zeros and whose row has
+     * left the file.
+     */
+    private boolean isUndecidable(
+        Run run, ModelFile.Row row, SimulatedRun.Row result, Map<Integer, Payment> payments) {
+      return List.of("already_settled", "failed").contains(result.status())
+          && payments.values().stream()
+              .filter(payment -> payment.entry.getTransfer().id().equals(result.transferId()))
+              .anyMatch(
+                  payment ->
+                      (kind.isLegacyBatch() && payment.run.index == 0)
+                          || (run.result.exitCode() == 1
+                              && file.differsOnlyInZeros(row, payment.row)
+                              && run.version.rows().stream()
+                                  .noneMatch(payment.row::hasEqualCells)));
+    }
+
     private boolean isTrueResult(
         Run run, ModelFile.Row row, SimulatedRun.Row result, Payment payment) {
+      if (kind == ModelFile.Kind.SHARED_TXIDS && result.status().equals("conflict")) {
+        return payment == null
+            || ledger.listPayments().indexOf(payment.entry) >= run.earlierPaymentCount;
+      }
       return switch (result.status()) {
         case "pending" -> true;
-        // Only a file that is submitted later may pay this very row.
+        // Only a run that had recorded nothing yet may pay this very row.
         case "conflict" ->
             versions.getLast().mayConflict()
                 && (payment == null
-                    ? kind == ModelFile.Kind.BATCH
+                    ? kind.isBatch()
                     : payment.row.isRewritten() != row.isRewritten()
                         || payment.row.amount() != row.amount()
-                        || (kind == ModelFile.Kind.BATCH && payment.run.index > run.index));
+                        || (kind.isBatch()
+                            && payment.run.version.hasLostZeros()
+                            && !run.version.hasLostZeros())
+                        || (kind.isBatch()
+                            && !run.earlierSenders.contains(ledger.getSender(payment.entry))));
         default ->
             payment != null
                 && payment.entry.getTransfer().id().equals(result.transferId())

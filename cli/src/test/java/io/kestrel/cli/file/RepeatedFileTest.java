@@ -40,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Files that overlap earlier ones, against real processes. Each test has its own bank. */
@@ -342,15 +344,20 @@ class RepeatedFileTest {
     assertBalance("-30.00");
   }
 
-  @Test
-  void reportsEachRowAsSettledByOneOfTwoConcurrentRuns() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsEachRowAsSettledByOneOfTwoConcurrentRuns(boolean sharesStateFile) throws Exception {
+    Path profile = network.getProfileFile(bankId);
+    Path otherProfile =
+        sharesStateFile ? profile : Files.copy(profile, profile.resolveSibling("copy.toml"));
     String file =
         IntStream.range(0, 3000)
             .mapToObj(index -> index + ",FROM,TO,0.01,EUR,\n")
             .collect(Collectors.joining("", HEADER, ""));
 
     try (var executor = Executors.newSingleThreadExecutor()) {
-      Future<String> other = executor.submit(() -> submitFile(file, "--timeout=5m"));
+      Future<String> other =
+          executor.submit(() -> submitWithProfile(otherProfile, UTF_8, file, "--timeout=5m"));
       String statuses = submitFile(file, "--timeout=5m") + " " + other.get();
 
       assertThat(Collections.frequency(List.of(statuses.split(" ")), "settled")).isEqualTo(3000);
@@ -472,6 +479,11 @@ class RepeatedFileTest {
   }
 
   private String submitFile(Charset charset, String text, Object... options) throws IOException {
+    return submitWithProfile(network.getProfileFile(bankId), charset, text, options);
+  }
+
+  private String submitWithProfile(Path profile, Charset charset, String text, Object... options)
+      throws IOException {
     Path runDirectory = Files.createTempDirectory(directory, "run");
     Path file = runDirectory.resolve(text.startsWith("<") ? "payments.xml" : "payments.csv");
     Path resultFile = Files.createFile(runDirectory.resolve("result"));
@@ -481,10 +493,17 @@ class RepeatedFileTest {
             .replace("TO", Long.toString(PAYEE_ACCOUNT)),
         charset);
     CommandResult result =
-        network.runAsBank(
-            bankId,
+        CommandResult.runCommand(
             Stream.concat(
-                    Stream.of("transfer", "submit", "--file", file, "--result-file", resultFile),
+                    Stream.of(
+                        "transfer",
+                        "submit",
+                        "--file",
+                        file,
+                        "--result-file",
+                        resultFile,
+                        "--profile",
+                        profile),
                     Stream.of(options))
                 .toArray());
     assertThat(result.errorOutput()).doesNotContain("\tat ");

@@ -103,8 +103,11 @@ final class SimulatedLedger {
     }
 
     @Override
-    public void readTransfers(Consumer<TransferReceipt> consumer) {
-      readValue(() -> List.copyOf(entries.values())).join().value().forEach(consumer);
+    public void readTransfers(long positionLimit, Consumer<TransferReceipt> consumer) {
+      readValue(() -> entries.values().stream().limit(positionLimit).toList())
+          .join()
+          .value()
+          .forEach(consumer);
     }
 
     private <T> CompletableFuture<Verified<T>> readValue(Supplier<T> reader) {
@@ -124,6 +127,10 @@ final class SimulatedLedger {
   /** Returns the entries that are no claims. */
   List<TransferReceipt> listPayments() {
     return entries.values().stream().filter(entry -> entry.getTransfer().amount() > 0).toList();
+  }
+
+  List<Client> listSenders() {
+    return List.copyOf(senders.values());
   }
 
   Client getSender(TransferReceipt entry) {
