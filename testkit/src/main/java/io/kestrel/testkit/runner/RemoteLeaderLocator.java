@@ -7,6 +7,7 @@ import io.kestrel.client.ReplicaReport;
 import io.kestrel.testkit.network.ClientPool;
 import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,12 @@ import tools.jackson.databind.json.JsonMapper;
  * the event fires, one could kill the leader before another has asked, which would kill the next.
  */
 final class RemoteLeaderLocator implements LeaderLocator {
-  private static final double LEAD_SECONDS = 2;
+  /** How long before an event each poll starts. A lossy link may leave a poll without answers. */
+  private static final List<Integer> LEADS_SECONDS = List.of(2, 4, 8, 16);
+
   private static final JsonMapper MAPPER = new JsonMapper();
 
-  private final Map<EventExecution, CompletableFuture<List<ReplicaReport>>> reportsByEvent =
+  private final Map<EventExecution, List<CompletableFuture<List<ReplicaReport>>>> pollsByEvent =
       new HashMap<>();
 
   RemoteLeaderLocator(List<EventExecution> executions, ClientPool clients, RunClock clock) {
@@ -32,31 +35,50 @@ final class RemoteLeaderLocator implements LeaderLocator {
       if (execution.getEvent().action() instanceof Action.OnReplicas action
           && action.target().dependsOnLeader()) {
         OperatorClient operator = clients.getOperator(action.region());
-        Executor timer =
-            CompletableFuture.delayedExecutor(
-                clock.getTimeUntil(execution.getEvent().startSeconds() - LEAD_SECONDS).toNanos(),
-                TimeUnit.NANOSECONDS);
-        reportsByEvent.put(
+        pollsByEvent.put(
             execution,
-            CompletableFuture.completedFuture(operator)
-                .thenComposeAsync(OperatorClient::getStatus, timer));
+            LEADS_SECONDS.stream()
+                .map(lead -> clock.getTimeUntil(execution.getEvent().startSeconds() - lead))
+                .map(delay -> schedulePoll(operator, delay))
+                .toList());
       }
     }
   }
 
   @Override
   public String findLeaderName(EventExecution execution, List<ReplicaPlan> voters) {
+    return selectLeaderName(requireNonNull(pollsByEvent.get(execution)));
+  }
+
+  /** Returns the leader by the latest poll in which a voter names one. */
+  static String selectLeaderName(List<CompletableFuture<List<ReplicaReport>>> pollsLatestFirst) {
     return LeaderLocator.selectLeaderName(
-        requireNonNull(reportsByEvent.get(execution)).join().stream()
-            .map(ReplicaReport::status)
-            .filter(Objects::nonNull)
-            .map(status -> MAPPER.readTree(status.getDetailsJson()).path("ordering"))
-            .filter(ordering -> ordering.isObject())
-            .map(
-                ordering ->
-                    new Claim(
-                        ordering.path("epoch").asLong(),
-                        ordering.path("view").asLong(),
-                        ordering.path("leader").asString())));
+        pollsLatestFirst.stream()
+            .map(poll -> listClaims(poll.join()))
+            .filter(claims -> !claims.isEmpty())
+            .limit(1)
+            .flatMap(List::stream));
+  }
+
+  private static CompletableFuture<List<ReplicaReport>> schedulePoll(
+      OperatorClient operator, Duration delay) {
+    Executor timer = CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS);
+    return CompletableFuture.completedFuture(operator)
+        .thenComposeAsync(OperatorClient::getStatus, timer);
+  }
+
+  private static List<Claim> listClaims(List<ReplicaReport> reports) {
+    return reports.stream()
+        .map(ReplicaReport::status)
+        .filter(Objects::nonNull)
+        .map(status -> MAPPER.readTree(status.getDetailsJson()).path("ordering"))
+        .filter(ordering -> ordering.isObject())
+        .map(
+            ordering ->
+                new Claim(
+                    ordering.path("epoch").asLong(),
+                    ordering.path("view").asLong(),
+                    ordering.path("leader").asString()))
+        .toList();
   }
 }
