@@ -156,6 +156,16 @@ final class HistoryIndexer implements IndexCoverage {
     return gaps.getStoredSize();
   }
 
+  /** Restores the stored skipped IDs, unless the snapshot of this start has left another gap. */
+  void loadSkippedIds() {
+    SkippedIds stored = SkippedIds.decodeFromCoverage(storage.idIndex().readCoverage());
+    if (storage.entries().getSize() <= gaps.getStoredSize()
+        && !stored.sourceClusterIds().stream().allMatch(gaps::isComplete)
+        && skippedIds.tryAddSkipped(stored.keys())) {
+      coveredSourceIds = stored.sourceClusterIds();
+    }
+  }
+
   /** Returns whether the gaps are from jumps that skipped only own batches that were held. */
   boolean hasCoveredGaps() {
     return !coveredSourceIds.isEmpty();
@@ -216,8 +226,13 @@ final class HistoryIndexer implements IndexCoverage {
 
   /** Makes the index and its coverage durable. Not valid while a cut is executing. */
   synchronized void flush(Runnable onDurable) {
-    IndexGaps coverage = isInvalid ? new IndexGaps() : gaps;
-    storage.idIndex().flush(coverage.encode(storage.entries().getSize()), onDurable);
+    long ledgerSize = storage.entries().getSize();
+    byte[] coverage =
+        isInvalid
+            ? new IndexGaps().encode(ledgerSize)
+            : new SkippedIds(coveredSourceIds, skippedIds.getSkippedKeys())
+                .encodeCoverage(gaps.encode(ledgerSize));
+    storage.idIndex().flush(coverage, onDurable);
   }
 
   /**

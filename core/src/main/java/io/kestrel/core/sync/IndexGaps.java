@@ -31,7 +31,10 @@ public final class IndexGaps {
     return gaps.encode(ledgerSize);
   }
 
-  /** Returns {@code coverage} without the positions from {@code ledgerSize} on. */
+  /**
+   * Returns {@code coverage} without its {@link SkippedIds} and the positions from {@code
+   * ledgerSize} on.
+   */
   public static byte[] limitCoverage(byte[] coverage, long ledgerSize) {
     IndexGaps gaps = decode(coverage);
     return gaps.encode(Math.min(gaps.storedSize, ledgerSize));
@@ -39,9 +42,12 @@ public final class IndexGaps {
 
   /** Decodes the result of {@link #encode}, or the empty coverage of a new index. */
   static IndexGaps decode(byte[] coverage) {
+    return decode(new ByteReader(coverage));
+  }
+
+  static IndexGaps decode(ByteReader reader) {
     IndexGaps gaps = new IndexGaps();
-    if (coverage.length > 0) {
-      ByteReader reader = new ByteReader(coverage);
+    if (reader.getRemaining() > 0) {
       reader.expectVersion("index coverage", VERSION);
       gaps.storedSize = reader.readLong();
       for (int count = reader.readShort(); count > 0; count--) {

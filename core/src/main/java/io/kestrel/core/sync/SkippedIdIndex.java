@@ -36,6 +36,10 @@ final class SkippedIdIndex implements TransferIdIndex {
     return true;
   }
 
+  Set<TransferKey> getSkippedKeys() {
+    return skippedKeys;
+  }
+
   void clearSkipped() {
     skippedKeys = Set.of();
   }

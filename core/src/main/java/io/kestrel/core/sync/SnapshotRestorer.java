@@ -54,6 +54,7 @@ final class SnapshotRestorer {
             snapshot,
             SnapshotManifest.compute(sequence, snapshot.frontier().getSize(), bytes, bytes.length),
             indexedSize);
+        indexer.loadSkippedIds();
         archive.addPredecessorIfOverdue(sequence);
         return;
       }
@@ -113,6 +114,7 @@ final class SnapshotRestorer {
               if (snapshot.sequence() > schedule.getSequence()) {
                 indexer.retainSkippedIds(executor, snapshot.point());
                 restore(snapshot, manifest, storage.entries().getSize());
+                indexer.flush(() -> {});
                 environment
                     .diagnostics()
                     .recordEvent(

@@ -22,7 +22,7 @@ final class JumpMutations {
             "core.sync.HistoryIndexer",
             ".filter(this::holdsAllIds).toList();",
             ".toList();",
-            createDetector("restartedVoterChecksNoIdsUntilItsBackfillEnds"),
+            createDetector("voterWithoutStoredSkippedIdsChecksNoIdsUntilItsBackfillEnds"),
             ID_MISSING));
   }
 

@@ -6,6 +6,8 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.sync.IndexGaps;
 import io.kestrel.core.sync.SyncResponse;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
@@ -150,11 +152,37 @@ class RegionReturnTest extends MembershipScenario {
   }
 
   @Test
-  void restartedVoterChecksNoIdsUntilItsBackfillEnds() {
+  void regionKeepsItsSkippedIdsThroughARollingRestart() {
+    startLoadedNetwork(1, 4, 4, 4);
+    Cancellable backfillFault = simulation.getBackfillFaults().dropResponses(_ -> true);
+    Transfer skipped = skipOwnTransfer();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    for (Duration delay : List.of(Duration.ZERO, LONG_OUTAGE)) {
+      simulation.runFor(delay);
+      for (SimulatedReplica voter : simulation.getReplicas(SAO_PAULO)) {
+        voter.losePower();
+        voter.start();
+        waitUntilVoting(voter);
+        assertThat(measureTimeToReceipt(SAO_PAULO)).isLessThan(Duration.ofSeconds(3));
+      }
+    }
+    CompletableFuture<Outcome> retry = simulation.getBanks().submit(BANK_ID, skipped);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(retry).isNotDone();
+    backfillFault.cancel();
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void voterWithoutStoredSkippedIdsChecksNoIdsUntilItsBackfillEnds() {
     startLoadedNetwork(1, 4, 4, 4);
     Cancellable backfillFault = simulation.getBackfillFaults().dropResponses(_ -> true);
     skipOwnTransfer();
     SimulatedReplica restarted = listFollowers(SAO_PAULO).getFirst();
+    TransferIdIndex index = restarted.getReplica().getStateSync().getIdIndex();
+    index.replaceCoverage(IndexGaps.limitCoverage(index.readCoverage(), Long.MAX_VALUE));
     restartReplica(restarted);
     runAbsence(Duration.ofSeconds(70), isolateRegion());
     saveTransfer(SAO_PAULO);

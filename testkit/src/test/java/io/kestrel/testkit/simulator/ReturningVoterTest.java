@@ -2,10 +2,13 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Outcome;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The quorum needs voters that have jumped to a snapshot, and whose backfill does not end. */
 class ReturningVoterTest extends MembershipScenario {
@@ -38,5 +41,28 @@ class ReturningVoterTest extends MembershipScenario {
     assertThat(returning).noneMatch(voter -> getSyncStatus(voter).historyComplete());
     backfillFault.cancel();
     simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only f running voters have every ID.",
+      withExceptions = AssertionError.class)
+  void quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveAnIndexGap() {
+    startNetwork(4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    simulation.getBackfillFaults().dropResponses(_ -> true);
+    for (SimulatedReplica returning : followers.subList(0, 2)) {
+      returning.kill();
+      simulation.runFor(LONG_OUTAGE.multipliedBy(2));
+      returning.start();
+      waitUntilVoting(returning);
+    }
+    simulation.getBanks().stopTraffic();
+    followers.getLast().kill();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    Outcome outcome = simulation.await("an outcome", simulation.getBanks().submitNew(0), TIMEOUT);
+
+    assertThat(outcome).isInstanceOf(Outcome.Saved.class);
   }
 }
