@@ -8,4 +8,5 @@ An independent, model-run test of the verifiers and client stores found it. Whil
 
 **Cost.** The log exceeds 4 MiB while a paused process holds the lock.
 
-**Test.** `SentIdsTest.neitherRotatesNorBlocksWhileAnotherProcessHoldsTheLock`.
+**Test.** `SentIdsTest.neitherRotatesNorBlocksWhileAnotherProcessHoldsTheLock`, and the rotation scenario of `conformance-faults.test.ts`.
+Without the lock, that scenario gets `refused` for a saved ID from the SDK, the gateway and the command line.

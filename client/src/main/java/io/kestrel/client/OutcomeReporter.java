@@ -52,10 +52,24 @@ final class OutcomeReporter {
 
   /** Returns whether the ID may be recorded although {@code submission} is never sent again. */
   boolean mayBeRecorded(Submission submission) {
+    return mayBeRecorded(submission, submission.isWithdrawn() ? 0 : 1);
+  }
+
+  /** Does the same if {@code unsentCount} open submissions of the ID are never sent again. */
+  boolean mayBeRecorded(Submission submission, int unsentCount) {
     // In this order no submission is missed that is sent and ends meanwhile.
     return submission.isResubmission()
-        || openCountsById.getOrDefault(submission.getKey(), 0) > 1
+        || openCountsById.getOrDefault(submission.getKey(), 0) > unsentCount
         || sentIds.findOpenExpiryMillis(submission) > 0;
+  }
+
+  /** Stops {@code submission}, which is never sent again, from preventing a refusal of its ID. */
+  void withdrawSubmission(Submission submission) {
+    if (!submission.isWithdrawn()) {
+      submission.markWithdrawn();
+      openCountsById.computeIfPresent(
+          submission.getKey(), (key, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -147,8 +161,7 @@ final class OutcomeReporter {
   }
 
   private void completeFuture(Submission submission, Outcome outcome) {
-    openCountsById.computeIfPresent(
-        submission.getKey(), (key, count) -> count == 1 ? null : count - 1);
+    withdrawSubmission(submission);
     outstandingCount.decrementAndGet();
     submission.getFuture().complete(outcome);
   }

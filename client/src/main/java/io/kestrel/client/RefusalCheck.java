@@ -10,8 +10,10 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +64,9 @@ final class RefusalCheck {
   /** Bounded by the limit on outstanding transfers. */
   private final List<Refusal> deferredRefusals = new ArrayList<>();
 
+  /** The refusals of the two collections above, by ID. */
+  private final Map<TransferKey, Set<Refusal>> refusalsById = new HashMap<>();
+
   private int tickCount;
 
   RefusalCheck(
@@ -83,8 +88,8 @@ final class RefusalCheck {
       submission.refuse(cause);
       return;
     }
-    if (submission.isResubmission()) {
-      recordWaiting(submission);
+    if (submission.getWaitCounter() == 0) {
+      sentIds.recordWaiting(List.of(submission));
     }
     BankQueue bank = submission.getBank();
     if (lookupsByBank.putIfAbsent(bank, new LinkedHashSet<>()) == null) {
@@ -94,7 +99,9 @@ final class RefusalCheck {
     long remainingNanos = submission.getRemainingNanos(nowNanos);
     long timeoutNanos =
         isSuspension(cause) ? remainingNanos : Math.min(LOOKUP_TIMEOUT_NANOS, remainingNanos);
-    getLookups(bank).add(new Refusal(submission, cause, nowNanos + timeoutNanos));
+    Refusal refusal = new Refusal(submission, cause, nowNanos + timeoutNanos);
+    getLookups(bank).add(refusal);
+    refusalsById.computeIfAbsent(submission.getKey(), key -> new LinkedHashSet<>()).add(refusal);
   }
 
   /** Returns the submissions that should be queued again, oldest first. */
@@ -114,6 +121,7 @@ final class RefusalCheck {
             .map(Refusal::submission)
             .filter(submission -> !submission.isFinished())
             .toList();
+    deferredRefusals.forEach(this::removeRefusal);
     deferredRefusals.clear();
     return submissions;
   }
@@ -132,26 +140,44 @@ final class RefusalCheck {
     return cause.getCode() == ErrorCode.BANK_SUSPENDED;
   }
 
-  private void recordWaiting(Submission submission) {
-    if (submission.getWaitCounter() == 0) {
-      sentIds.recordWaiting(List.of(submission));
-    }
+  private void removeRefusal(Refusal refusal) {
+    refusalsById.computeIfPresent(
+        refusal.submission().getKey(),
+        (key, refusals) -> refusals.remove(refusal) && refusals.isEmpty() ? null : refusals);
   }
 
   private void refuseOrDefer(Refusal refusal) {
     Submission submission = refusal.submission();
-    if (!getLookups(submission.getBank()).remove(refusal) || submission.isFinished()) {
+    if (!getLookups(submission.getBank()).remove(refusal)) {
       return;
     }
+    refuseDuplicates(submission);
     boolean isRecoverable = !UNRECOVERABLE_CODES.contains(refusal.cause().getCode());
     long remainingNanos = submission.getRemainingNanos(scheduler.getMonotonicNanos());
-    if (isRecoverable
+    if (!submission.isFinished()
+        && isRecoverable
         && remainingNanos > REQUEUE_TICK_COUNT * Router.TICK_NANOS
         && reporter.mayBeRecorded(submission)) {
       deferredRefusals.add(refusal);
-      recordWaiting(submission);
     } else {
+      removeRefusal(refusal);
       submission.refuse(refusal.cause());
+    }
+  }
+
+  /** Refuses the open submissions of a new ID together, if they only wait for each other. */
+  private void refuseDuplicates(Submission submission) {
+    Set<Refusal> duplicates = refusalsById.getOrDefault(submission.getKey(), Set.of());
+    if (duplicates.size() > 1
+        && !submission.isFinished()
+        && !reporter.mayBeRecorded(submission, duplicates.size())
+        && sentIds.isNew(submission)
+        && duplicates.stream()
+            .map(Refusal::submission)
+            .noneMatch(duplicate -> duplicate.isResubmission() || duplicate.isFinished())) {
+      duplicates.forEach(duplicate -> reporter.withdrawSubmission(duplicate.submission()));
+      duplicates.forEach(duplicate -> duplicate.submission().refuse(duplicate.cause()));
+      refusalsById.remove(submission.getKey());
     }
   }
 
@@ -191,6 +217,7 @@ final class RefusalCheck {
                 if (lookup.isPending(submission.getId())
                     && sentIds.findOpenExpiryMillis(submission) == 0) {
                   submission.markResubmission();
+                  sentIds.recordForeignIds(List.of(submission));
                 } else if (beforeMillis > 1 && index.isAbsent(submission.getId())) {
                   sentIds.recordAbsence(submission, beforeMillis, networkEpoch);
                 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a connection's submissions in its {@link SentIds}. One sync runs at a time, on a worker,
@@ -58,6 +59,15 @@ final class SentIdRecorder {
       return sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
     } catch (IOException unreadable) {
       return SentIds.UNKNOWN_EXPIRY_MILLIS;
+    }
+  }
+
+  /** Returns whether the client is known to have never sent the ID. */
+  boolean isNew(Submission submission) {
+    try {
+      return sentIds.findExpiryMillis(submission.getBankId(), submission.getId()) == 0;
+    } catch (IOException unreadable) {
+      return false;
     }
   }
 
@@ -154,11 +164,28 @@ final class SentIdRecorder {
   }
 
   /**
-   * Returns the submissions whose ID another process may have refused while they waited. A sender
+   * Returns the submissions whose ID another process may have refused since they began. A sender
    * calls this after {@link #recordSending}, and a refusal looks the ID up after {@link
    * #cancelWaiting}, so at least one of them sees the other.
    */
   List<Submission> listCancelled(List<Submission> submissions) {
+    return Stream.concat(
+            listCancelledWaits(submissions).stream(),
+            submissions.stream().filter(this::isRefusedSinceEarlierRequest))
+        .toList();
+  }
+
+  private boolean isRefusedSinceEarlierRequest(Submission submission) {
+    long expiryMillis = submission.getEarlierExpiryMillis();
+    try {
+      return expiryMillis > 0
+          && sentIds.isRefusedSince(submission.getBankId(), submission.getId(), expiryMillis);
+    } catch (IOException unreadable) {
+      return true;
+    }
+  }
+
+  private List<Submission> listCancelledWaits(List<Submission> submissions) {
     List<Submission> waiting =
         submissions.stream().filter(submission -> submission.getWaitCounter() > 0).toList();
     if (waiting.isEmpty()) {

@@ -20,7 +20,10 @@ final class Submission {
   private long startNanos;
   private long waitCounter;
   private @Nullable Failure waitFailure;
+  private long expiryMillis;
+  private long earlierExpiryMillis;
   private int storeTickCount;
+  private boolean isWithdrawn;
   private boolean isSent;
   private boolean isResubmission;
   private boolean isFinished;
@@ -73,6 +76,26 @@ final class Submission {
 
   void markSent() {
     isSent = true;
+  }
+
+  void markSigned(long newExpiryMillis) {
+    earlierExpiryMillis =
+        earlierExpiryMillis == 0 ? expiryMillis : Math.min(earlierExpiryMillis, expiryMillis);
+    expiryMillis = newExpiryMillis;
+  }
+
+  /** Returns the lowest expiry of this submission's requests before the newest one, or 0. */
+  long getEarlierExpiryMillis() {
+    return earlierExpiryMillis;
+  }
+
+  /** Returns whether {@link OutcomeReporter#withdrawSubmission} has run. */
+  boolean isWithdrawn() {
+    return isWithdrawn;
+  }
+
+  void markWithdrawn() {
+    isWithdrawn = true;
   }
 
   /** Returns the value that {@link SentIdRecorder#recordWaiting} has set, or 0. */

@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A submission that waits unsent never records an ID that has been refused meanwhile. */
@@ -130,6 +132,58 @@ class OpenSubmissionTest extends ScriptedTestBase {
     assertRefused(first, ErrorCode.STATE_NOT_SAVED, TIMEOUT);
     assertSaved(bank.submit(createTransfer(3)), TIMEOUT);
     assertThat(isRecorded(transfer)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void refusesConcurrentSubmissionsOfANewIdTogether(boolean hasStateFile, boolean isReadable) {
+    BankClient bank =
+        openActiveBank(hasStateFile ? openSharingConnection() : openConnection(createBuilder()));
+    getHome().loseQuorum();
+    if (!isReadable) {
+      getHome().getVoters().forEach(ScriptedReplica::crash);
+    }
+    scheduler.advance(Duration.ofSeconds(10));
+
+    for (CompletableFuture<Outcome> outcome :
+        List.of(bank.submit(transfer), bank.submit(transfer), bank.submit(transfer))) {
+      assertRefused(
+          outcome,
+          isReadable ? ErrorCode.NO_QUORUM : ErrorCode.UNREACHABLE,
+          Duration.ofMillis(300));
+    }
+    List.of(bank.submit(transfer), bank.resubmit(transfer)).forEach(this::assertUnknown);
+  }
+
+  @Test
+  void doesNotSignAnExpiredSubmissionAgainAfterAnotherProcessRefusedItsId() {
+    BankClient bank = openActiveBank(openSharingConnection());
+    BankClient other = openActiveBank(openSharingConnection());
+    dropRequestsAndSharedLookups();
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    CompletableFuture<Outcome> unrelated = bank.submit(createTransfer(3));
+    assertRefused(other.submit(transfer), ErrorCode.EXPIRED, Duration.ofSeconds(15));
+
+    getHome().loseQuorum();
+    network.retireCluster(0, 1);
+
+    assertSaved(unrelated, Duration.ofSeconds(10));
+    assertUnknown(first);
+    assertThat(isRecorded(transfer)).isFalse();
+    assertSaved(bank.submit(transfer), TIMEOUT);
+  }
+
+  /** A process with two open IDs then learns nothing, while one with a single ID gets its proof. */
+  private void dropRequestsAndSharedLookups() {
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call ->
+              call.hasSubmit()
+                  ? ServerFrame.getDefaultInstance()
+                  : call.getFindTransfers().getTransferIdsCount() > 1
+                      ? createFailure(ErrorCode.BEHIND)
+                      : null);
+    }
   }
 
   private RegionConnection openSharingConnection() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
+import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.transfer.Transfer;
@@ -14,12 +15,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every store has an ID before its request leaves, and no store holds a call past its deadline. */
 class StateStoreTest extends ScriptedTestBase {
@@ -86,6 +90,23 @@ class StateStoreTest extends ScriptedTestBase {
 
     assertUnknown(restarted.submit(transfer));
     assertRefused(restarted.submit(createTransfer(3)), ErrorCode.UNREACHABLE, Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The filter of a custom store has a fixed size",
+      withExceptions = AssertionError.class)
+  void customStoreRefusesNewIdsAfterManyTransfers() {
+    List<UUID> ids = Stream.generate(() -> createTransfer(1).id()).limit(100_000).toList();
+    ClientState initial = ClientState.createInitial(network.getGenesis());
+    await(new TrustedState(initial, store, scheduler, scheduler).saveSentIds(BANK_ID, ids, 1));
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    BankClient restarted = openBank(openStoredConnection(true), BANK_ID);
+
+    List<CompletableFuture<Outcome>> outcomes =
+        Stream.generate(() -> restarted.submit(createTransfer(1))).limit(20).toList();
+
+    assertThat(outcomes.stream().map(this::await)).hasOnlyElementsOfType(Outcome.Refused.class);
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  *       only the latest epoch in which the client has sent or proved anything counts.
  *   <li>Waiting: a counter, which is odd while a submission of an ID waits unsent, and even once a
  *       refusal has cancelled those submissions.
+ *   <li>Refused: the latest expiry that an ID had when it was refused.
  * </ul>
  */
 public final class SentIds {
@@ -33,6 +34,7 @@ public final class SentIds {
 
   private static final long HASH_SEED = 0x4b65737472656cL;
   private static final int WAITING_TAG = -1;
+  private static final int REFUSED_TAG = -2;
 
   // The keys of bank IDs that cannot exist.
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
@@ -94,10 +96,16 @@ public final class SentIds {
         putValue(deriveKey(computeKey(bankId, id), networkEpoch), beforeMillis));
   }
 
+  /** Returns the ID's latest expiry, or 0 if it was never sent. */
+  public long findExpiryMillis(int bankId, UUID id) throws IOException {
+    long key = computeKey(bankId, id);
+    return Math.max(getValue(key) / 2, earlierIds.findExpiryMillis(key));
+  }
+
   /** Returns the ID's latest expiry, or 0 if it was not sent or has been proved absent since. */
   public long findOpenExpiryMillis(int bankId, UUID id) throws IOException {
     long key = computeKey(bankId, id);
-    long expiryMillis = Math.max(getValue(key) / 2, earlierIds.findExpiryMillis(key));
+    long expiryMillis = findExpiryMillis(bankId, id);
     return expiryMillis > 0 && expiryMillis >= getValue(deriveKey(key, getValue(NETWORK_EPOCH_KEY)))
         ? expiryMillis
         : 0;
@@ -126,14 +134,21 @@ public final class SentIds {
     return sentIds.getValues(computeWaitKeys(bankId, ids));
   }
 
-  /** Cancels the waiting submissions of the ID in all processes. */
+  /**
+   * Cancels the submissions of the ID, in all processes, that wait or whose request has expired.
+   */
   public CompletableFuture<Void> cancelWaiting(int bankId, UUID id) throws IOException {
-    long key = deriveKey(computeKey(bankId, id), WAITING_TAG);
-    long counter = getValue(key);
+    long key = computeKey(bankId, id);
+    long counter = getValue(deriveKey(key, WAITING_TAG));
     // An even counter may be of a cancellation that is not durable yet.
-    return counter == 0
-        ? CompletableFuture.completedFuture(null)
-        : putValue(key, counter + counter % 2);
+    return CompletableFuture.allOf(
+        putIfPositive(deriveKey(key, REFUSED_TAG), getValue(key) / 2),
+        putIfPositive(deriveKey(key, WAITING_TAG), counter + counter % 2));
+  }
+
+  /** Returns whether the ID was refused after it had been sent with {@code expiryMillis}. */
+  public boolean isRefusedSince(int bankId, UUID id, long expiryMillis) throws IOException {
+    return getValue(deriveKey(computeKey(bankId, id), REFUSED_TAG)) >= expiryMillis;
   }
 
   /** Keeps a verified size that the state's own store did not accept. */
@@ -153,6 +168,10 @@ public final class SentIds {
 
   private CompletableFuture<Void> putValue(long key, long value) {
     return sentIds.putAll(new long[] {key}, value);
+  }
+
+  private CompletableFuture<Void> putIfPositive(long key, long value) {
+    return value > 0 ? putValue(key, value) : CompletableFuture.completedFuture(null);
   }
 
   private long getValue(long key) throws IOException {
@@ -182,7 +201,7 @@ public final class SentIds {
         HASH_SEED, bankId, id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
-  /** {@code tag} is a network epoch, or {@link #WAITING_TAG}. */
+  /** {@code tag} is a network epoch, {@link #WAITING_TAG} or {@link #REFUSED_TAG}. */
   private static long deriveKey(long key, long tag) {
     return TransferKey.computeHash(HASH_SEED, Long.MIN_VALUE, key, tag);
   }
