@@ -1,8 +1,10 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.FailoverCall;
 import io.kestrel.client.session.Principal;
 import io.kestrel.protocol.receipt.FeedScan;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  * page would, and otherwise the two alternate. An entry that a scan omits shows as a broken link,
  * and is read backward, where an omission fails verification. Positions are scanned again only with
  * shorter scans, after large entries have filled an answer.
+ *
+ * <p>A step's size follows the link, since a call that takes longer than the failover timeout is
+ * answered more than once.
  */
 final class FeedGapReader {
-  /** The scans of one step, all of whose entries fit the buffer. */
-  private static final int SCANS_PER_STEP =
-      FeedBuffer.MAX_ENTRY_COUNT / FeedScan.MAX_POSITION_COUNT;
+  private static final int MIN_STEP_POSITION_COUNT = 32;
+  private static final int FIRST_STEP_POSITION_COUNT = 512;
+
+  /** An entry with its own proof has about the size of this many consecutive ones. */
+  private static final int POSITIONS_PER_BACKWARD_ENTRY = 8;
 
   /** With their proofs, entries of this size may have ended an answer early. */
   private static final int LARGE_SCAN_BYTES = FeedScan.MAX_ANSWER_BYTES / 2;
@@ -36,6 +43,7 @@ final class FeedGapReader {
   /** About the number of entries in a backward page, which has one proof for each. */
   private static final int MIN_SCAN_STEP_ENTRY_COUNT = 256;
 
+  private final Scheduler scheduler;
   private final LedgerReads reads;
   private final Supplier<Principal> principal;
   private final EntryList.Bank list;
@@ -46,14 +54,17 @@ final class FeedGapReader {
   private int stepCount;
   private long scanEndPosition;
   private boolean isScanPreferred;
+  private int stepPositionCount = FIRST_STEP_POSITION_COUNT;
   private int positionsPerScan = FeedScan.MAX_POSITION_COUNT;
 
   FeedGapReader(
+      Scheduler scheduler,
       LedgerReads reads,
       Supplier<Principal> principal,
       EntryList.Bank list,
       FeedBuffer buffer,
       Runnable onEntriesAdded) {
+    this.scheduler = scheduler;
     this.reads = reads;
     this.principal = principal;
     this.list = list;
@@ -74,11 +85,21 @@ final class FeedGapReader {
     CallContext callContext = new CallContext(principal, stepCount++);
     stepContext = callContext;
     long startPosition = Math.max(scanEndPosition, buffer.getNextPosition());
+    long startNanos = scheduler.getMonotonicNanos();
     CompletableFuture<Void> step =
         isScanPreferred && startPosition <= missingPosition
             ? scanForward(callContext, startPosition, missingPosition)
             : readBackward(callContext, missingPosition);
-    return step.whenComplete((ignored, failure) -> callContext.finish());
+    return step.thenRun(() -> resizeSteps(scheduler.getMonotonicNanos() - startNanos))
+        .whenComplete((ignored, failure) -> callContext.finish());
+  }
+
+  /** All entries of a step must fit the buffer. */
+  private void resizeSteps(long durationNanos) {
+    stepPositionCount =
+        durationNanos < FailoverCall.READ_TIMEOUT_NANOS
+            ? Math.min(2 * stepPositionCount, FeedBuffer.MAX_ENTRY_COUNT)
+            : Math.max(stepPositionCount / 2, MIN_STEP_POSITION_COUNT);
   }
 
   void close() {
@@ -89,8 +110,7 @@ final class FeedGapReader {
 
   private CompletableFuture<Void> scanForward(
       CallContext callContext, long startPosition, long missingPosition) {
-    scanEndPosition =
-        Math.min(startPosition + (long) SCANS_PER_STEP * positionsPerScan, missingPosition + 1);
+    scanEndPosition = Math.min(startPosition + stepPositionCount, missingPosition + 1);
     List<CompletableFuture<ScanSize>> scans = new ArrayList<>();
     for (long position = startPosition; position < scanEndPosition; position += positionsPerScan) {
       int positionCount = (int) Math.min(positionsPerScan, scanEndPosition - position);
@@ -107,7 +127,8 @@ final class FeedGapReader {
     isScanPreferred =
         !hasRoom
             || scans.stream().mapToInt(ScanSize::entryCount).sum()
-                >= Math.min(MIN_SCAN_STEP_ENTRY_COUNT, positionsPerScan);
+                >= Math.min(
+                    MIN_SCAN_STEP_ENTRY_COUNT, Math.min(positionsPerScan, getBackwardEntryCount()));
     if (hasRoom) {
       positionsPerScan = Math.min(2 * positionsPerScan, FeedScan.MAX_POSITION_COUNT);
     } else if (maxEntryBytes >= LARGE_SCAN_BYTES && positionsPerScan > MIN_POSITIONS_PER_SCAN) {
@@ -124,9 +145,14 @@ final class FeedGapReader {
         scan.value().stream().mapToInt(entry -> entry.getEntryBytes().length).sum());
   }
 
+  private int getBackwardEntryCount() {
+    return stepPositionCount / POSITIONS_PER_BACKWARD_ENTRY;
+  }
+
   private CompletableFuture<Void> readBackward(CallContext callContext, long missingPosition) {
     return reads
-        .readLinkedPage(callContext, list, missingPosition, buffer.getNextPosition(), 0)
+        .readLinkedPage(
+            callContext, list, missingPosition, buffer.getNextPosition(), getBackwardEntryCount())
         .thenAccept(
             page -> {
               buffer.addPage(page.value());

@@ -85,7 +85,8 @@ final class FeedReader {
     this.bankId = bankId;
     this.list = new EntryList.Bank(bankId);
     this.buffer = new FeedBuffer(list, firstPosition);
-    this.gapReader = new FeedGapReader(reads, principal, list, buffer, this::deliverEntries);
+    this.gapReader =
+        new FeedGapReader(scheduler, reads, principal, list, buffer, this::deliverEntries);
     this.probe = new CallContext(principal);
   }
 

@@ -53,6 +53,7 @@ final class LedgerReads {
   private final BalanceReads balances;
   private final ReadWindow window;
   private int spreadReadCount;
+  private int rangeSpreadOffset;
 
   LedgerReads(
       FreshnessCheck freshnessCheck,
@@ -161,7 +162,10 @@ final class LedgerReads {
     return new CompletionException(cause);
   }
 
-  /** Reads at least one and at most {@code maxCount} entries from {@code firstPosition}. */
+  /**
+   * Reads at least one and at most {@code maxCount} entries from {@code firstPosition}. After a
+   * short page the next voter is asked, so that none can slow a long read alone.
+   */
   CompletableFuture<Verified<List<EntryReceipt>>> readRange(
       CallContext callContext, long firstPosition, int maxCount) {
     GetEntries.Builder call =
@@ -170,6 +174,8 @@ final class LedgerReads {
     if (principal != null) {
       principal.findBankId().ifPresent(call::setBankId);
     }
+    int spreadOffset = rangeSpreadOffset;
+    callContext.setSpreadOffset(spreadOffset);
     return readEntries(
         callContext,
         ClientFrame.newBuilder().setGetEntries(call),
@@ -182,6 +188,9 @@ final class LedgerReads {
             throw new VerificationException(
                 "range has entryCount=%d, expected 1 to %d consecutive entries from position=%d"
                     .formatted(entries.size(), maxCount, firstPosition));
+          }
+          if (entries.size() < maxCount && spreadOffset == rangeSpreadOffset) {
+            rangeSpreadOffset++;
           }
           return entries;
         });

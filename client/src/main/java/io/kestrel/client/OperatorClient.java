@@ -182,6 +182,7 @@ public final class OperatorClient extends PrincipalClient {
       return CompletableFuture.completedFuture(
           page.withValue(entries.stream().limit(maxCount).toList()));
     }
+    callContext.advanceSpreadOffset();
     return core.getReads()
         .readLinkedPage(callContext, list, position, 0, maxCount - entries.size())
         .thenApply(

@@ -94,6 +94,11 @@ public final class CallContext {
     this.spreadOffset = spreadOffset;
   }
 
+  /** Starts later calls at the next voter. */
+  public void advanceSpreadOffset() {
+    spreadOffset++;
+  }
+
   public void setFinishListener(Runnable listener) {
     finishListener = listener;
   }

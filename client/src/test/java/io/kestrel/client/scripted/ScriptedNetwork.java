@@ -56,6 +56,9 @@ public final class ScriptedNetwork implements FrameTransport {
   private final SigningContext signing;
   private ScriptedLedger ledger = new ScriptedLedger();
 
+  private long downlinkNanosPerByte;
+  private long downlinkIdleNanos;
+
   /** Creates the regions region-0, region-1 and so on, with these numbers of voters. */
   public ScriptedNetwork(
       Scheduler scheduler, IntFunction<String> addressByReplicaIndex, int... voterCounts) {
@@ -210,6 +213,11 @@ public final class ScriptedNetwork implements FrameTransport {
     return new DelayedStream(requireNonNull(replicasByAddress.get(address)), listener);
   }
 
+  /** Sends the frames of all replicas through one queue of this rate. */
+  public void limitDownlink(long bitsPerSecond) {
+    downlinkNanosPerByte = 8_000_000_000L / bitsPerSecond;
+  }
+
   private final class DelayedStream implements FrameStream, FrameListener {
     private final ScriptedReplica replica;
     private final FrameListener listener;
@@ -240,7 +248,15 @@ public final class ScriptedNetwork implements FrameTransport {
 
     @Override
     public void onFrame(ServerFrame frame) {
-      deliverEvent(() -> listener.onFrame(frame));
+      if (downlinkNanosPerByte == 0) {
+        deliverEvent(() -> listener.onFrame(frame));
+        return;
+      }
+      long nowNanos = scheduler.getMonotonicNanos();
+      downlinkIdleNanos =
+          Math.max(downlinkIdleNanos, nowNanos) + downlinkNanosPerByte * frame.getSerializedSize();
+      scheduler.schedule(
+          downlinkIdleNanos - nowNanos, () -> deliverEvent(() -> listener.onFrame(frame)));
     }
 
     @Override
