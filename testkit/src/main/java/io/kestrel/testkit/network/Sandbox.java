@@ -40,8 +40,10 @@ public final class Sandbox {
    *
    * @param mainClass that of the {@code kestrel} command
    */
-  public void start(String mainClass) throws IOException, InterruptedException {
+  public void start(String mainClass, PortReservations ports)
+      throws IOException, InterruptedException {
     try (var _ = files.lock()) {
+      files.writeBootstrapList(ports);
       Map<SandboxService, Process> started = new LinkedHashMap<>();
       try {
         startMissingServices(mainClass, started);
@@ -87,9 +89,6 @@ public final class Sandbox {
       throws IOException {
     List<SandboxService> services = new ArrayList<>(files.listReplicas());
     JavaLauncher launcher = new JavaLauncher(services.size());
-    try (PortReservations ports = new PortReservations()) {
-      files.writeBootstrapList(ports);
-    }
     services.addFirst(files.getDashboard());
     services.addFirst(files.getBootstrapProxy(files.listAddedApiAddresses()));
     for (SandboxService service : services) {

@@ -79,8 +79,13 @@ public final class SandboxFiles {
         });
   }
 
-  /** Creates a new network in {@code directory}, which must be absent or empty. */
-  public static SandboxFiles create(Path directory, SequencedMap<String, Integer> replicaCounts)
+  /**
+   * Creates a new network in {@code directory}, which must be absent or empty.
+   *
+   * @param ports must stay open until the network's processes listen
+   */
+  public static SandboxFiles create(
+      Path directory, SequencedMap<String, Integer> replicaCounts, PortReservations ports)
       throws IOException {
     try (Stream<Path> children = Files.list(Files.createDirectories(directory))) {
       if (children.findAny().isPresent()) {
@@ -90,22 +95,20 @@ public final class SandboxFiles {
       }
     }
     long seed = new SecureRandom().nextLong(Long.MAX_VALUE);
-    try (PortReservations ports = new PortReservations()) {
-      SandboxFiles files =
-          new SandboxFiles(directory.toRealPath(), seed, replicaCounts, ports.reserveAddress());
-      NetworkPlan plan =
-          new NetworkPlan(
-              replicaCounts, seed, AgreementEngines.DEFAULT_NAME, (_, _) -> ports.reserveAddress());
-      GenesisFile.write(files.getGenesisFile(), plan.getGenesis());
-      for (ReplicaPlan replica : plan.getReplicas()) {
-        getReplicaFiles(files.directory.resolve(replica.getName()))
-            .initialize(plan, replica, ports.reserveAddress());
-      }
-      files.writeBootstrapList(ports);
-      files.writeClients();
-      files.writeDescription(seed);
-      return files;
+    SandboxFiles files =
+        new SandboxFiles(directory.toRealPath(), seed, replicaCounts, ports.reserveAddress());
+    NetworkPlan plan =
+        new NetworkPlan(
+            replicaCounts, seed, AgreementEngines.DEFAULT_NAME, (_, _) -> ports.reserveAddress());
+    GenesisFile.write(files.getGenesisFile(), plan.getGenesis());
+    for (ReplicaPlan replica : plan.getReplicas()) {
+      getReplicaFiles(files.directory.resolve(replica.getName()))
+          .initialize(plan, replica, ports.reserveAddress());
     }
+    files.writeBootstrapList(ports);
+    files.writeClients();
+    files.writeDescription(seed);
+    return files;
   }
 
   public Path getDirectory() {

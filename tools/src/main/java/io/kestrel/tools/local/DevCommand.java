@@ -4,6 +4,7 @@ import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.Table;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.TomlValue;
+import io.kestrel.server.local.PortReservations;
 import io.kestrel.testkit.network.Sandbox;
 import io.kestrel.testkit.network.SandboxFiles;
 import io.kestrel.testkit.traffic.BankDirectory;
@@ -66,10 +67,13 @@ public final class DevCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      SandboxFiles files = openOrCreateFiles();
-      output.printProgress("Starting the replicas in " + files.getDirectory());
-      String mainClass = command.root().userObject().getClass().getName();
-      new Sandbox(files).start(mainClass);
+      SandboxFiles files;
+      try (PortReservations ports = new PortReservations()) {
+        files = openOrCreateFiles(ports);
+        output.printProgress("Starting the replicas in " + files.getDirectory());
+        String mainClass = command.root().userObject().getClass().getName();
+        new Sandbox(files).start(mainClass, ports);
+      }
       List<SampleBank> banks =
           IntStream.rangeClosed(1, files.getBanks().getBankCount())
               .mapToObj(bankId -> describeBank(files, bankId))
@@ -80,11 +84,11 @@ public final class DevCommand {
       return ExitCode.OK;
     }
 
-    private SandboxFiles openOrCreateFiles() throws IOException {
+    private SandboxFiles openOrCreateFiles(PortReservations ports) throws IOException {
       SequencedMap<String, Integer> counts =
           parseReplicaCounts(Objects.requireNonNullElse(replicas, DEFAULT_REPLICAS));
       if (!SandboxFiles.exists(directory)) {
-        return SandboxFiles.create(directory, counts);
+        return SandboxFiles.create(directory, counts, ports);
       }
       SandboxFiles files = SandboxFiles.open(directory);
       if (replicas != null && !counts.equals(files.getReplicaCounts())) {

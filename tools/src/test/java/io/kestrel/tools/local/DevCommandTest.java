@@ -2,9 +2,14 @@ package io.kestrel.tools.local;
 
 import static io.kestrel.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.Main;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -59,6 +64,25 @@ class DevCommandTest {
     runSuccessfully("dev", "up", "--directory", directory);
     assertThat(runSuccessfully("account", "balance", 3, "--profile", payee))
         .contains("1000012.50 EUR");
+  }
+
+  @Test
+  void keepsItsPortsReservedWhileTheReplicasStart() {
+    List<Throwable> lockFailures = new ArrayList<>();
+    PrintWriter progress =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void println(String line) {
+            if (line.startsWith("Starting the replicas")) {
+              lockFailures.add(catchThrowable(DevCommandTest.this::lockPorts));
+            }
+          }
+        };
+    String[] arguments = {"dev", "up", "--directory=" + directory, "--replicas=lagos=4"};
+
+    assertThat(Main.createCommandLine(arguments).setOut(progress).setErr(progress).execute(arguments)).isZero();
+
+    assertThat(lockFailures).singleElement().isInstanceOf(BindException.class);
   }
 
   @Test
