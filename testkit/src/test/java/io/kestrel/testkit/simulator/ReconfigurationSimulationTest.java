@@ -1,6 +1,7 @@
 package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.CommandReceipt;
 import io.kestrel.client.KestrelException;
@@ -302,6 +303,20 @@ class ReconfigurationSimulationTest extends MembershipScenario {
     simulation.finish(TIMEOUT);
     waitUntilComplete(joiner);
     assertIndexed(joiner, original);
+  }
+
+  @Test
+  void indexCheckRejectsAJoinerWithoutTheHistory() {
+    startNetwork(4, 4, 4);
+    TransferReceipt original = saveTransfer(SAO_PAULO);
+    simulation.runFor(LONG_OUTAGE);
+    interceptor.blockBackfill();
+    SimulatedReplica joiner = addMember(SAO_PAULO);
+    waitUntilVoting(joiner);
+    simulation.getBanks().stopTraffic();
+
+    assertThatThrownBy(() -> waitUntilComplete(joiner)).hasMessageContaining("is complete");
+    assertThatThrownBy(() -> assertIndexed(joiner, original)).isInstanceOf(AssertionError.class);
   }
 
   /** Stops sooner after {@code condition} holds than a message takes within a region. */

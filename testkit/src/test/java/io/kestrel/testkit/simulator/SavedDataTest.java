@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.Outcome;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.SnapshotStore;
+import io.kestrel.core.sync.Snapshot;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -170,6 +174,60 @@ class SavedDataTest extends MembershipScenario {
 
     assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1)))
         .hasMessageContaining("is durable only in clusterIds=[1]");
+  }
+
+  @Test
+  void checkerRejectsACutWhoseDetachedDisksReturnEmpty() {
+    var _ = certifyUnexecutedCut();
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    List<SimulatedDisk> disks = followers.stream().map(SimulatedReplica::getDisk).toList();
+    List<Cancellable> faults =
+        followers.stream().map(SimulatedReplica::restartOnTemporaryDisk).toList();
+    long position = simulation.getNewestLedger().getSize();
+    runUntil("singapore executes the cut", () -> simulation.getNewestLedger().getSize() > position);
+
+    for (SimulatedDisk disk : disks) {
+      Directory log = disk.getRoot().openSubdirectory("log");
+      log.listFiles("").forEach(log::delete);
+    }
+
+    assertThatThrownBy(() -> faults.forEach(Cancellable::cancel))
+        .hasMessageContaining("is durable only in clusterIds=[1]");
+  }
+
+  @Test
+  void checkerDoesNotCreditASnapshotWithTheSizeOfAnotherOfItsSequence() {
+    createNetwork(settings -> settings.withSnapshotInterval(EVERY_ENTRY), 4);
+    simulation.start();
+    saveTransfer(FRANKFURT);
+    simulation.runFor(Duration.ofSeconds(2));
+    Snapshot older = readNewestSnapshot();
+    saveTransfer(FRANKFURT);
+    simulation.runFor(Duration.ofSeconds(2));
+    Snapshot newer = readNewestSnapshot();
+    byte[] diverged =
+        new Snapshot(
+                newer.sequence(),
+                newer.timestampMillis(),
+                older.point(),
+                older.frontier(),
+                older.ledgerState())
+            .toBytes();
+
+    long ledgerSize =
+        simulation
+            .getDurabilityChecker()
+            .decodeSnapshot(newer.sequence(), diverged, diverged.length)
+            .ledgerSize();
+
+    assertThat(ledgerSize)
+        .isEqualTo(older.frontier().getSize())
+        .isLessThan(newer.frontier().getSize());
+  }
+
+  private Snapshot readNewestSnapshot() {
+    SnapshotStore snapshots = getLeader(FRANKFURT).getStorage().snapshots();
+    return Snapshot.fromBytes(snapshots.read(Collections.max(snapshots.listSequences())));
   }
 
   /** Runs until exactly a quorum of Frankfurt holds a cut with a transfer. */
