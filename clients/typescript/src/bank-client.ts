@@ -25,8 +25,6 @@ export interface BankClientOptions extends BankKey {
   stateFile?: string;
 }
 
-/** How long after its timeout a call waits for the state file, before it says "unknown". */
-const STATE_TIMEOUT_MILLIS = 1_000;
 const CLOSED_DETAIL = "CONNECTION_CLOSED: the application closed the client";
 const CANCELLED_DETAIL = "another call was refused this ID, so this call stopped sending it";
 
@@ -37,6 +35,8 @@ export class BankClient {
   private readonly openSubmissions: OpenSubmissions;
   private readonly sender: Sender;
   private readonly calls = new Map<Submission, Promise<Outcome[]>>();
+  /** How long after its timeout a call waits for the state file, before it says "unknown". */
+  private stateTimeoutMillis = 1_000;
   private isClosed = false;
 
   constructor(options: BankClientOptions) {
@@ -86,7 +86,7 @@ export class BankClient {
       submission.detail = CLOSED_DETAIL;
       submission.stopSending();
     }
-    await Promise.allSettled([...this.calls.values(), this.sentIds.close(STATE_TIMEOUT_MILLIS)]);
+    await Promise.allSettled([...this.calls.values(), this.sentIds.close(this.stateTimeoutMillis)]);
     this.cluster.close();
   }
 
@@ -123,7 +123,7 @@ export class BankClient {
     }
     const decision: Promise<Set<string> | void> =
       marking ?? this.refusePendingIds(submission).catch(reportError);
-    const refusedIds = await awaitWithTimeout(decision, STATE_TIMEOUT_MILLIS);
+    const refusedIds = await awaitWithTimeout(decision, this.stateTimeoutMillis);
     return submission.ids.map(
       (id) =>
         submission.recorded.get(id) ?? {

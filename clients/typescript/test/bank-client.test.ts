@@ -139,7 +139,7 @@ test("sends nothing while the sync fails, and recovers", async (context) => {
 
 test("ends a call whose sync hangs, and does not send its transfer afterwards", async (context) => {
   const region = new ScriptedRegion(context);
-  const [client, later] = [region.openClient(), createTransfer()];
+  const [client, later] = [region.openUnmodifiedClient(), createTransfer()];
   const resumption = once(region, "resume");
   await mockSync(context, async () => void (await resumption));
 

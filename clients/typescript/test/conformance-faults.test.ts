@@ -133,8 +133,8 @@ void describe("under injected faults", options, () => {
     sandbox = new Sandbox();
     const source = join(CHECKOUT, "clients/typescript/test/conformance/faults.c");
     execFileSync("gcc", ["-shared", "-fPIC", "-o", LIBRARY_PATH, source]);
-    await sandbox.runKestrel(
-      `dev up --directory . --replicas ${[HOME_REGION, ...OTHER_REGIONS].join("=4,")}=4`,
+    await sandbox.startNetwork(
+      [HOME_REGION, ...OTHER_REGIONS],
       createFaultEnvironment({ FAULT_FAST_CLOCK_ARGUMENT: `/${HOME_REGION}-` }),
     );
     const environment = createFaultEnvironment({ FAULT_NO_HARD_LINKS: "1" });

@@ -50,7 +50,7 @@ async function waitUntilWritesAreRefused(): Promise<void> {
 }
 
 before(async () => {
-  await sandbox.runKestrel(`dev up --directory . --replicas ${REGIONS.join("=4,")}=4`);
+  await sandbox.startNetwork(REGIONS);
   clients = [
     ...createClients(sandbox, "first"),
     createSdkClient(sandbox, "custom-store-sdk", {}, "custom"),

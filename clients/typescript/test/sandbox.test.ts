@@ -20,6 +20,7 @@ import {
   type Transfer,
 } from "../src/index.js";
 import { Session, type WriteClaim } from "../src/session.js";
+import { extendStateTimeout } from "./state-timeout.js";
 import { TcpProxy } from "./tcp-proxy.js";
 
 interface SampleBank {
@@ -53,7 +54,7 @@ function openClient(overrides: Partial<BankClientOptions> = {}): BankClient {
     ...overrides,
   });
   clients.push(client);
-  return client;
+  return extendStateTimeout(client);
 }
 
 function createTransfer(amount: bigint): Transfer {

@@ -9,6 +9,7 @@ import { computeHash, Domain, SigningContext } from "../src/crypto.js";
 import type { ClientFrame, Failure, ProvenEntries } from "../src/frames.js";
 import { BankClient, type BankClientOptions } from "../src/index.js";
 import { getTransferId } from "../src/transfer.js";
+import { extendStateTimeout } from "./state-timeout.js";
 
 const EPOCH_ID = { clusterId: 0, epoch: 0n };
 const REQUEST_COUNT_OFFSET = 19;
@@ -35,6 +36,10 @@ export class ScriptedRegion extends EventEmitter {
   }
 
   openClient(overrides: Partial<BankClientOptions> = {}): BankClient {
+    return extendStateTimeout(this.openUnmodifiedClient(overrides));
+  }
+
+  openUnmodifiedClient(overrides: Partial<BankClientOptions> = {}): BankClient {
     const key = this.keys.publicKey.export({ type: "spki", format: "der" }).subarray(-32);
     const voters = [{ identityKey: key, signingKey: key, apiAddress: "", complete: true }];
     const regions = new Map([["home", { ...EPOCH_ID, voters }]]);

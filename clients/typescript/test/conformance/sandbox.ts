@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
 import { execFile, spawn, type ChildProcess } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { rm } from "node:fs/promises";
-import { createServer, type AddressInfo } from "node:net";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -17,6 +19,19 @@ export class Sandbox {
   private readonly processes: ChildProcess[] = [];
 
   constructor(readonly directory = mkdtempSync(join(tmpdir(), "kestrel-conformance-"))) {}
+
+  /** Starts four voters in each of `regions`, and keeps all ports reserved. */
+  async startNetwork(regions: string[], environment: NodeJS.ProcessEnv = {}): Promise<void> {
+    await this.runKestrel(`dev up --directory . --replicas ${regions.join("=4,")}=4`, environment);
+    const replicaFiles = readdirSync(this.directory)
+      .filter((name) => /-\d+$/.test(name))
+      .map((name) => `${name}/replica.toml`);
+    for (const file of ["sandbox.toml", "genesis.toml", "bootstrap.txt", ...replicaFiles]) {
+      for (const [, port] of this.readFile(file).matchAll(/127\.0\.0\.1:(\d+)/g)) {
+        await lockPort(Number(port));
+      }
+    }
+  }
 
   /** Runs a command whose arguments hold no space, and returns its output if it succeeds. */
   async runKestrel(command: string, environment: NodeJS.ProcessEnv = {}): Promise<string> {
@@ -102,17 +117,36 @@ export async function killProcess(child: ChildProcess): Promise<void> {
   }
 }
 
-/** The kernel may offer a port again before the process that it was meant for listens on it. */
-const issuedPorts = new Set<number>();
-
-export async function findFreeAddress(): Promise<string> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  if (issuedPorts.has(port)) {
-    return findFreeAddress();
+/**
+ * Takes the lock of PortReservations.java until this process ends, so that no concurrent test takes
+ * the port of a stopped replica. Returns false if the lock is held.
+ */
+async function lockPort(port: number): Promise<boolean> {
+  const lock = createSocket("udp4").unref();
+  try {
+    await once(lock.bind(port + 1, "127.0.0.1"), "listening");
+    return true;
+  } catch {
+    lock.close();
+    return false;
   }
-  issuedPorts.add(port);
-  return `127.0.0.1:${port}`;
+}
+
+async function isPortFree(port: number): Promise<boolean> {
+  const server = createServer();
+  try {
+    await once(server.listen(port, "127.0.0.1"), "listening");
+    await once(server.close(), "close");
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** Reserves an even port below the ephemeral range, as PortReservations.java does. */
+export async function findFreeAddress(): Promise<string> {
+  const port = 2 * randomInt(5_000, 16_384);
+  return (await lockPort(port)) && (await isPortFree(port))
+    ? `127.0.0.1:${port}`
+    : findFreeAddress();
 }

@@ -59,7 +59,10 @@ class TcpForwarderTest {
       assertThat(silent.getInputStream().read()).isEqualTo(1);
       client.getOutputStream().write(2);
 
-      try (Socket responsive = target.accept()) {
+      // Only the third attempt has no response timeout that a slow test could miss.
+      try (Socket secondSilent = target.accept();
+          Socket responsive = target.accept()) {
+        assertThat(secondSilent.getInputStream().read()).isEqualTo(1);
         assertThat(responsive.getInputStream().readNBytes(2)).containsExactly(1, 2);
         responsive.getOutputStream().write(new byte[] {3, 4});
 

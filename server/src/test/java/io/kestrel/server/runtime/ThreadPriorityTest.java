@@ -23,7 +23,8 @@ class ThreadPriorityTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   @Timeout(120)
-  void threadsThatShareLocksWithTheReplicaThreadHaveASimilarPriority() throws IOException {
+  void threadsThatShareLocksWithTheReplicaThreadHaveASimilarPriority()
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ServerJvmOptions.listOptions(List.of()));
@@ -34,6 +35,13 @@ class ThreadPriorityTest {
     try {
       assertThat(process.inputReader().readLine()).isEqualTo("started");
       Map<String, Integer> niceByName = readNiceValues(process.pid());
+      // A thread gets its native name only when it first runs.
+      while (!niceByName
+          .keySet()
+          .containsAll(List.of("replica", "maintenance", "C1 CompilerThre", "C2 CompilerThre"))) {
+        Thread.sleep(10);
+        niceByName = readNiceValues(process.pid());
+      }
       int replicaNice = niceByName.get("replica");
       assertThat(niceByName.get("C1 CompilerThre")).isEqualTo(replicaNice);
       assertThat(niceByName.get("C2 CompilerThre")).isEqualTo(replicaNice);

@@ -80,7 +80,9 @@ class DevCommandTest {
         };
     String[] arguments = {"dev", "up", "--directory=" + directory, "--replicas=lagos=4"};
 
-    assertThat(Main.createCommandLine(arguments).setOut(progress).setErr(progress).execute(arguments)).isZero();
+    assertThat(
+            Main.createCommandLine(arguments).setOut(progress).setErr(progress).execute(arguments))
+        .isZero();
 
     assertThat(lockFailures).singleElement().isInstanceOf(BindException.class);
   }
