@@ -10,8 +10,11 @@ so it then waited for that repair's timeout of 2 to 3 s, although its local peer
 **Fix.** A replica stops waiting for a backup that has sent nothing for a round trip, if a local peer reports the batch. The worst of 42 seeds is then 1.3 s.
 The silent source counts as failed, so a local liar cannot have it chosen again and again. A limit of 1.2 s on the timeout changed none of 12 seeds further, and was left out.
 
+One run on real processes after the fix had a longest stall of 1.6 s in the healthy regions, at the loss of the coordinator.
+
 **Cost.** A few batches may arrive twice, once from the local peer. Nothing more crosses between regions.
 
-**Not explained.** [One run of 0.1.0](figures-0.1.0.md) stalled for 3 s in all regions without a liar. Its replicas shared one disk, and we did not repeat it.
+**Not explained.** In both real runs, the region that had been cut off for 14 s went 8 to 9 s without a receipt for a new transfer after its return. Simulated returns with liars, and without a shortage of CPU, had no stall over 3.6 s.
+[One run of 0.1.0](figures-0.1.0.md) stalled for 3 s in all regions without a liar. Its replicas shared one disk, and we did not repeat it.
 
 **Test.** `WithholdingRelayTest`.
