@@ -125,7 +125,11 @@ export class IdLog {
 
   /** Throws once the file has shrunk, since its offsets and its index are then invalid. */
   getSize(): number {
-    const { size } = statSync(this.path);
+    const stats = statSync(this.path);
+    if (!stats.isFile()) {
+      throw new Error(`stateFile="${this.path}" is not a regular file`);
+    }
+    const { size } = stats;
     this.isTruncated ||= size < this.maxSize;
     if (this.isTruncated) {
       throw new Error(`stateFile="${this.path}" was truncated below size=${this.maxSize}`);

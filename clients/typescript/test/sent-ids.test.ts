@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import {
   appendFileSync,
+  mkdirSync,
   mkdtempSync,
   readdirSync,
   readFileSync,
@@ -213,3 +214,17 @@ for (const [name, corruptBytes] of Object.entries(CORRUPTIONS)) {
     await assert.rejects(openSentIds().refuseIds(ids), /is damaged at offset/);
   });
 }
+
+test("recovers after a directory has held the path of its state file", async () => {
+  const sentIds = openSentIds();
+  await markSent(sentIds, ["a"]);
+  renameSync(stateFile, `${stateFile}.moved`);
+  mkdirSync(stateFile);
+  await assert.rejects(markSent(sentIds, ["b"]), /STATE_NOT_SAVED/);
+  rmSync(stateFile, { recursive: true });
+  renameSync(`${stateFile}.moved`, stateFile);
+
+  await markSent(sentIds, ["c"]);
+
+  assert.deepEqual(await listRefused(sentIds, ["a", "b", "c"]), ["b"]);
+});
