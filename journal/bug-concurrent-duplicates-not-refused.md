@@ -7,5 +7,6 @@
 **Cause.** The fix for [a refusal beside an open submission](bug-refused-then-saved.md) counted every other open submission as one that might be sent.
 
 **Fix.** `RefusalCheck` refuses them together once it holds all open submissions of the ID, none is a resubmission, and the ID was never sent.
+That alone still gave unknown on real processes, if the second submission arrived while the first one's refusal was being stored. Such a submission is later, so it does not count.
 
-**Tests.** `OpenSubmissionTest.refusesConcurrentSubmissionsOfANewIdTogether`.
+**Tests.** `OpenSubmissionTest.refusesConcurrentSubmissionsOfANewIdTogether` and `refusesASubmissionThatArrivesDuringTheSyncOfARefusal`.

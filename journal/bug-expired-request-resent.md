@@ -7,9 +7,7 @@
 **Cause.** A refusal cancelled only submissions with a record of their wait. One that had left at once had none, and could be signed again after its proof of absence, an early expiry or a retirement.
 One that waited for a look-up got its record only afterwards.
 
-**Fix.** A refusal records the ID's latest expiry, and no submission with a request up to that expiry is signed again. Reading the wait counter at each first send would do the same, at the price of a look-up per transfer.
+**Fix.** No submission is signed again after [a later refusal of its ID](bug-stalled-sync-hides-queued-id.md). A first fix recorded the ID's latest expiry at each refusal, and so covered only IDs that had been sent.
 A wait is recorded before its look-up.
-
-**Cost.** A refusal that follows a look-up or an expiry waits for a sync.
 
 **Tests.** `OpenSubmissionTest.doesNotSignAnExpiredSubmissionAgainAfterAnotherProcessRefusedItsId`.

@@ -249,6 +249,7 @@ final class FreshnessCheck {
       } else if (!isPollingPrefix) {
         closePoll();
         isPollingPrefix = true;
+        ledgerAge.recordClaims(session);
         new LongestPrefixPoll(session, basis)
             .start(scheduler, callContext)
             .whenComplete(

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Tracks when the ledger of a connection's reads was last known to be the whole ledger. */
@@ -14,14 +15,19 @@ final class LedgerAge {
   /** Each voter's claim with the latest time. It stays true when the voter fails. */
   private final Map<ReplicaLink, ReplicaState> latestClaims = new HashMap<>();
 
+  /** Later claims may be of a longer ledger than the first answer. */
+  private final Map<ReplicaLink, ReplicaState> firstClaims = new HashMap<>();
+
   /** A time that holds for one answer holds for all later ones, since reads never go backward. */
   private long completeMillis;
 
   void recordClaims(ClusterSession session) {
     latestClaims.keySet().retainAll(session.getLinks());
+    firstClaims.keySet().retainAll(latestClaims.keySet());
     for (ReplicaLink link : session.getLinks()) {
       ReplicaState state = link.getState();
       if (state != null) {
+        firstClaims.putIfAbsent(link, state);
         latestClaims.merge(
             link,
             state,
@@ -48,8 +54,8 @@ final class LedgerAge {
   }
 
   private long findClaimedMillis(ReplicaLink link, long ledgerSize) {
-    return Stream.concat(
-            Stream.ofNullable(latestClaims.get(link)), Stream.ofNullable(link.getState()))
+    return Stream.of(firstClaims.get(link), latestClaims.get(link), link.getState())
+        .filter(Objects::nonNull)
         .filter(state -> state.getLedgerSize() <= ledgerSize)
         .mapToLong(ReplicaState::getExecutedTimeMillis)
         .max()

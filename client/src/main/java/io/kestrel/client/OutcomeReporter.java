@@ -52,7 +52,8 @@ final class OutcomeReporter {
 
   /** Returns whether the ID may be recorded although {@code submission} is never sent again. */
   boolean mayBeRecorded(Submission submission) {
-    return mayBeRecorded(submission, submission.isWithdrawn() ? 0 : 1);
+    // Any submission that is open beside a withdrawn one began after its refusal was decided.
+    return mayBeRecorded(submission, submission.isWithdrawn() ? Integer.MAX_VALUE : 1);
   }
 
   /** Does the same if {@code unsentCount} open submissions of the ID are never sent again. */
@@ -70,6 +71,17 @@ final class OutcomeReporter {
       openCountsById.computeIfPresent(
           submission.getKey(), (key, count) -> count == 1 ? null : count - 1);
     }
+  }
+
+  /**
+   * Withdraws {@code submission} for its refusal, and returns true, unless its ID may be recorded.
+   */
+  boolean tryWithdraw(Submission submission) {
+    if (mayBeRecorded(submission)) {
+      return false;
+    }
+    withdrawSubmission(submission);
+    return true;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -148,7 +160,7 @@ final class OutcomeReporter {
   }
 
   private Outcome checkRefusal(Submission submission, Outcome outcome) {
-    return outcome instanceof Outcome.Refused refused && mayBeRecorded(submission)
+    return outcome instanceof Outcome.Refused refused && !tryWithdraw(submission)
         ? createUnknown(
             describeRetry(refused)
                 + sentIds.findReadFailure(submission).map("; "::concat).orElse(""))

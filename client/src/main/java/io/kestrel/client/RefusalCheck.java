@@ -84,7 +84,7 @@ final class RefusalCheck {
 
   /** Takes a submission that is in no queue, and in no request that can still be recorded. */
   void refuseSubmission(Submission submission, Failure cause) {
-    if (!LOOKUP_CODES.contains(cause.getCode()) && !reporter.mayBeRecorded(submission)) {
+    if (!LOOKUP_CODES.contains(cause.getCode()) && reporter.tryWithdraw(submission)) {
       submission.refuse(cause);
       return;
     }
@@ -157,7 +157,7 @@ final class RefusalCheck {
     if (!submission.isFinished()
         && isRecoverable
         && remainingNanos > REQUEUE_TICK_COUNT * Router.TICK_NANOS
-        && reporter.mayBeRecorded(submission)) {
+        && !reporter.tryWithdraw(submission)) {
       deferredRefusals.add(refusal);
     } else {
       removeRefusal(refusal);

@@ -148,7 +148,6 @@ final class RequestTracker {
     SentRequest pending =
         new SentRequest(scheduler, statistics, finishListener, session, request, submissions);
     requests.add(pending);
-    submissions.forEach(submission -> submission.markSigned(pending.getExpiryMillis()));
     sentIds
         .recordSending(submissions, pending.getExpiryMillis())
         .whenComplete(

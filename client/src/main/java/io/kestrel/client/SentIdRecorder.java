@@ -156,6 +156,9 @@ final class SentIdRecorder {
 
   /** Completes once no process can send a waiting submission of the ID. Runs on any thread. */
   CompletableFuture<Void> cancelWaiting(Submission submission) {
+    if (!sentIds.isDurable()) {
+      return CompletableFuture.completedFuture(null);
+    }
     try {
       return awaitSync(sentIds.cancelWaiting(submission.getBankId(), submission.getId()));
     } catch (IOException unreadable) {
@@ -169,19 +172,40 @@ final class SentIdRecorder {
    * #cancelWaiting}, so at least one of them sees the other.
    */
   List<Submission> listCancelled(List<Submission> submissions) {
+    if (!sentIds.isDurable()) {
+      return List.of();
+    }
     return Stream.concat(
-            listCancelledWaits(submissions).stream(),
-            submissions.stream().filter(this::isRefusedSinceEarlierRequest))
+            listCancelledWaits(submissions).stream(), listRefused(submissions).stream())
         .toList();
   }
 
-  private boolean isRefusedSinceEarlierRequest(Submission submission) {
-    long expiryMillis = submission.getEarlierExpiryMillis();
+  /** Returns a number that only the refusals after this call exceed, or 0 if it is unreadable. */
+  long findRefusalSequence() {
     try {
-      return expiryMillis > 0
-          && sentIds.isRefusedSince(submission.getBankId(), submission.getId(), expiryMillis);
+      return sentIds.isDurable() ? sentIds.findRefusalSequence() : 0;
     } catch (IOException unreadable) {
-      return true;
+      return 0;
+    }
+  }
+
+  private List<Submission> listRefused(List<Submission> submissions) {
+    try {
+      long latest = sentIds.findRefusalSequence();
+      List<Submission> older =
+          submissions.stream()
+              .filter(submission -> submission.getRefusalSequence() < latest)
+              .toList();
+      if (older.isEmpty()) {
+        return older;
+      }
+      long[] sequences = sentIds.findRefusalSequences(older.get(0).getBankId(), listIds(older));
+      return IntStream.range(0, sequences.length)
+          .filter(index -> sequences[index] > older.get(index).getRefusalSequence())
+          .mapToObj(older::get)
+          .toList();
+    } catch (IOException unreadable) {
+      return submissions;
     }
   }
 

@@ -20,8 +20,7 @@ final class Submission {
   private long startNanos;
   private long waitCounter;
   private @Nullable Failure waitFailure;
-  private long expiryMillis;
-  private long earlierExpiryMillis;
+  private long refusalSequence;
   private int storeTickCount;
   private boolean isWithdrawn;
   private boolean isSent;
@@ -78,15 +77,15 @@ final class Submission {
     isSent = true;
   }
 
-  void markSigned(long newExpiryMillis) {
-    earlierExpiryMillis =
-        earlierExpiryMillis == 0 ? expiryMillis : Math.min(earlierExpiryMillis, expiryMillis);
-    expiryMillis = newExpiryMillis;
+  /**
+   * Returns the result of {@link SentIdRecorder#findRefusalSequence} when this submission began.
+   */
+  long getRefusalSequence() {
+    return refusalSequence;
   }
 
-  /** Returns the lowest expiry of this submission's requests before the newest one, or 0. */
-  long getEarlierExpiryMillis() {
-    return earlierExpiryMillis;
+  void setRefusalSequence(long sequence) {
+    refusalSequence = sequence;
   }
 
   /** Returns whether {@link OutcomeReporter#withdrawSubmission} has run. */

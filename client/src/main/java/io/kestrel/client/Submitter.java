@@ -156,6 +156,10 @@ final class Submitter {
 
   /** Moves transfers from the inbox to their banks, and returns their number. */
   private int drainInbox(long nowNanos) {
+    if (inbox.isEmpty()) {
+      return 0;
+    }
+    long refusalSequence = sentIds.findRefusalSequence();
     int count = 0;
     for (; count < MAX_TRANSFERS_PER_POLL && !isClosed; count++) {
       Submission submission = inbox.poll();
@@ -163,6 +167,7 @@ final class Submitter {
         break;
       }
       submission.startTimeout(nowNanos);
+      submission.setRefusalSequence(refusalSequence);
       enqueueSubmission(submission, nowNanos);
     }
     return count;

@@ -163,6 +163,35 @@ class FreshnessTest extends ScriptedTestBase {
   }
 
   @Test
+  void givesTheAgeOfAFirstAnswerThatLaterStatesHaveOvertaken() {
+    network = createNetwork(4);
+    getHome().loseQuorum();
+    List<ScriptedReplica> voters = getHome().getVoters();
+    for (ScriptedReplica voter : voters) {
+      voter.overrideCalls(call -> call.hasGetCheckpoint() ? createFailure(ErrorCode.BEHIND) : null);
+    }
+    var head = openBank(createBuilder()).getLedgerHead();
+    scheduler.advance(Duration.ofSeconds(2));
+    for (ScriptedReplica voter : voters) {
+      voter.filterOutput(
+          frame ->
+              frame.hasState()
+                  ? frame.toBuilder()
+                      .setState(
+                          frame.getState().toBuilder()
+                              .setLedgerSize(1)
+                              .setExecutedTimeMillis(scheduler.getWallClockMillis()))
+                      .build()
+                  : frame);
+    }
+    scheduler.advance(Duration.ofSeconds(1));
+    voters.forEach(voter -> voter.overrideCalls(call -> null));
+
+    assertThat(await(head).freshness().age())
+        .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(5));
+  }
+
+  @Test
   void needsTheHomeOfTheBankToConfirmAReadInAnotherRegion() {
     ServerFrame wrongRegion =
         ServerFrame.newBuilder()

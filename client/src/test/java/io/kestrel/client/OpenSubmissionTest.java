@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,24 @@ class OpenSubmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  void refusesASubmissionThatArrivesDuringTheSyncOfARefusal() {
+    BankClient bank = openActiveBank(openSharingConnection());
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    scheduler.advance(Duration.ofSeconds(10));
+    List<Runnable> blockedTasks = new ArrayList<>();
+    workerExecutor = blockedTasks::add;
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    scheduler.advance(Duration.ofMillis(20));
+
+    CompletableFuture<Outcome> second = bank.submit(transfer);
+    workerExecutor = scheduler;
+    blockedTasks.forEach(scheduler::execute);
+
+    assertRefused(first, ErrorCode.UNREACHABLE, Duration.ofMillis(20));
+    assertRefused(second, ErrorCode.UNREACHABLE, Duration.ofMillis(20));
+  }
+
+  @Test
   void doesNotSignAnExpiredSubmissionAgainAfterAnotherProcessRefusedItsId() {
     BankClient bank = openActiveBank(openSharingConnection());
     BankClient other = openActiveBank(openSharingConnection());
@@ -168,6 +187,28 @@ class OpenSubmissionTest extends ScriptedTestBase {
     network.retireCluster(0, 1);
 
     assertSaved(unrelated, Duration.ofSeconds(10));
+    assertUnknown(first);
+    assertThat(isRecorded(transfer)).isFalse();
+    assertSaved(bank.submit(transfer), TIMEOUT);
+  }
+
+  @Test
+  void doesNotSendAnIdThatAnotherProcessRefusedDuringASlowSync() {
+    BankClient bank = openActiveBank(openSharingConnection());
+    RegionConnection otherConnection = openSharingConnection();
+    BankClient other = openActiveBank(otherConnection);
+    List<Runnable> blockedTasks = new ArrayList<>();
+    workerExecutor = blockedTasks::add;
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    CompletableFuture<Outcome> unrelated = bank.submit(createTransfer(3));
+    scheduler.advance(Duration.ofMillis(100));
+    workerExecutor = scheduler;
+    otherConnection.close();
+
+    assertRefused(other.submit(transfer), ErrorCode.CONNECTION_CLOSED, TIMEOUT);
+
+    blockedTasks.forEach(scheduler::execute);
+    assertSaved(unrelated, TIMEOUT);
     assertUnknown(first);
     assertThat(isRecorded(transfer)).isFalse();
     assertSaved(bank.submit(transfer), TIMEOUT);

@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.security.SecureRandom;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +49,7 @@ final class IdLogWriter {
       FileIdentity previous = findIdentity();
       FileIdentity file = tryAppend(records) ? findIdentity() : null;
       // A file that was rotated meanwhile may have been archived without the records.
-      if (file != null
-          && (previous == null
-              ? file.firstRecord().equals(ByteBuffer.wrap(records, 0, RECORD_BYTES))
-              : file.equals(previous))) {
+      if (file != null && file.equals(previous)) {
         if (!file.equals(syncedFile)) {
           DurableDirectories.syncDirectory(directory);
           syncedFile = file;
@@ -63,9 +61,15 @@ final class IdLogWriter {
         path.toString(), null, "no complete append in attemptCount=" + MAX_ATTEMPT_COUNT);
   }
 
-  /** Pads a record that a failed write left incomplete, and returns whether the file is aligned. */
+  /** Returns false if it had to start the file, or to pad a record that a failed write left. */
   private boolean tryAppend(byte[] records) throws IOException {
     try (FileChannel channel = FileChannel.open(path, OPTIONS, PrivateFiles.FILE_PERMISSIONS)) {
+      if (channel.size() == 0) {
+        // The first record identifies the file, so it has a random key.
+        long nonce = new SecureRandom().nextLong();
+        channel.write(ByteBuffer.allocate(RECORD_BYTES).putLong(nonce).putLong(1).flip());
+        return false;
+      }
       int paddingBytes = Math.floorMod(-channel.size(), RECORD_BYTES);
       ByteBuffer bytes =
           ByteBuffer.allocate(paddingBytes + records.length).put(paddingBytes, records);

@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
  *       only the latest epoch in which the client has sent or proved anything counts.
  *   <li>Waiting: a counter, which is odd while a submission of an ID waits unsent, and even once a
  *       refusal has cancelled those submissions.
- *   <li>Refused: the latest expiry that an ID had when it was refused.
+ *   <li>Refused: the sequence number of an ID's latest refusal. One more key has the highest of
+ *       all.
  * </ul>
  */
 public final class SentIds {
@@ -39,6 +40,7 @@ public final class SentIds {
   // The keys of bank IDs that cannot exist.
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
   private static final long NETWORK_EPOCH_KEY = computeKey(-2, new UUID(0, 0));
+  private static final long REFUSAL_SEQUENCE_KEY = computeKey(-3, new UUID(0, 0));
 
   private final IdMap sentIds;
   private final SentIdFilter earlierIds;
@@ -116,7 +118,7 @@ public final class SentIds {
 
   /** Makes the wait counter of each ID odd. */
   public WaitRecord recordWaiting(int bankId, List<UUID> ids) throws IOException {
-    long[] keys = computeWaitKeys(bankId, ids);
+    long[] keys = deriveKeys(bankId, ids, WAITING_TAG);
     List<Long> counters =
         Arrays.stream(sentIds.getValues(keys)).mapToObj(counter -> counter | 1).toList();
     // An odd counter is written again, since its earlier write may still fail.
@@ -131,24 +133,37 @@ public final class SentIds {
 
   /** A counter above that of {@link #recordWaiting} shows that the ID has been refused since. */
   public long[] findWaitCounters(int bankId, List<UUID> ids) throws IOException {
-    return sentIds.getValues(computeWaitKeys(bankId, ids));
+    return sentIds.getValues(deriveKeys(bankId, ids, WAITING_TAG));
   }
 
-  /**
-   * Cancels the submissions of the ID, in all processes, that wait or whose request has expired.
-   */
+  /** Forbids all processes to send a new request for a submission of the ID that has begun. */
   public CompletableFuture<Void> cancelWaiting(int bankId, UUID id) throws IOException {
     long key = computeKey(bankId, id);
     long counter = getValue(deriveKey(key, WAITING_TAG));
+    boolean isUnused = counter == 0 && getValue(key) == 0;
+    CompletableFuture<Void> write =
+        sentIds.putAll(
+            new long[] {deriveKey(key, REFUSED_TAG), REFUSAL_SEQUENCE_KEY},
+            getValue(REFUSAL_SEQUENCE_KEY) + 1);
+    if (isUnused) {
+      // Unwritable files refuse a new ID. A submission that could not record its wait is not sent.
+      return write.exceptionally(failure -> null);
+    }
     // An even counter may be of a cancellation that is not durable yet.
-    return CompletableFuture.allOf(
-        putIfPositive(deriveKey(key, REFUSED_TAG), getValue(key) / 2),
-        putIfPositive(deriveKey(key, WAITING_TAG), counter + counter % 2));
+    return counter == 0
+        ? write
+        : CompletableFuture.allOf(
+            write, putValue(deriveKey(key, WAITING_TAG), counter + counter % 2));
   }
 
-  /** Returns whether the ID was refused after it had been sent with {@code expiryMillis}. */
-  public boolean isRefusedSince(int bankId, UUID id, long expiryMillis) throws IOException {
-    return getValue(deriveKey(computeKey(bankId, id), REFUSED_TAG)) >= expiryMillis;
+  /** Returns a number that only the refusals after this call exceed. */
+  public long findRefusalSequence() throws IOException {
+    return sentIds.getValues(new long[] {REFUSAL_SEQUENCE_KEY})[0];
+  }
+
+  /** Returns the sequence number of each ID's latest refusal, or 0. */
+  public long[] findRefusalSequences(int bankId, List<UUID> ids) throws IOException {
+    return sentIds.getValues(deriveKeys(bankId, ids, REFUSED_TAG));
   }
 
   /** Keeps a verified size that the state's own store did not accept. */
@@ -170,10 +185,6 @@ public final class SentIds {
     return sentIds.putAll(new long[] {key}, value);
   }
 
-  private CompletableFuture<Void> putIfPositive(long key, long value) {
-    return value > 0 ? putValue(key, value) : CompletableFuture.completedFuture(null);
-  }
-
   private long getValue(long key) throws IOException {
     long value = sentIds.getValues(new long[] {key})[0];
     if (value == IdMap.UNKNOWN_VALUE) {
@@ -190,10 +201,8 @@ public final class SentIds {
     return keys;
   }
 
-  private static long[] computeWaitKeys(int bankId, List<UUID> ids) {
-    return Arrays.stream(computeKeys(bankId, ids))
-        .map(key -> deriveKey(key, WAITING_TAG))
-        .toArray();
+  private static long[] deriveKeys(int bankId, List<UUID> ids, int tag) {
+    return Arrays.stream(computeKeys(bankId, ids)).map(key -> deriveKey(key, tag)).toArray();
   }
 
   private static long computeKey(int bankId, UUID id) {

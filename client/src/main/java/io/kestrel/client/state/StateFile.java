@@ -9,6 +9,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.file.DurableDirectories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -26,14 +27,30 @@ import org.jspecify.annotations.Nullable;
  * SentIds} are in files beside it.
  */
 public final class StateFile implements ClientStateStore {
+  /** Ends a cycle of links, which the first access then reports. */
+  private static final int MAX_LINK_COUNT = 40;
+
   private final Path path;
   private final StateLock lock;
   private final SentIds sentIds;
 
   public StateFile(Path path) {
-    this.path = path.toAbsolutePath();
+    this.path = resolveLinks(path.toAbsolutePath());
     this.lock = new StateLock(getSibling(".lock"));
     this.sentIds = new SentIds(new IdLog(getSibling(".sent"), lock, IdMap.MERGE_EXECUTOR));
+  }
+
+  /** Unlike {@link Path#toRealPath}, this accepts a target that does not exist yet. */
+  private static Path resolveLinks(Path path) {
+    Path target = path;
+    try {
+      for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {
+        target = target.resolveSibling(Files.readSymbolicLink(target));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return target;
   }
 
   @Override

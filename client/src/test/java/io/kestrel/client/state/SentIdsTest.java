@@ -106,6 +106,41 @@ class SentIdsTest {
   }
 
   @Test
+  void sharesItsIdsThroughASymbolicLinkToAFileThatDoesNotExistYet() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("state"));
+    StateFile linked = new StateFile(link);
+    linked.getSentIds().recordSent(BANK_ID, List.of(ID), 7);
+    linked.getSentIds().sync();
+    linked.save(new ClientState(Hash.ZERO, 0, List.of(), new TreeHead(1, Hash.ZERO)));
+
+    StateFile target = new StateFile(directory.resolve("state"));
+
+    assertThat(target.getSentIds().findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
+    assertThat(target.load()).isNotNull().isEqualTo(linked.load());
+  }
+
+  @Test
+  void tellsApartTwoGenerationsThatStartWithTheSameWrite() throws IOException {
+    StateLock lock = new StateLock(directory.resolve("state.lock"));
+    SentIds writer = new SentIds(new IdLog(directory.resolve("state.sent"), lock, Runnable::run));
+    SentIds reader = new StateFile(directory.resolve("state")).getSentIds();
+    for (long generation = 1; generation <= 2; generation++) {
+      long high = generation;
+      writer.recordUnsavedSize(1);
+      writer.sync();
+      writer.recordSent(
+          BANK_ID,
+          LongStream.range(0, IdMap.GENERATION_ENTRY_COUNT)
+              .mapToObj(low -> new UUID(high, low))
+              .toList(),
+          7);
+      writer.sync();
+
+      assertThat(reader.findOpenExpiryMillis(BANK_ID, new UUID(high, 0))).isEqualTo(7);
+    }
+  }
+
+  @Test
   void doesNotTakeAnInaccessibleLogForAnEmptyOne() throws IOException {
     SentIds ids = new StateFile(directory.resolve("volume/state")).getSentIds();
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
