@@ -14,4 +14,4 @@ The first two were not built. The wait ends at `--timeout`, so that a paused run
 Only the recorded bytes could tell those apart, and 0.2.0 compares all of them: it would advise new IDs for the rows of every file with a nonce.
 For a referenced row no fix exists: the ledger is the same whether the other run died before its payment or just after it.
 
-Test: `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns`. `EditedFileTest.reportsRowAsSettledOnOnlyOneMachine` is expected to fail.
+Test: `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns` and `waitsForRunWithAnotherStateFile`. `EditedFileTest.reportsRowAsSettledOnOnlyOneMachine` is expected to fail.

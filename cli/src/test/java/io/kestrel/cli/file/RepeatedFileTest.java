@@ -50,7 +50,7 @@ class RepeatedFileTest {
   /** Files that version 0.1.0 paid, with the transfers that it recorded for them. */
   private static final Path RELEASED_DIRECTORY = Path.of("src/test/payment-files/0.1.0");
 
-  private static final int BANK_COUNT = 24;
+  private static final int BANK_COUNT = 26;
   private static final long PAYEE_ACCOUNT = 100 * BANK_COUNT;
   private static final String HEADER = "id,from,to,amount,currency,note\n";
   private static final String BATCH_HEADER = "from,to,amount,currency,name\n";
@@ -361,6 +361,24 @@ class RepeatedFileTest {
       String statuses = submitFile(file, "--timeout=5m") + " " + other.get();
 
       assertThat(Collections.frequency(List.of(statuses.split(" ")), "settled")).isEqualTo(3000);
+    }
+  }
+
+  @Test
+  void waitsForRunWithAnotherStateFile() throws Exception {
+    Path file = Files.writeString(directory.resolve("locked.csv"), HEADER + "1,1,3,1.00,EUR,\n");
+    long fileHash = FileTag.addToFileHash(0, TransferIds.deriveFromColumn("1"));
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
+        RunLock lock = RunLock.createForMachine(connection.getNetworkId(), bankId, fileHash)) {
+      assertThat(lock.waitForOtherRun(Duration.ZERO, new OutputOptions())).isTrue();
+
+      // The wait precedes every request, so the result of the run does not matter.
+      assertThat(
+              network
+                  .runAsBank(bankId, "transfer", "submit", "--file", file, "--timeout=1s")
+                  .errorOutput())
+          .contains("Waiting for another run");
     }
   }
 
