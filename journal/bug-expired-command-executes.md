@@ -7,8 +7,17 @@
 **Cause.** Execution compares the expiry with the timestamp of the command's batch, however late a cut orders it. The rejection used only the answering region's chain time.
 
 **Fix.** `command_expired` needs the executed batches of every active region to be past the expiry. Until then the rejection has no result code, names the regions, and says to withdraw the command, which does void it.
-Dropping such a command at execution would change results, and so need a new rules version.
+That made the answer true, but the command still executed late.
 
-**Cost.** While a region is away, an expired command must be withdrawn to be certainly void.
+No check before ordering can prevent that: the batch is valid when it is certified, and every certified batch executes. So rules version 3 drops a command whose expiry is before the *network time*:
+the latest time that the batches of a majority of the regions have reached, up to the cut that executes. It never decreases, and is part of the snapshot. `command_expired` is final from then on.
+
+| other clock | why not |
+| --- | --- |
+| The cut's timestamp, or the latest entry's | One region with fast clocks would void every command, its own retirement included. An idle network has no entries. |
+| The majority's time, without a stored maximum | An added region starts at time 0, which could revive a command that was reported as expired. |
+
+**Cost.** An upgraded network needs `kestrel rules activate 3`. Its snapshots then have format 3. An audit sees no batches, so it checks an expiry only against the entry's own time.
+A command still executes late if no majority orders anything between its batch and its expiry.
 
 **Test.** `CommandExpiryTest`.

@@ -90,6 +90,10 @@ final class ExecutedState {
     return chains.getChainTimeMillis();
   }
 
+  long getNetworkTimeMillis() {
+    return executor.getNetworkTimeMillis();
+  }
+
   /** Returns the height up to which the own chain has executed. */
   long getExecutedHeight() {
     return executor.getExecutedHeight(getClusterId());

@@ -231,11 +231,11 @@ final class OperatorCommands {
 
   /**
    * A region that is cut off may hold the command in a batch from before its expiry, which executes
-   * whenever it is ordered.
+   * whenever it is ordered, unless the network time has passed the expiry.
    */
   private void requireExpiredInEveryChain(Command command) {
     List<String> regions = state.listRegionsNotExecutedBeyond(command.expiryMillis());
-    if (!regions.isEmpty()) {
+    if (!regions.isEmpty() && state.getNetworkTimeMillis() <= command.expiryMillis()) {
       throw new CallException(
           ErrorCode.COMMAND_REJECTED,
           "expiry=%s has passed, but the command may still execute from an earlier batch of regions=%s; withdraw it before you propose it again"

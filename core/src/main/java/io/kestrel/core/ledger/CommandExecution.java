@@ -17,6 +17,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.RulesVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,7 +60,20 @@ final class CommandExecution {
 
   /** Applies the operations until one fails, and returns its error. Null means that all applied. */
   @Nullable CommandError applyOperations() {
+    boolean checksConflicts =
+        governance.getRulesVersion() >= RulesVersions.V3
+            && !(command.scope() instanceof Scope.ReplicaScope);
+    CommandError sharedKey =
+        checksConflicts ? SharedKeys.findError(governance, registry, command.operations()) : null;
     CommandError error = findFirstError(this::applyOperation);
+    error = error != null ? error : sharedKey;
+    if (error == null
+        && checksConflicts
+        && command.scope() instanceof Scope.RegionScope(int clusterId)) {
+      error =
+          PendingRemovals.findNewConflict(
+              governance.requireCluster(clusterId), getDraftCluster(clusterId));
+    }
     return error != null
         ? error
         : findFirstError(operation -> ReplicaRules.validateKeys(scheme, operation));

@@ -135,7 +135,7 @@ public final class EntryReplayer {
         entry.origin().timestampMillis() <= entry.getCommand().expiryMillis(),
         "the command had expired");
     EncodedCommand encoded = new EncodedCommand(entry.signedCommand().toBytes());
-    ledger.executeCommand(entry.origin(), encoded);
+    ledger.executeCommand(entry.origin(), encoded, /* networkTimeMillis= */ 0);
     if (executed.getSize() == 0) {
       CommandError error = ledger.findCommandError(encoded);
       throw new VerificationException(

@@ -68,6 +68,14 @@ public final class Ledger {
    * @return the position of its first entry; transfers that are not duplicates follow consecutively
    */
   public long executeBatch(BatchHeader header, Payload payload) {
+    return executeBatch(header, payload, 0);
+  }
+
+  /**
+   * Does the same, and drops the commands that expire before {@code networkTimeMillis}. They leave
+   * no entry, so a replay does not need that time.
+   */
+  public long executeBatch(BatchHeader header, Payload payload, long networkTimeMillis) {
     long firstPosition = size;
     latestTimestampMillis = Math.max(latestTimestampMillis, header.timestampMillis());
     if (!payload.hasLedgerRecords()) {
@@ -87,7 +95,7 @@ public final class Ledger {
       if (nextConfiguration == null
           || getRulesVersion() == RulesVersions.V1
           || Withdrawals.findClusterId(command) != origin.clusterId()) {
-        executeCommand(origin, command);
+        executeCommand(origin, command, networkTimeMillis);
       }
     }
     if (nextConfiguration != null && !changeEpoch(origin, nextConfiguration)) {
@@ -159,7 +167,7 @@ public final class Ledger {
 
   /**
    * Returns an error if {@code command} would make a pending removal wait without end, or null.
-   * Execution accepts such a command, so voters refuse it before it is ordered.
+   * Execution accepts such a command before rules version 3.
    */
   public @Nullable CommandError findRemovalConflict(Command command) {
     if (!(command.scope() instanceof Scope.RegionScope(int clusterId))) {
@@ -238,9 +246,9 @@ public final class Ledger {
         withdrawnHashCount);
   }
 
-  /** Returns whether an auditor or a bank has {@code key}, revoked or not. */
-  public boolean isClientKey(PublicKey key) {
-    return registry.banks.containsKey(key) || isAuditor(key);
+  /** Returns an error if {@code command} gives one key to a member and a client, or null. */
+  public @Nullable CommandError findSharedKey(Command command) {
+    return SharedKeys.findError(governance, registry, command.operations());
   }
 
   public int getAccountCount() {
@@ -390,14 +398,14 @@ public final class Ledger {
    * Appends one entry, or none if the command has expired or {@link #findCommandError} would return
    * an error.
    */
-  void executeCommand(EntryOrigin origin, EncodedCommand encoded) {
+  void executeCommand(EntryOrigin origin, EncodedCommand encoded, long networkTimeMillis) {
     SignedCommand signed;
     try {
       signed = CommandAuthenticator.authenticateCommand(signing, governance, encoded);
     } catch (CommandRejection _) {
       return;
     }
-    if (origin.timestampMillis() > signed.command().expiryMillis()
+    if (Math.max(origin.timestampMillis(), networkTimeMillis) > signed.command().expiryMillis()
         || Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())) {
       return;
     }

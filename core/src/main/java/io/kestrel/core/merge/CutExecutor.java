@@ -58,6 +58,7 @@ public final class CutExecutor implements ChainListener {
   private CutId networkEpochStart = CutId.GENESIS;
   private TermHistory termHistory = TermHistory.EMPTY;
   private DayHistory dayHistory = DayHistory.EMPTY;
+  private long networkTimeMillis;
   private long lastProgressNanos;
   private boolean stepScheduled;
 
@@ -92,6 +93,13 @@ public final class CutExecutor implements ChainListener {
 
   public CutId getNetworkEpochStart() {
     return networkEpochStart;
+  }
+
+  /**
+   * Returns {@link ExecutionPoint#networkTimeMillis}. No command with an earlier expiry executes.
+   */
+  public long getNetworkTimeMillis() {
+    return networkTimeMillis;
   }
 
   public DayHistory getDayHistory() {
@@ -142,7 +150,8 @@ public final class CutExecutor implements ChainListener {
           ChainTip tip = chains.getChain(clusterId).getLink(height).getTip();
           points.add(new ExecutionPoint.ChainPoint(tip.header(), tip.nextConfiguration()));
         });
-    return new ExecutionPoint(executedCut, networkEpochStart, points, termHistory, dayHistory);
+    return new ExecutionPoint(
+        executedCut, networkEpochStart, points, termHistory, dayHistory, networkTimeMillis);
   }
 
   /**
@@ -185,6 +194,7 @@ public final class CutExecutor implements ChainListener {
     networkEpochStart = point.networkEpochStart();
     termHistory = point.termHistory();
     dayHistory = point.dayHistory();
+    networkTimeMillis = point.networkTimeMillis();
     committedCuts.clear();
     lastProgressNanos = scheduler.getMonotonicNanos();
     listeners.forEach(ExecutionListener::onRestored);
@@ -254,6 +264,9 @@ public final class CutExecutor implements ChainListener {
     if (!cut.id().hasSameTerm(executedCut) && hasTermHistory()) {
       recordTermEnd();
     }
+    if (ledger.getRulesVersion() >= RulesVersions.V3) {
+      advanceNetworkTime(cut);
+    }
     long firstPosition = ledger.getSize();
     long startNanos = scheduler.getMonotonicNanos();
     long executedBytes = 0;
@@ -280,6 +293,21 @@ public final class CutExecutor implements ChainListener {
     }
     Stage.EXECUTION.recordDuration(diagnostics, scheduler.getMonotonicNanos() - startNanos);
     return executedBytes;
+  }
+
+  /** A change of the topology can lower the majority's time, which must not revive a command. */
+  private void advanceNetworkTime(Cut cut) {
+    long[] coveredTimesMillis =
+        executedHeights.keySet().stream()
+            .mapToLong(
+                clusterId -> {
+                  long height =
+                      Math.max(getExecutedHeight(clusterId), cut.getCoveredHeight(clusterId));
+                  return chains.getChain(clusterId).getHeader(height).timestampMillis();
+                })
+            .toArray();
+    networkTimeMillis =
+        Math.max(networkTimeMillis, DayHistory.selectMajorityTime(coveredTimesMillis));
   }
 
   private long[] listExecutedTimesMillis() {
@@ -310,7 +338,7 @@ public final class CutExecutor implements ChainListener {
       Stage.GLOBAL_ORDER.recordDuration(
           diagnostics, scheduler.getMonotonicNanos() - link.getArrivalNanos());
     }
-    long firstPosition = ledger.executeBatch(header, payload);
+    long firstPosition = ledger.executeBatch(header, payload, networkTimeMillis);
     Certificate certificate = link.getTip().certificate();
     if (payload.nextConfiguration() != null
         && certificate != null

@@ -49,9 +49,7 @@ public record DayHistory(List<DayStart> starts) implements Encodable {
    * @param chainTimesMillis the timestamp of each chain's last executed batch, after the cut
    */
   public DayHistory appendCut(long firstPosition, long... chainTimesMillis) {
-    long[] sortedMillis = chainTimesMillis.clone();
-    Arrays.sort(sortedMillis);
-    long epochDay = TimeUnit.MILLISECONDS.toDays(sortedMillis[(sortedMillis.length - 1) / 2]);
+    long epochDay = TimeUnit.MILLISECONDS.toDays(selectMajorityTime(chainTimesMillis));
     if (starts.isEmpty()) {
       return new DayHistory(List.of(new DayStart(epochDay, firstPosition)));
     }
@@ -85,5 +83,12 @@ public record DayHistory(List<DayStart> starts) implements Encodable {
   @Override
   public void encode(ByteWriter writer) {
     writer.writeList(starts);
+  }
+
+  /** Returns the latest time that a majority of the chains has reached. */
+  static long selectMajorityTime(long... chainTimesMillis) {
+    long[] sortedMillis = chainTimesMillis.clone();
+    Arrays.sort(sortedMillis);
+    return sortedMillis[(sortedMillis.length - 1) / 2];
   }
 }

@@ -20,13 +20,26 @@ import java.util.stream.Stream;
  *
  * @param networkEpochStart the last cut of the previous network epoch
  * @param chains the current clusters' chains, in ascending order of cluster ID
+ * @param networkTimeMillis the latest time that a majority of the chains has reached; 0 before
+ *     rules version 3
  */
 public record ExecutionPoint(
     CutId cut,
     CutId networkEpochStart,
     List<ChainPoint> chains,
     TermHistory termHistory,
-    DayHistory dayHistory) {
+    DayHistory dayHistory,
+    long networkTimeMillis) {
+  /** Creates a point without a network time. */
+  public ExecutionPoint(
+      CutId cut,
+      CutId networkEpochStart,
+      List<ChainPoint> chains,
+      TermHistory termHistory,
+      DayHistory dayHistory) {
+    this(cut, networkEpochStart, chains, termHistory, dayHistory, 0);
+  }
+
   /** A chain's last executed header, and the configuration that certifies the next one. */
   public record ChainPoint(BatchHeader header, Configuration nextConfiguration)
       implements Encodable {
@@ -51,14 +64,15 @@ public record ExecutionPoint(
         CutId.GENESIS, CutId.GENESIS, chains, TermHistory.EMPTY, DayHistory.EMPTY);
   }
 
-  /** {@code hasHistories} is false in a snapshot of version 1. */
-  public static ExecutionPoint decode(ByteReader reader, boolean hasHistories) {
+  public static ExecutionPoint decode(ByteReader reader, int snapshotVersion) {
+    boolean hasHistories = snapshotVersion >= 2;
     return new ExecutionPoint(
         CutId.decode(reader),
         CutId.decode(reader),
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, ChainPoint::decode),
         hasHistories ? TermHistory.decode(reader) : TermHistory.EMPTY,
-        hasHistories ? DayHistory.decode(reader) : DayHistory.EMPTY);
+        hasHistories ? DayHistory.decode(reader) : DayHistory.EMPTY,
+        snapshotVersion >= 3 ? reader.readNonNegativeLong("networkTimeMillis") : 0);
   }
 
   /** Returns the newest cut of each term up to this point, if it is after {@code executedCut}. */
@@ -77,10 +91,13 @@ public record ExecutionPoint(
     return heights;
   }
 
-  public void encode(ByteWriter writer, boolean hasHistories) {
+  public void encode(ByteWriter writer, int snapshotVersion) {
     writer.write(cut).write(networkEpochStart).writeList(chains);
-    if (hasHistories) {
+    if (snapshotVersion >= 2) {
       writer.write(termHistory).write(dayHistory);
+    }
+    if (snapshotVersion >= 3) {
+      writer.writeLong(networkTimeMillis);
     }
   }
 }

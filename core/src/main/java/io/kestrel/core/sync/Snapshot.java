@@ -35,7 +35,7 @@ public record Snapshot(
 
   /**
    * Version 1 has no history of terms or days, and is written until the term history starts. Only
-   * version 3 may lack the chain positions.
+   * version 3 has the network time, and may lack the chain positions.
    */
   private static final int VERSION = 3;
 
@@ -49,7 +49,7 @@ public record Snapshot(
     return new Snapshot(
         reader.readNonNegativeLong("sequence"),
         reader.readNonNegativeLong("timestampMillis"),
-        ExecutionPoint.decode(reader, /* hasHistories= */ version >= 2),
+        ExecutionPoint.decode(reader, version),
         MerkleFrontier.decode(reader),
         ledgerState);
   }
@@ -68,12 +68,12 @@ public record Snapshot(
     int version = selectVersion();
     writer.writeByte(version).write(ledgerState);
     writer.writeLong(sequence).writeLong(timestampMillis);
-    point.encode(writer, /* hasHistories= */ version >= 2);
+    point.encode(writer, version);
     writer.write(frontier);
   }
 
   private int selectVersion() {
-    if (sequence == BACKUP_SEQUENCE) {
+    if (sequence == BACKUP_SEQUENCE || ledgerState.getRulesVersion() >= RulesVersions.V3) {
       return VERSION;
     }
     return ledgerState.getRulesVersion() >= RulesVersions.V2 || !point.termHistory().isEmpty()

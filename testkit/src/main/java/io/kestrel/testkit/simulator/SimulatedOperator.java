@@ -148,16 +148,20 @@ public final class SimulatedOperator {
    * Returns the activation of rules version 2, with a report of each voter of {@code clusterIds}.
    */
   public ActivateRules createActivation(List<Integer> clusterIds) {
+    return createActivation(RulesVersions.V2, clusterIds);
+  }
+
+  public ActivateRules createActivation(int rulesVersion, List<Integer> clusterIds) {
     SigningContext signing =
         new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
     List<RulesReport> reports = new ArrayList<>();
     for (int clusterId : clusterIds) {
       for (SimulatedReplica voter : simulation.getVoters(clusterId)) {
         PrivateKey key = simulation.getKeys().getIdentityKey(voter.getName());
-        reports.add(RulesReport.create(signing, clusterId, key, RulesVersions.V2));
+        reports.add(RulesReport.create(signing, clusterId, key, rulesVersion));
       }
     }
-    return new ActivateRules(RulesVersions.V2, reports);
+    return new ActivateRules(rulesVersion, reports);
   }
 
   private void submitChange(SimulatedReplica learner, MemberOperation operation) {

@@ -11,21 +11,35 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command's expiry is final only once no region can hold it in an earlier batch. */
 class CommandExpiryTest extends MembershipScenario {
   private SignedCommand command;
   private OperatorClient operator;
 
-  private void signCommand() {
+  private void signCommand(int rulesVersion) {
     createNetwork(UnaryOperator.identity(), 4, 4, 4);
     simulation.start().runFor(Duration.ofSeconds(2));
+    if (genesisRulesVersion < rulesVersion) {
+      var activation =
+          simulation
+              .getOperator()
+              .createActivation(rulesVersion, List.of(FRANKFURT, SINGAPORE, SAO_PAULO));
+      simulation.await(
+          "the activation",
+          simulation.getOperator().submit(Scope.NETWORK, List.of(activation)),
+          TIMEOUT);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    long sequence = simulation.getNewestLedger().findOperatorState(Scope.NETWORK).nextSequence();
     long expiryMillis =
         getLeader(FRANKFURT).getReplica().getStatus().ordering().chainTimeMillis() + 3_000;
     command =
@@ -34,7 +48,11 @@ class CommandExpiryTest extends MembershipScenario {
             .createCommandSigner(simulation.getGenesis())
             .signCommand(
                 new Command(
-                    Scope.NETWORK, 1, 1, expiryMillis, List.of(new WithdrawCommand(Hash.ZERO))));
+                    Scope.NETWORK,
+                    sequence,
+                    1,
+                    expiryMillis,
+                    List.of(new WithdrawCommand(Hash.ZERO))));
     operator =
         simulation
             .openConnection("operator", FRANKFURT)
@@ -44,10 +62,11 @@ class CommandExpiryTest extends MembershipScenario {
                     simulation.getKeys().getOperatorKeys(Scope.NETWORK).getFirst()));
   }
 
-  @Test
-  @ExpectedToFail("execution compares the expiry with the time of the command's own batch")
-  void commandOfAReturningRegionDoesNotExecuteAfterItsExpiry() {
-    signCommand();
+  @ParameterizedTest
+  @ValueSource(ints = {RulesVersions.V1, RulesVersions.V2, RulesVersions.V3})
+  void commandOfAReturningRegionDoesNotExecuteAfterItsExpiry(int firstRulesVersion) {
+    genesisRulesVersion = firstRulesVersion;
+    signCommand(RulesVersions.V3);
     Cancellable partition =
         simulation
             .getLinks()
@@ -64,8 +83,18 @@ class CommandExpiryTest extends MembershipScenario {
   }
 
   @Test
+  void expiryIsFinalOnceAMajorityHasPassedIt() {
+    signCommand(RulesVersions.V3);
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(awaitRejection().isRejectedWith(ResultCode.COMMAND_EXPIRED)).isTrue();
+  }
+
+  @Test
   void expiryIsNotFinalWhileARegionIsAway() {
-    signCommand();
+    genesisRulesVersion = RulesVersions.V2;
+    signCommand(RulesVersions.V2);
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
     simulation.runFor(TIME_TO_VOTE);
 
