@@ -2,8 +2,10 @@ package io.kestrel.cli.operator;
 
 import io.kestrel.cli.common.Table;
 import io.kestrel.client.ReplicaReport;
+import io.kestrel.client.session.Failures;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.monitoring.Json;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
 
 /**
  * The reports of one region's voters.
@@ -32,6 +35,8 @@ public record RegionStatus(
     boolean coordinates,
     String summary,
     List<VoterRow> voters) {
+  private static final int MAX_DETAILS_LENGTH = 1 << 20;
+
   /**
    * One voter's report. The nullable fields are absent if it did not answer.
    *
@@ -64,15 +69,19 @@ public record RegionStatus(
             null);
       }
       ReplicaState state = status.getState();
-      JsonNode details = Json.parseLeniently(status.getDetailsJson());
+      JsonNode details = parseDetails(status);
       return new VoterRow(
           name,
           describeRole(details),
           state.getEpoch(),
           state.getLedgerSize(),
-          HexFormat.of().formatHex(status.getLedgerRoot().toByteArray()),
+          status.getLedgerRoot().size() == Hash.SIZE
+              ? HexFormat.of().formatHex(status.getLedgerRoot().toByteArray())
+              : "",
           state.hasWriteRefusal()
-              ? state.getWriteRefusal().getCode() + ": " + state.getWriteRefusal().getMessage()
+              ? state.getWriteRefusal().getCode()
+                  + ": "
+                  + Failures.sanitizeText(state.getWriteRefusal().getMessage())
               : "",
           VoterDiagnosis.create(name, details, allDetails, faultTolerance),
           report.listAccusations().stream().map(accusation -> accusation.member().name()).toList(),
@@ -152,7 +161,7 @@ public record RegionStatus(
     List<JsonNode> allDetails =
         reports.stream()
             .flatMap(report -> Stream.ofNullable(report.status()))
-            .map(status -> Json.parseLeniently(status.getDetailsJson()))
+            .map(RegionStatus::parseDetails)
             .toList();
     List<VoterRow> voters =
         reports.stream()
@@ -178,6 +187,11 @@ public record RegionStatus(
                 votingCount < answerCount ? "; only " + votingCount + " vote" : "",
                 coordinates ? "; it coordinates the global order" : "");
     return new RegionStatus(region, acceptsWrites, coordinates, summary, voters);
+  }
+
+  private static JsonNode parseDetails(OperatorStatus status) {
+    String text = status.getDetailsJson();
+    return text.length() <= MAX_DETAILS_LENGTH ? Json.parseLeniently(text) : NullNode.getInstance();
   }
 
   /** Returns the status of a region that could not be polled. */
@@ -293,7 +307,7 @@ public record RegionStatus(
         && details.path("cluster_id").equals(details.path("coordinator_cluster_id"));
   }
 
-  static String formatAll(List<RegionStatus> statuses) {
+  public static String formatAll(List<RegionStatus> statuses) {
     Table regions = new Table("REGION", "WRITES", "SUMMARY");
     Table voters =
         new Table(
@@ -315,7 +329,9 @@ public record RegionStatus(
             voter.role,
             Objects.toString(voter.epoch, "-"),
             Objects.toString(voter.ledgerSize, "-"),
-            voter.details == null ? "-" : voter.details.path("software_version").asString("-"),
+            voter.details == null
+                ? "-"
+                : Failures.sanitizeText(voter.details.path("software_version").asString("-")),
             voter.describeRules(),
             String.join(",", voter.equivocators),
             voter.describeProblems());

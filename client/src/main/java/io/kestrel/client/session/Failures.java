@@ -37,15 +37,20 @@ public final class Failures {
 
   /** Makes a replica's failure safe to log: a known code, bounded length, no control characters. */
   static Failure sanitize(Failure failure) {
-    String message = failure.getMessage();
-    String prefix = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
     return failure.toBuilder()
         .setCode(
             failure.getCode() == ErrorCode.UNRECOGNIZED
                 ? ErrorCode.ERROR_CODE_UNSPECIFIED
                 : failure.getCode())
-        .setMessage(CONTROL_CHARACTER.matcher(prefix).replaceAll("?"))
+        .setMessage(sanitizeText(failure.getMessage()))
         .build();
+  }
+
+  /** Bounds the length of a replica's {@code text}, and replaces its control characters. */
+  public static String sanitizeText(String text) {
+    return CONTROL_CHARACTER
+        .matcher(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)))
+        .replaceAll("?");
   }
 
   /** Returns the failure of a call whose state the store did not accept. */

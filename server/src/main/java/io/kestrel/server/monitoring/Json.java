@@ -4,6 +4,8 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.nio.file.Path;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -13,8 +15,15 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** The JSON conventions of all output: snake_case keys, and hashes and keys in hexadecimal. */
 public final class Json {
+  /** Far below the limit of {@link #format}, so that any output can embed a parsed tree. */
+  private static final int MAX_UNTRUSTED_DEPTH = 32;
+
   private static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_UNTRUSTED_DEPTH).build())
+                  .build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .addModule(
               new SimpleModule()
@@ -26,7 +35,8 @@ public final class Json {
   private Json() {}
 
   /**
-   * Parses untrusted {@code text}. Invalid JSON gives a null node, in which every path is missing.
+   * Parses untrusted {@code text}. Invalid or deeply nested JSON gives a null node, in which every
+   * path is missing.
    */
   public static JsonNode parseLeniently(String text) {
     try {
