@@ -38,11 +38,13 @@ public final class Backup {
   private final Path directory;
   private final byte[] snapshotBytes;
   private final Snapshot snapshot;
+  private final long writeTimeMillis;
 
-  private Backup(Path directory, byte[] snapshotBytes) {
+  private Backup(Path directory, byte[] snapshotBytes, long writeTimeMillis) {
     this.directory = directory;
     this.snapshotBytes = snapshotBytes;
     this.snapshot = Snapshot.fromBytes(snapshotBytes);
+    this.writeTimeMillis = writeTimeMillis;
   }
 
   /** Opens a backup or a data directory, whose replica may be running. It is only read. */
@@ -64,13 +66,25 @@ public final class Backup {
       FileSnapshotStore snapshots =
           new FileSnapshotStore(new BadSectorDirectory(new FileSystemDirectory(snapshotDirectory)));
       for (long sequence : snapshots.listSequences().reversed()) {
+        long writeTimeMillis =
+            readModificationMillis(
+                snapshotDirectory.resolve(FileSnapshotStore.getFileName(sequence)));
         byte[] bytes = snapshots.read(sequence);
         if (bytes != null) {
-          return new Backup(directory, bytes);
+          return new Backup(directory, bytes, writeTimeMillis);
         }
       }
     }
     return null;
+  }
+
+  /** Returns 0 for a file that is deleted or unreadable. */
+  private static long readModificationMillis(Path file) {
+    try {
+      return Files.getLastModifiedTime(file).toMillis();
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   /**
@@ -100,6 +114,11 @@ public final class Backup {
     return snapshot;
   }
 
+  /** Returns the modification time of the snapshot's file. */
+  public long getWriteTimeMillis() {
+    return writeTimeMillis;
+  }
+
   /** Returns null for a restored snapshot, which has no chain positions. */
   @Nullable Hash findNetworkId() {
     return snapshot.point().chains().isEmpty()
@@ -109,7 +128,7 @@ public final class Backup {
 
   /** Returns what a restore copies. No audit can check chain positions, so peers supply them. */
   public Backup removeChainPositions() {
-    return new Backup(directory, snapshot.removeChainPositions().toBytes());
+    return new Backup(directory, snapshot.removeChainPositions().toBytes(), writeTimeMillis);
   }
 
   /**

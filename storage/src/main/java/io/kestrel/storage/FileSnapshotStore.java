@@ -109,7 +109,7 @@ final class FileSnapshotStore implements SnapshotStore {
     return (int) checksum.getValue();
   }
 
-  private static String getFileName(long sequence) {
+  static String getFileName(long sequence) {
     return FileNames.formatName(sequence, SUFFIX);
   }
 }

@@ -68,9 +68,10 @@ public final class BackupCommand {
     Path source = configuration.dataDirectory();
     new DataOwnership(source).requireNetwork(genesis.getNetworkId());
     boolean isRunning = FileStorage.isInUse(source);
-    awaitSnapshot(source, backup -> !isRunning || findStaleness(backup, genesis) == null);
+    awaitSnapshot(
+        source, backup -> !isRunning || findStaleness(backup, genesis, Instant.now()) == null);
     Backup backup = Backup.open(source);
-    String staleness = findStaleness(backup, genesis);
+    String staleness = findStaleness(backup, genesis, Instant.now());
     Result result = copyBackup(backup, directory, genesis, /* requiresAllProofs= */ true, output);
     String text = result.formatText("Wrote the backup to " + directory + ".");
     if (staleness != null && isRunning) {
@@ -83,15 +84,23 @@ public final class BackupCommand {
         staleness == null ? text : text + "\nWarning: " + staleness + "; the replica is stopped");
   }
 
-  /** A replica delays the write of a snapshot by up to a third of the interval. */
-  private static @Nullable String findStaleness(Backup backup, Genesis genesis) {
+  /**
+   * A replica delays the write of a snapshot by up to a third of the interval. Chain time stays
+   * ahead long after a clock fault, so the file must be recent too. A modification time in the
+   * future is from a wrong clock, and proves no age.
+   */
+  static @Nullable String findStaleness(Backup backup, Genesis genesis, Instant now) {
     long intervalMillis = genesis.getSnapshotInterval().durationMillis();
     long maxAgeMillis = intervalMillis + Math.max(MIN_WRITE_ALLOWANCE_MILLIS, intervalMillis / 3);
-    long ageMillis = System.currentTimeMillis() - backup.getSnapshot().timestampMillis();
-    return ageMillis <= maxAgeMillis
+    long ageMillis = now.toEpochMilli() - backup.getSnapshot().timestampMillis();
+    if (ageMillis > maxAgeMillis) {
+      return "the backup is stale: its snapshot has ageMillis=%d, expected at most %d"
+          .formatted(ageMillis, maxAgeMillis);
+    }
+    return Math.abs(now.toEpochMilli() - backup.getWriteTimeMillis()) <= maxAgeMillis
         ? null
-        : "the backup is stale: its snapshot has ageMillis=%d, expected at most %d"
-            .formatted(ageMillis, maxAgeMillis);
+        : "the backup is stale: its snapshot was written at %s, expected within %d ms of %s"
+            .formatted(Instant.ofEpochMilli(backup.getWriteTimeMillis()), maxAgeMillis, now);
   }
 
   @Command(

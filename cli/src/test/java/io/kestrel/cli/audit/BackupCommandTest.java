@@ -34,7 +34,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +134,26 @@ class BackupCommandTest {
                 "--checkpoint",
                 checkpoint.size() + ":" + checkpoint.root()))
         .startsWith("The backup is valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 60})
+  void snapshotIsStaleUnlessItsFileIsRecent(int offsetMinutes, @TempDir Path directory)
+      throws IOException {
+    PathUtils.copyDirectory(
+        backup.resolve("snapshots"), Files.createDirectory(directory.resolve("snapshots")));
+    Path file = findFile(directory.resolve("snapshots"), ".snapshot");
+    Genesis genesis = GenesisFile.read(network.getGenesisFile());
+    Instant now =
+        Instant.ofEpochMilli(Backup.open(directory).getSnapshot().timestampMillis())
+            .minus(Duration.ofHours(1));
+
+    Files.setLastModifiedTime(file, FileTime.from(now.minusSeconds(5)));
+    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, now)).isNull();
+
+    Files.setLastModifiedTime(file, FileTime.from(now.plus(Duration.ofMinutes(offsetMinutes))));
+    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, now))
+        .contains("the backup is stale");
   }
 
   @Test
