@@ -14,13 +14,37 @@ public final class KestrelException extends RuntimeException {
     this.failure = failure;
   }
 
+  /** Returns a rejection of a command that the client has determined itself. */
+  public static KestrelException createRejection(ResultCode result, String detail) {
+    return new KestrelException(
+        Failures.create(ErrorCode.COMMAND_REJECTED, result.getName() + ": " + detail).toBuilder()
+            .setResultCode(result.getNumber())
+            .build());
+  }
+
+  /** Returns the same failure, with {@code line} after its message. */
+  public KestrelException appendLine(String line) {
+    return new KestrelException(
+        failure.toBuilder().setMessage(failure.getMessage() + "\n" + line).build());
+  }
+
+  /**
+   * Returns whether the voters rejected a command that can never execute afterwards. After any
+   * other failure, a replica that has received its signatures can have it ordered until its expiry.
+   */
+  public boolean isFinalRejection() {
+    return isRejectedWith(ResultCode.SEQUENCE_USED)
+        || isRejectedWith(ResultCode.COMMAND_EXPIRED)
+        || isRejectedWith(ResultCode.COMMAND_WITHDRAWN);
+  }
+
   public ErrorCode getCode() {
     return failure.getCode();
   }
 
   /** Returns whether the replicas rejected a command, and gave {@code result} as the reason. */
   public boolean isRejectedWith(ResultCode result) {
-    // A refusal that is not final has no result code, which reads as the number of OK.
+    // An absent result code reads as the number of OK.
     return result != ResultCode.OK
         && getCode() == ErrorCode.COMMAND_REJECTED
         && failure.getResultCode() == result.getNumber();

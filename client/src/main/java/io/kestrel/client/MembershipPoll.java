@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.GetMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.RequestedChange;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.membership.Configuration;
@@ -60,7 +61,16 @@ final class MembershipPoll {
                 .setMinSize(minSize),
             session.getLinks().size(),
             (link, reply) -> poll.addReply(reply))
-        .thenApply(isDecided -> poll.findAgreement());
+        .thenApply(isDecided -> poll.findAgreement(computeChainTimeMillis(core, session)));
+  }
+
+  /** More than f voters of a configuration that is not confirmed may have been removed, and lie. */
+  private static long computeChainTimeMillis(ConnectionCore core, ClusterSession session) {
+    return session.equals(core.getRouter().findHomeSession()) && session.isConfirmed()
+        ? Math.max(
+            session.getChainTimeMillis(),
+            session.computeLowerBound(ReplicaState::getChainTimeMillis))
+        : 0;
   }
 
   /** Returns whether the remaining voters need not answer. */
@@ -86,16 +96,17 @@ final class MembershipPoll {
     return state.build();
   }
 
-  private Optional<AgreedMembership> findAgreement() {
+  private Optional<AgreedMembership> findAgreement(long chainTimeMillis) {
     return viewsByState.entrySet().stream()
         .filter(group -> group.getValue().size() >= source.getWeakQuorumSize())
-        .map(group -> mergeViews(group.getKey(), group.getValue()))
+        .map(group -> mergeViews(group.getKey(), group.getValue(), chainTimeMillis))
         .max(Comparator.comparingLong(agreed -> agreed.view().getLedgerSize()))
         // The voters of a later epoch decide, once the connection has followed them.
         .filter(agreed -> getSourceEpoch(agreed.view()) <= source.epoch());
   }
 
-  private AgreedMembership mergeViews(Membership state, List<Membership> views) {
+  private AgreedMembership mergeViews(
+      Membership state, List<Membership> views, long chainTimeMillis) {
     Membership.Builder merged = state.toBuilder();
     for (int index = 0; index < merged.getClustersCount(); index++) {
       int clusterIndex = index;
@@ -111,7 +122,7 @@ final class MembershipPoll {
     merged
         .setLedgerSize(sizes[sizes.length - source.getWeakQuorumSize()])
         .setStoresHistory(storingCount >= source.getWeakQuorumSize());
-    return new AgreedMembership(merged.build(), source, storingCount);
+    return new AgreedMembership(merged.build(), source, storingCount, chainTimeMillis);
   }
 
   /** Sets the fields in which correct voters may differ. */

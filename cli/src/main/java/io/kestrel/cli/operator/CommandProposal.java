@@ -1,11 +1,9 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.CommandSignature;
 import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.command.SetOperators;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
@@ -22,7 +20,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,29 +66,6 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
 
   Command getCommand() {
     return signedCommand.command();
-  }
-
-  /**
-   * Returns the command without the signatures of former operators, for which the ledger would
-   * reject it.
-   */
-  SignedCommand selectSignatures(Operators operators) {
-    List<PublicKey> newKeys =
-        getCommand().operations().stream()
-            .flatMap(
-                operation ->
-                    operation instanceof SetOperators rotation
-                        ? rotation.operators().keys().stream()
-                        : Stream.empty())
-            .toList();
-    return new SignedCommand(
-        getCommand(),
-        signedCommand.signatures().stream()
-            .filter(
-                signature ->
-                    GovernanceCommand.isOperator(signature.key(), operators)
-                        || newKeys.contains(signature.key()))
-            .toList());
   }
 
   void requireNetwork(Hash expectedId) {

@@ -13,8 +13,6 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.entry.ResultCode;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** Submits a signed command, and follows the changes of members or regions that it requests. */
@@ -32,48 +30,17 @@ final class CommandSubmitter {
       description = "How long to follow a change of members or regions. Default: ${DEFAULT-VALUE}.")
   private Duration waitTimeout;
 
-  private static boolean isRejectedWith(CommandFailure failure, ResultCode... codes) {
-    return failure.getCause() instanceof KestrelException cause
-        && Stream.of(codes).anyMatch(cause::isRejectedWith);
-  }
-
-  private static CommandReceipt submitCommand(
-      OperatorSession session, SignedCommand signed, OperatorOptions options) {
+  private static CommandReceipt submitCommand(OperatorSession session, SignedCommand signed) {
     try {
-      return options.timeout.await(session.getOperator().submitCommand(signed));
-    } catch (CommandFailure failure) {
-      if (isRejectedWith(
-          failure,
-          ResultCode.SEQUENCE_USED,
-          ResultCode.COMMAND_EXPIRED,
-          ResultCode.COMMAND_WITHDRAWN,
-          ResultCode.TOO_FEW_SIGNATURES,
-          ResultCode.NEW_KEY_UNSIGNED)) {
-        throw failure;
+      return session.getAdministrator().submitCommand(signed);
+    } catch (KestrelException exception) {
+      if (exception.getCode() == ErrorCode.UNAUTHENTICATED
+          || exception.getCode() == ErrorCode.UNKNOWN_KEY) {
+        throw exception.appendLine(
+            "The outcome is unknown, because the command may have removed this key. Submit it"
+                + " again, or run 'kestrel operator list', with a current operator's profile.");
       }
-      if (failure.getCause() instanceof KestrelException cause
-          && (cause.getCode() == ErrorCode.UNAUTHENTICATED
-              || cause.getCode() == ErrorCode.UNKNOWN_KEY)) {
-        throw new CommandFailure(
-            "%s%nThe outcome is unknown, because the command may have removed this key. Submit it again, or run 'kestrel operator list', with a current operator's profile."
-                .formatted(failure.getMessage()),
-            failure);
-      }
-      Command command = signed.command();
-      throw new CommandFailure(
-          "%s%nA replica may hold the signed command. If it has not taken effect, it can once its preconditions hold before %s."
-              .formatted(
-                  failure.getMessage(),
-                  command.expiryMillis() == Command.NO_EXPIRY
-                      ? "the next command of its scope"
-                      : "%s, and later if a region that is cut off has accepted it by then. To void it, run: kestrel proposal withdraw %s%s"
-                          .formatted(
-                              Instant.ofEpochMilli(command.expiryMillis()),
-                              command.computeHash(),
-                              command.scope() instanceof Scope.RegionScope
-                                  ? " --of-region NAME"
-                                  : " --of-network")),
-          failure);
+      throw exception;
     }
   }
 
@@ -115,7 +82,7 @@ final class CommandSubmitter {
 
   void submitAndFollow(OperatorSession session, SignedCommand command, OperatorOptions options)
       throws IOException, InterruptedException {
-    CommandReceipt receipt = submitCommand(session, command, options);
+    CommandReceipt receipt = submitCommand(session, command);
     String recorded = "Recorded at position " + receipt.getPosition() + ".";
     if (receipt.getResult() != ResultCode.OK) {
       throw new CommandFailure(

@@ -1,11 +1,9 @@
 package io.kestrel.cli.operator;
 
-import com.google.protobuf.ByteString;
 import io.kestrel.cli.common.DurationConverter;
 import io.kestrel.client.admin.Administrator;
-import io.kestrel.protocol.api.Operators;
+import io.kestrel.client.admin.RequiredSigners;
 import io.kestrel.protocol.command.Command;
-import io.kestrel.protocol.command.CommandSignature;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -17,6 +15,7 @@ import io.kestrel.server.config.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -70,28 +69,21 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return false;
   }
 
-  /** Returns the keys that must sign besides those of the scope. */
-  List<PublicKey> listNewKeys(OperatorSession session) {
-    return List.of();
-  }
-
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try (OperatorSession session =
         new OperatorSession(options.readProfile(), options.timeout, allowsIncompleteHistory())) {
       List<Operation> operations = List.of(createValidOperation(session));
       Scope scope = getScope(session);
-      Operators operators = session.getAdministrator().getOperators(scope);
       Command command = createCommand(session, scope, operations);
       session.getAdministrator().checkUnsigned(command);
-      List<PublicKey> newKeys = listNewKeys(session);
+      RequiredSigners signers =
+          RequiredSigners.create(session.getAdministrator().getMembership(), command);
       SignedCommand signed =
-          session.getAdministrator().signCommand(command, collectKeys(session, operators, newKeys));
-      List<PublicKey> signers = signed.signatures().stream().map(CommandSignature::key).toList();
-      int approvalCount = (int) signers.stream().filter(key -> isOperator(key, operators)).count();
-      int missingCount = Math.max(0, operators.getThreshold() - approvalCount);
-      List<PublicKey> unprovenKeys =
-          newKeys.stream().filter(key -> !signers.contains(key)).toList();
+          session.getAdministrator().signCommand(command, collectKeys(session, signers));
+      int approvalCount = signers.countApprovals(signed);
+      int missingCount = Math.max(0, signers.threshold() - approvalCount);
+      List<PublicKey> unprovenKeys = signers.listUnprovenKeys(signed);
       if (proposalFile != null) {
         writeProposal(
             new CommandProposal(session.getNetworkId(), signed),
@@ -100,7 +92,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
       } else if (missingCount > 0) {
         throw new InputException(
             "signatureCount=%d, expected threshold=%d; add --sign-with KEY_FILE, or --propose FILE to collect signatures from other machines"
-                .formatted(approvalCount, operators.getThreshold()));
+                .formatted(approvalCount, signers.threshold()));
       } else if (!unprovenKeys.isEmpty()) {
         throw new InputException(
             "the new operator keys=%s have not signed, expected their signatures as proof of possession; add --sign-with KEY_FILE, or --propose FILE"
@@ -117,14 +109,25 @@ abstract class GovernanceCommand implements Callable<Integer> {
 
   private Command createCommand(OperatorSession session, Scope scope, List<Operation> operations) {
     boolean isProposal = proposalFile != null;
-    return session
-        .getAdministrator()
-        .createCommand(
-            scope,
-            operations,
-            Objects.requireNonNullElse(
-                lifetime, isProposal ? PROPOSAL_LIFETIME : Administrator.DEFAULT_LIFETIME),
-            isProposal ? Command.getMaxSequenceCount(scope, operations) : 1);
+    Duration duration =
+        Objects.requireNonNullElse(
+            lifetime, isProposal ? PROPOSAL_LIFETIME : Administrator.DEFAULT_LIFETIME);
+    Command command =
+        session
+            .getAdministrator()
+            .createCommand(
+                scope,
+                operations,
+                duration,
+                isProposal ? Command.getMaxSequenceCount(scope, operations) : 1);
+    Instant expiry = Instant.ofEpochMilli(command.expiryMillis());
+    if (command.expiryMillis() != Command.NO_EXPIRY
+        && expiry.isAfter(Instant.now().plus(duration))) {
+      options.output.printProgress(
+          "Warning: the chain time of %s is ahead of this machine's clock, so the command has expiry=%s"
+              .formatted(session.getRegion(), expiry));
+    }
+    return command;
   }
 
   private Operation createValidOperation(OperatorSession session) throws IOException {
@@ -136,14 +139,11 @@ abstract class GovernanceCommand implements Callable<Integer> {
   }
 
   /** The profile's key may belong to another scope; a key that was named must not. */
-  private List<PrivateKey> collectKeys(
-      OperatorSession session, Operators operators, List<PublicKey> newKeys) throws IOException {
+  private List<PrivateKey> collectKeys(OperatorSession session, RequiredSigners signers)
+      throws IOException {
     List<PrivateKey> keys = new ArrayList<>();
     Predicate<PrivateKey> maySign =
-        key -> {
-          PublicKey publicKey = Ed25519.INSTANCE.derivePublicKey(key);
-          return isOperator(publicKey, operators) || newKeys.contains(publicKey);
-        };
+        key -> signers.containsKey(Ed25519.INSTANCE.derivePublicKey(key));
     if (maySign.test(session.getKey())) {
       keys.add(session.getKey());
     }
@@ -156,10 +156,6 @@ abstract class GovernanceCommand implements Callable<Integer> {
       keys.add(key);
     }
     return keys;
-  }
-
-  static boolean isOperator(PublicKey key, Operators operators) {
-    return operators.getPublicKeysList().contains(ByteString.copyFrom(key.toBytes()));
   }
 
   private void writeProposal(CommandProposal proposal, Path file, int missingCount)

@@ -7,8 +7,6 @@ import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SetOperators;
-import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.genesis.RulesVersions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -90,17 +88,6 @@ public final class OperatorCommand {
     @Override
     Operation createOperation(OperatorSession session) {
       return new SetOperators(getTarget(session), operators.createOperatorSet());
-    }
-
-    @Override
-    List<PublicKey> listNewKeys(OperatorSession session) {
-      if (session.getAdministrator().getMembership().getRulesVersion() < RulesVersions.V2) {
-        return List.of();
-      }
-      Operators current = session.getAdministrator().getOperators(getTarget(session));
-      return operators.createOperatorSet().keys().stream()
-          .filter(key -> !isOperator(key, current))
-          .toList();
     }
 
     private Scope getTarget(OperatorSession session) {

@@ -1,12 +1,19 @@
 package io.kestrel.cli.operator;
 
+import static io.kestrel.protocol.command.Command.MAX_SEQUENCE_COUNT;
+
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.admin.Administrator;
 import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.server.config.InputException;
 import java.io.IOException;
@@ -78,13 +85,13 @@ public final class ProposalCommand {
       Operators operators = session.getAdministrator().getOperators(proposal.getCommand().scope());
       // Under rules version 1, a dry run does not recognize a command that has executed.
       boolean mayExecute =
-          proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
-              ? session.getAdministrator().checkUnsigned(proposal.getCommand())
-              : operators.getNextSequence() <= proposal.getCommand().sequence();
+          (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
+                  || operators.getNextSequence() <= proposal.getCommand().sequence())
+              && session.getAdministrator().checkUnsigned(proposal.getCommand());
       if (mayExecute && !incompleteHistory.isAllowed) {
         HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);
       }
-      submitter.submitAndFollow(session, proposal.selectSignatures(operators), options);
+      submitter.submitAndFollow(session, proposal.signedCommand(), options);
     }
   }
 
@@ -139,10 +146,42 @@ public final class ProposalCommand {
 
     @Override
     Operation createOperation(OperatorSession session) {
-      return new WithdrawCommand(
-          isHash()
-              ? Hash.parseHex(target)
-              : CommandProposal.read(Path.of(target)).getCommand().computeHash());
+      if (isHash()) {
+        return new WithdrawCommand(Hash.parseHex(target));
+      }
+      CommandProposal proposal = CommandProposal.read(Path.of(target));
+      requireExecutionIsDetectable(session.getAdministrator(), proposal);
+      return new WithdrawCommand(proposal.getCommand().computeHash());
+    }
+
+    /**
+     * The ledger detects an executed command by its hash, which it keeps only for recent commands
+     * of rules version 2 or later. It would record the withdrawal of any other as a success.
+     */
+    private static void requireExecutionIsDetectable(
+        Administrator administrator, CommandProposal proposal) {
+      var command = proposal.getCommand();
+      long usedCount =
+          administrator.getOperators(command.scope()).getNextSequence() - command.sequence();
+      if (usedCount
+          <= (command.getFirstRulesVersion() >= RulesVersions.V2 ? MAX_SEQUENCE_COUNT : 0)) {
+        return;
+      }
+      long position;
+      try {
+        position = administrator.submitCommand(SignedCommand.createUnsigned(command)).getPosition();
+      } catch (KestrelException exception) {
+        if (!exception.isRejectedWith(ResultCode.SEQUENCE_USED)) {
+          throw exception;
+        }
+        throw new CommandFailure(
+            "sequence_used: the command cannot execute any more, because it or another has taken sequence=%d; nothing was withdrawn"
+                .formatted(command.sequence()),
+            exception);
+      }
+      throw new CommandFailure(
+          "already_executed: commandHash=%s has executed at position=%d"
+              .formatted(command.computeHash(), position));
     }
 
     private boolean isHash() {

@@ -69,29 +69,35 @@ abstract class OperatorTestBase {
 
   void restartWithEditedReplies(String region, Consumer<ServerFrame.Builder> edit)
       throws IOException {
-    ServerHooks hooks =
-        new ServerHooks() {
-          @Override
-          public SessionAcceptor decorateApi(SessionAcceptor api) {
-            return sink ->
-                api.openSession(
-                    new ForwardingSink(sink) {
-                      @Override
-                      public void send(ServerFrame frame) {
-                        ServerFrame.Builder edited = frame.toBuilder();
-                        edit.accept(edited);
-                        super.send(edited.build());
-                      }
-                    });
-          }
-        };
-    restartRegion(region, hooks);
+    restartRegion(region, createEditingHooks(edit));
+  }
+
+  void restartReplica(String name, ServerHooks hooks) throws IOException {
+    network.stopReplica(name);
+    network.startReplica(name, hooks);
+  }
+
+  static ServerHooks createEditingHooks(Consumer<ServerFrame.Builder> edit) {
+    return new ServerHooks() {
+      @Override
+      public SessionAcceptor decorateApi(SessionAcceptor api) {
+        return sink ->
+            api.openSession(
+                new ForwardingSink(sink) {
+                  @Override
+                  public void send(ServerFrame frame) {
+                    ServerFrame.Builder edited = frame.toBuilder();
+                    edit.accept(edited);
+                    super.send(edited.build());
+                  }
+                });
+      }
+    };
   }
 
   void restartRegion(String region, ServerHooks hooks) throws IOException {
     for (int number = 1; number <= 4; number++) {
-      network.stopReplica(region + "-" + number);
-      network.startReplica(region + "-" + number, hooks);
+      restartReplica(region + "-" + number, hooks);
     }
   }
 

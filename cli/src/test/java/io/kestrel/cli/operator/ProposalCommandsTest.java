@@ -2,13 +2,35 @@ package io.kestrel.cli.operator;
 
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.client.ClientProfile;
+import io.kestrel.cli.common.TimeoutOption;
+import io.kestrel.client.KestrelException;
+import io.kestrel.core.api.Session;
+import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.server.ServerHooks;
 import io.kestrel.server.monitoring.Json;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -157,6 +179,136 @@ class ProposalCommandsTest extends OperatorTestBase {
         .containsPattern("region lagos +1 +" + key);
     Path memberFile = network.createReplica("lagos", "lagos-5");
     assertFailure(2, "signatureCount=0", network.addProfile("member", "add", memberFile));
+  }
+
+  @Test
+  void insufficientSignaturesReachNoVoter() throws IOException {
+    Queue<SignedCommand> receivedCommands = new ConcurrentLinkedQueue<>();
+    restartRegion("lagos", createRecordingHooks(receivedCommands));
+    runCommand(network.addProfile("status", "--wait=2m"));
+    String key = network.createKey("new");
+    Path addition = network.getFile("addition.proposal");
+    Path rotation = network.getFile("rotation.proposal");
+    runCommand(network.addProfile("auditor", "add", key, "--propose", addition));
+    network.runApprovedCommand(
+        "operator", "rotate", "--operator", key, "--threshold=1", "--propose", rotation);
+
+    assertFailure(1, "too_few_signatures", network.addProfile("proposal", "submit", addition));
+    assertFailure(1, "new_key_unsigned", network.addProfile("proposal", "submit", rotation));
+    try (OperatorSession session = openSession()) {
+      List<Operation> operations = CommandProposal.read(addition).getCommand().operations();
+      assertThatExceptionOfType(KestrelException.class)
+          .isThrownBy(
+              () ->
+                  session
+                      .getAdministrator()
+                      .executeCommand(Scope.NETWORK, operations, List.of(session.getKey())))
+          .matches(exception -> exception.isRejectedWith(ResultCode.TOO_FEW_SIGNATURES));
+    }
+
+    assertThat(receivedCommands).isNotEmpty().allMatch(command -> command.signatures().isEmpty());
+  }
+
+  /** The voters answer so if the operators change just before the submission. */
+  @Test
+  void rejectionThatARotationCanUndoNamesTheWithdrawal() throws IOException {
+    Path file = createSignedProposal("auditor", "1h");
+    network.runApprovedCommand("proposal", "withdraw", file);
+    AtomicReference<ResultCode> result = new AtomicReference<>(ResultCode.COMMAND_WITHDRAWN);
+    restartWithEditedReplies(
+        "lagos",
+        frame -> {
+          if (frame.getFailure().getCode() == ErrorCode.COMMAND_REJECTED) {
+            frame.getFailureBuilder().setResultCode(result.get().getNumber());
+          }
+        });
+    runCommand(network.addProfile("status", "--wait=2m"));
+    Object[] submission = network.addProfile("proposal", "submit", file);
+
+    assertThat(CommandResult.runCommand(submission).errorOutput())
+        .contains("command_withdrawn")
+        .doesNotContain("kestrel proposal withdraw");
+    for (ResultCode code : List.of(ResultCode.TOO_FEW_SIGNATURES, ResultCode.NEW_KEY_UNSIGNED)) {
+      result.set(code);
+      assertFailure(1, "kestrel proposal withdraw", submission);
+    }
+  }
+
+  @Test
+  void executedProposalKeepsItsReceiptAfterItsSignersAreReplaced() {
+    Path file = createSignedProposal("auditor", "1h");
+    String result = runCommand(network.addProfile("proposal", "submit", file));
+    network.runApprovedCommand(
+        "operator",
+        "rotate",
+        "--threshold=2",
+        "--operator=" + showProposal(file).at("/signers/0").asString(),
+        "--operator=" + network.createKey("successor"),
+        "--sign-with=" + network.getFile("successor.key"));
+
+    assertThat(runCommand(network.addProfile("proposal", "submit", file))).isEqualTo(result);
+  }
+
+  @Test
+  void expiryFollowsAChainTimeThatIsAheadUnlessOneVoterClaimsIt() throws Exception {
+    Instant chainTime = Instant.now().plus(Duration.ofDays(1));
+    ServerHooks hooks =
+        createEditingHooks(
+            frame -> {
+              if (frame.hasState()) {
+                frame.getStateBuilder().setChainTimeMillis(chainTime.toEpochMilli());
+              }
+            });
+
+    restartReplica("lagos-1", hooks);
+    runCommand(network.addProfile("status", "--wait=2m"));
+    assertThat(readExpiry(createSignedProposal("first", "1h")))
+        .isBeforeOrEqualTo(Instant.now().plus(Duration.ofHours(1)));
+
+    restartRegion("lagos", hooks);
+    runCommand(network.addProfile("status", "--wait=2m"));
+    // A client ignores the chain time until a quorum has confirmed the configuration.
+    AtomicInteger attemptCount = new AtomicInteger();
+    waitUntil(
+        () ->
+            readExpiry(createSignedProposal("attempt-" + attemptCount.incrementAndGet(), "1h"))
+                    .toEpochMilli()
+                == chainTime.plusSeconds(3_590).toEpochMilli());
+  }
+
+  private static Instant readExpiry(Path file) {
+    return Instant.parse(showProposal(file).path("expiry").asString());
+  }
+
+  private OperatorSession openSession() throws IOException {
+    return new OperatorSession(
+        ClientProfile.read(network.getFile("operator.toml")), new TimeoutOption());
+  }
+
+  private static ServerHooks createRecordingHooks(Queue<SignedCommand> receivedCommands) {
+    return new ServerHooks() {
+      @Override
+      public SessionAcceptor decorateApi(SessionAcceptor api) {
+        return sink -> {
+          Session session = api.openSession(sink);
+          return (Session)
+              Proxy.newProxyInstance(
+                  Session.class.getClassLoader(),
+                  new Class<?>[] {Session.class},
+                  (_, method, arguments) -> {
+                    if (arguments != null
+                        && arguments[0] instanceof ClientFrame call
+                        && call.hasSubmitCommand()) {
+                      receivedCommands.add(
+                          ByteReader.decode(
+                              call.getSubmitCommand().getCommand().toByteArray(),
+                              SignedCommand::decode));
+                    }
+                    return method.invoke(session, arguments);
+                  });
+        };
+      }
+    };
   }
 
   private Path createSignedProposal(String name, String lifetime) {

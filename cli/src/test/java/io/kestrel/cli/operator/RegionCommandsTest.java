@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,6 +176,64 @@ class RegionCommandsTest extends OperatorTestBase {
     public void connectToSeed(String address) {
       delegate.connectToSeed(address);
     }
+  }
+
+  @Test
+  void cancelledAdditionIsNotTakenForALaterRegionOfItsName() throws Exception {
+    String key = network.createKey("nairobi");
+    List<Path> memberFiles = createNairobiReplicas("nairobi", 3);
+    List<Path> cancelledFiles = new ArrayList<>();
+    cancelledFiles.add(proposeNairobi("other-members", createNairobiReplicas("unused", 1), key));
+    cancelledFiles.add(proposeNairobi("other-operators", memberFiles, network.createKey("other")));
+    Path file = proposeNairobi("final", memberFiles, key);
+    for (Path cancelled : cancelledFiles) {
+      runCommand(network.addProfile("proposal", "submit", cancelled, "--no-wait"));
+      network.runApprovedCommand("region", "cancel", "nairobi");
+    }
+    Consumer<Path> assertCancelled =
+        cancelled ->
+            assertFailure(
+                1,
+                "was cancelled",
+                network.addProfile("proposal", "submit", cancelled, "--no-wait"));
+
+    assertThat(runCommand(network.addProfile("proposal", "submit", file, "--no-wait")))
+        .contains("cluster_id=3");
+    cancelledFiles.forEach(assertCancelled);
+
+    for (int number = 1; number <= 4; number++) {
+      network.startReplica("nairobi-" + number);
+    }
+    assertThat(runCommand(network.addProfile("proposal", "submit", file))).contains("is active");
+    cancelledFiles.forEach(assertCancelled);
+
+    runCommand(network.addProfile("status", "--wait=2m"));
+    network.runApprovedCommand("region", "retire", "nairobi", "--successor=lagos");
+    assertThat(runCommand(network.addProfile("proposal", "submit", file)))
+        .contains("retired since");
+    cancelledFiles.forEach(assertCancelled);
+  }
+
+  private List<Path> createNairobiReplicas(String namePrefix, int clusterId) {
+    return Stream.of(1, 2, 3, 4)
+        .map(
+            number ->
+                network.createReplica(
+                    "nairobi",
+                    namePrefix + "-" + number,
+                    "--first-voter",
+                    "--cluster-id",
+                    clusterId))
+        .toList();
+  }
+
+  private Path proposeNairobi(String proposalName, List<Path> memberFiles, String operatorKey) {
+    Path file = network.getFile(proposalName + ".proposal");
+    List<Object> arguments = new ArrayList<>(List.of("region", "add", "nairobi"));
+    arguments.addAll(memberFiles);
+    arguments.addAll(List.of("--operator", operatorKey, "--threshold=1", "--propose", file));
+    network.runApprovedCommand(arguments.toArray());
+    return file;
   }
 
   @Test

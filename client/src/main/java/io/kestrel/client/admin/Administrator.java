@@ -12,17 +12,21 @@ import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Futures;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +39,9 @@ import java.util.stream.Stream;
 public final class Administrator {
   /** How long a command that is submitted at once stays valid. */
   public static final Duration DEFAULT_LIFETIME = Duration.ofMinutes(10);
+
+  /** How far a lying leader can set chain time ahead of correct clocks (docs/timers.md). */
+  private static final long CHAIN_TIME_TOLERANCE_MILLIS = 10_000;
 
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final int FIRST_HISTORY_ENTRY_COUNT = 16;
@@ -58,16 +65,7 @@ public final class Administrator {
 
   /** Returns who signs the commands of {@code scope}, and the next sequence number. */
   public Operators getOperators(Scope scope) {
-    return getOperators(getMembership(), scope);
-  }
-
-  private static Operators getOperators(Membership membership, Scope scope) {
-    if (!(scope instanceof Scope.RegionScope region)) {
-      return membership.getNetworkOperators();
-    }
-    return MembershipViews.findCluster(membership, region.clusterId())
-        .map(ClusterMembership::getOperators)
-        .orElse(Operators.getDefaultInstance());
+    return MembershipViews.getOperators(getMembership(), scope);
   }
 
   /**
@@ -79,22 +77,22 @@ public final class Administrator {
   }
 
   /**
-   * Returns a command that expires after {@code lifetime} on this machine's clock. Under rules
-   * version 1 it has no expiry, and is the next command of {@code scope}.
+   * Returns a command that expires after {@code lifetime} on this machine's clock, or in the
+   * region's chain time if that is ahead after a clock fault. Under rules version 1 it has no
+   * expiry, and is the next command of {@code scope}.
    *
    * @param sequenceCount one more than the commands of {@code scope} that may execute before it
    */
   public Command createCommand(
       Scope scope, List<Operation> operations, Duration lifetime, int sequenceCount) {
-    Membership membership = getMembership();
-    long sequence = getOperators(membership, scope).getNextSequence();
+    AgreedMembership agreed = Futures.joinUnwrapped(operator.readMembership()).value();
+    Membership membership = agreed.view();
+    long sequence = MembershipViews.getOperators(membership, scope).getNextSequence();
+    long startMillis =
+        Math.max(
+            System.currentTimeMillis(), agreed.chainTimeMillis() - CHAIN_TIME_TOLERANCE_MILLIS);
     return membership.getRulesVersion() >= RulesVersions.V2
-        ? new Command(
-            scope,
-            sequence,
-            sequenceCount,
-            System.currentTimeMillis() + lifetime.toMillis(),
-            operations)
+        ? new Command(scope, sequence, sequenceCount, startMillis + lifetime.toMillis(), operations)
         : new Command(scope, sequence, operations);
   }
 
@@ -108,7 +106,49 @@ public final class Administrator {
       Scope scope, List<Operation> operations, List<PrivateKey> keys) {
     Command command = createCommand(scope, operations);
     checkUnsigned(command);
-    return Futures.joinUnwrapped(operator.submitCommand(signCommand(command, keys)));
+    return submitCommand(signCommand(command, keys));
+  }
+
+  /**
+   * Submits a command, and returns its receipt, also if it has executed earlier.
+   *
+   * <p>The signatures are sent only if they suffice: a replica could keep them until a rotation of
+   * the operators makes them sufficient. Once they are sent, the message of every failure but a
+   * {@linkplain KestrelException#isFinalRejection final rejection} says how to void the command.
+   */
+  public CommandReceipt submitCommand(SignedCommand signed) {
+    Command command = signed.command();
+    RequiredSigners signers = RequiredSigners.create(getMembership(), command);
+    KestrelException rejection = signers.findRejection(signed);
+    try {
+      // Voters return the receipt of an executed command, or a final rejection, without signatures.
+      return Futures.joinUnwrapped(
+          operator.submitCommand(
+              rejection == null
+                  ? signers.selectSignatures(signed)
+                  : SignedCommand.createUnsigned(command)));
+    } catch (KestrelException exception) {
+      if (rejection != null) {
+        throw exception.isRejectedWith(ResultCode.TOO_FEW_SIGNATURES) ? rejection : exception;
+      }
+      throw exception.isFinalRejection()
+          ? exception
+          : exception.appendLine(describePendingCommand(command));
+    }
+  }
+
+  private static String describePendingCommand(Command command) {
+    return "A replica may hold the signed command. If it has not taken effect, it can once its preconditions hold before %s."
+        .formatted(
+            command.expiryMillis() == Command.NO_EXPIRY
+                ? "the next command of its scope"
+                : "%s, and later if a region that is cut off has accepted it by then. To void it, run: kestrel proposal withdraw %s%s"
+                    .formatted(
+                        Instant.ofEpochMilli(command.expiryMillis()),
+                        command.computeHash(),
+                        command.scope() instanceof Scope.RegionScope
+                            ? " --of-region NAME"
+                            : " --of-network"));
   }
 
   /**
@@ -176,16 +216,47 @@ public final class Administrator {
     Verified<AgreedMembership> answer = Futures.joinUnwrapped(operator.readMembership());
     ChangeProgress progress =
         ChangeAssessor.assessProgress(command, minLedgerSize, answer, List.of());
-    return progress.state() == ChangeProgress.State.CANCELLED
-            && minLedgerSize > 0
-            && command.scope() instanceof Scope.RegionScope scope
-        ? ChangeAssessor.assessProgress(
-            command,
-            minLedgerSize,
-            answer,
-            readConfigurations(
-                scope.clusterId(), minLedgerSize, answer.value().view().getLedgerSize()))
-        : progress;
+    if (progress.state() != ChangeProgress.State.CANCELLED
+        || (minLedgerSize == 0 && command.scope() instanceof Scope.RegionScope)) {
+      return progress;
+    }
+    Membership view = answer.value().view();
+    return ChangeAssessor.assessProgress(
+        command,
+        minLedgerSize,
+        answer,
+        streamAffectedClusterIds(command, view)
+            .flatMap(
+                clusterId ->
+                    readConfigurations(clusterId, minLedgerSize, view.getLedgerSize()).stream())
+            .toList());
+  }
+
+  /** Omits an added region that has never been active, since it has no history. */
+  private static Stream<Integer> streamAffectedClusterIds(Command command, Membership view) {
+    if (command.scope() instanceof Scope.RegionScope scope) {
+      return Stream.of(scope.clusterId());
+    }
+    return command.operations().stream()
+        .flatMap(
+            operation ->
+                operation instanceof RegionOperation.AddRegion addition
+                    ? MembershipViews.findCluster(view, addition.name()).stream()
+                    : Stream.empty())
+        .filter(
+            cluster ->
+                cluster.getState() == ClusterMembership.State.STATE_ACTIVE
+                    || cluster.getState() == ClusterMembership.State.STATE_RETIRED)
+        .map(ClusterMembership::getClusterId);
+  }
+
+  private static Stream<Configuration> streamConfigurations(Entry entry) {
+    if (entry instanceof TopologyEntry change) {
+      return change.additions().stream().map(TopologyEntry.Addition::configuration);
+    }
+    return entry instanceof MembershipEntry change
+        ? Stream.of(change.nextConfiguration())
+        : Stream.empty();
   }
 
   /**
@@ -202,11 +273,8 @@ public final class Administrator {
             .filter(
                 receipt ->
                     receipt.getPosition() >= startPosition && receipt.getPosition() < endPosition)
-            .flatMap(
-                receipt ->
-                    receipt.getEntry() instanceof MembershipEntry entry
-                        ? Stream.of(entry.nextConfiguration())
-                        : Stream.empty())
+            .flatMap(receipt -> streamConfigurations(receipt.getEntry()))
+            .filter(configuration -> configuration.clusterId() == clusterId)
             .toList();
       }
     }

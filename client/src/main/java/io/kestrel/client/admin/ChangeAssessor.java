@@ -16,10 +16,15 @@ import io.kestrel.protocol.command.MemberOperation.SetMemberAddresses;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation.AddRegion;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.membership.Voter;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads the progress of a recorded command from the state on which f + 1 voters agree.
@@ -77,7 +82,7 @@ public final class ChangeAssessor {
                     .map(cluster -> assessMemberOperation(cluster, operation))
                     .orElse(new ChangeProgress(State.CANCELLED, "The region is retired.")));
       } else if (operation instanceof AddRegion addition) {
-        progress = progress.combine(assessRegionAddition(addition.name()));
+        progress = progress.combine(assessRegionAddition(addition));
       }
     }
     return progress;
@@ -179,10 +184,28 @@ public final class ChangeAssessor {
         .count();
   }
 
-  private ChangeProgress assessRegionAddition(String name) {
+  private ChangeProgress assessRegionAddition(AddRegion addition) {
+    String name = addition.name();
     ClusterMembership cluster =
         MembershipViews.findCluster(membership.view(), name)
             .orElse(ClusterMembership.getDefaultInstance());
+    ChangeProgress cancellation =
+        new ChangeProgress(State.CANCELLED, "The addition of region " + name + " was cancelled.");
+    // Only a cancellation frees a name, so all clusters of one name but the newest are cancelled.
+    if (membership.view().getClustersList().stream()
+            .filter(other -> other.getName().equals(name))
+            .count()
+        > 1) {
+      if (!listFirstMembers(cluster).equals(Set.copyOf(addition.members()))) {
+        return cancellation;
+      }
+      if (!hasOperators(cluster, addition.operators())) {
+        return new ChangeProgress(
+            State.CANCELLED,
+            "Region %s has these members, but other operators: this addition was cancelled, or its operators have been replaced since."
+                .formatted(name));
+      }
+    }
     if (cluster.getState() == ClusterMembership.State.STATE_PENDING) {
       long syncedCount =
           cluster.getMembersList().stream().filter(MemberStatus::getComplete).count();
@@ -201,7 +224,24 @@ public final class ChangeAssessor {
     }
     return cluster.getState() == ClusterMembership.State.STATE_ACTIVE
         ? new ChangeProgress(State.COMPLETED, "Region " + name + " is active.")
-        : new ChangeProgress(State.CANCELLED, "The addition of region " + name + " was cancelled.");
+        : cancellation;
+  }
+
+  /** Returns the members with which {@code cluster} was added. None changes while it is pending. */
+  private Set<Member> listFirstMembers(ClusterMembership cluster) {
+    Stream<Member> members =
+        cluster.getState() == ClusterMembership.State.STATE_PENDING
+            ? cluster.getMembersList().stream().map(MembershipViews::decodeMember)
+            : laterConfigurations.stream()
+                .filter(later -> later.clusterId() == cluster.getClusterId() && later.epoch() == 0)
+                .flatMap(first -> first.voters().stream().map(Voter::member));
+    return members.collect(Collectors.toSet());
+  }
+
+  private static boolean hasOperators(ClusterMembership cluster, OperatorSet expected) {
+    return cluster.getOperators().getThreshold() == expected.threshold()
+        && Set.copyOf(MembershipViews.decodeKeys(cluster.getOperators()))
+            .equals(Set.copyOf(expected.keys()));
   }
 
   private static Optional<Member> findMember(ClusterMembership cluster, String name) {

@@ -3,8 +3,12 @@ package io.kestrel.client.admin;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Member;
+import java.util.List;
 import java.util.Optional;
 
 /** Look-ups in a replica's view of the membership. */
@@ -28,6 +32,22 @@ public final class MembershipViews {
     return cluster.getMembersList().stream()
         .filter(status -> decodeMember(status).name().equals(memberName))
         .findFirst();
+  }
+
+  /** Returns no keys and a threshold of 0 for a region that is not listed. */
+  static Operators getOperators(Membership membership, Scope scope) {
+    if (!(scope instanceof Scope.RegionScope region)) {
+      return membership.getNetworkOperators();
+    }
+    return findCluster(membership, region.clusterId())
+        .map(ClusterMembership::getOperators)
+        .orElse(Operators.getDefaultInstance());
+  }
+
+  static List<PublicKey> decodeKeys(Operators operators) {
+    return operators.getPublicKeysList().stream()
+        .map(key -> ByteReader.decode(key.toByteArray(), PublicKey::decode))
+        .toList();
   }
 
   public static Member decodeMember(MemberStatus status) {

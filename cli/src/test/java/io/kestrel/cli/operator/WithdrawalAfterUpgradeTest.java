@@ -1,0 +1,74 @@
+package io.kestrel.cli.operator;
+
+import static io.kestrel.cli.operator.OperatorTestBase.assertFailure;
+import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.server.config.GenesisFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The ledger's state has no hashes of the commands that executed under rules version 1. */
+@Timeout(300)
+class WithdrawalAfterUpgradeTest {
+  @Test
+  void withdrawalOfACommandThatExecutedUnderRulesVersion1Fails(@TempDir Path directory)
+      throws IOException {
+    try (EmbeddedNetwork network = new EmbeddedNetwork(directory)) {
+      startWithRulesVersion1(network);
+      Path executed = createProposal(network, "executed");
+      Path superseded = createProposal(network, "superseded");
+      runCommand(network.addProfile("proposal", "submit", executed));
+      network.runApprovedCommand("rules", "activate", 2);
+      String approval = "--sign-with=" + network.getFile("cosigner.key");
+
+      assertFailure(
+          1, "already_executed", network.addProfile("proposal", "withdraw", executed, approval));
+      assertFailure(
+          1,
+          "cannot execute any more",
+          network.addProfile("proposal", "withdraw", superseded, approval));
+      assertThat(
+              network.runApprovedCommand(
+                  "proposal", "withdraw", createProposal(network, "pending")))
+          .startsWith("Recorded");
+    }
+  }
+
+  private static Path createProposal(EmbeddedNetwork network, String name) {
+    Path file = network.getFile(name + ".proposal");
+    network.runApprovedCommand("auditor", "add", network.createKey(name), "--propose", file);
+    return file;
+  }
+
+  private static void startWithRulesVersion1(EmbeddedNetwork network) throws IOException {
+    Path templateFile = network.getFile("template.toml");
+    List<String> names = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
+    List<Object> arguments =
+        new ArrayList<>(List.of("genesis", "--name=upgraded", "--output", templateFile));
+    arguments.add("--operator=" + network.createKey("operator"));
+    arguments.add("--operator=" + network.createKey("cosigner"));
+    names.forEach(name -> arguments.add(network.createReplica("lagos", name, "--first-voter")));
+    runCommand(arguments.toArray());
+    Genesis template = GenesisFile.read(templateFile);
+    GenesisFile.write(
+        network.getGenesisFile(),
+        new Genesis(
+            template.getBaseName(),
+            template.getSnapshotInterval(),
+            template.getOperators(),
+            template.getClusters()));
+    network.writeProfile("operator", "lagos", "state_file = 'operator.state'");
+    for (String name : names) {
+      network.startReplica(name);
+    }
+    runCommand(network.addProfile("status", "--wait=2m"));
+  }
+}

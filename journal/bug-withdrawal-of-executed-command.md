@@ -1,0 +1,13 @@
+# `proposal withdraw` succeeded for a command that had executed under rules version 1
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** After an upgrade from 0.1.0, the withdrawal of an executed `auditor add` exited with 0. The auditor kept its access.
+
+**Cause.** Execution finds an executed command by its hash. The state has none for commands of rules version 1, nor for any before the last 4,096 of a scope.
+
+**Fix.** If the state may lack the proposal's hash, the CLI submits the command without signatures instead. A receipt gives `already_executed`; otherwise the error says that this command or another has used the sequence number. A change of execution would have needed a new rules version.
+
+**Cost.** Withdrawing a proposal that is void and that old exits with 1.
+
+**Test.** `WithdrawalAfterUpgradeTest`.
