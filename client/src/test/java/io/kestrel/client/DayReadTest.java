@@ -61,6 +61,18 @@ class DayReadTest extends ScriptedTestBase {
     assertFails(bank.getDayStatement(PAYER, DATE.plusYears(1), 0, 0), ErrorCode.DAY_NOT_CLOSED);
   }
 
+  @Test
+  void pageOfLargeEntriesEndsAtItsByteLimit() {
+    BankClient bank = openActiveBank();
+    recordLargeEntries(300);
+    await(bank.getCheckpoint());
+
+    DayStatement statement = await(bank.getDayStatement(PAYER, DATE, 0, 300)).value();
+
+    assertThat(statement.entries()).hasSizeBetween(120, 140);
+    assertThat(statement.hasLaterEntries()).isTrue();
+  }
+
   private void denyClosedDays() {
     for (ScriptedReplica voter : getHome().getVoters()) {
       voter.overrideCalls(

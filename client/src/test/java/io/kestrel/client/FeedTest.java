@@ -8,16 +8,11 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
-import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.Signature;
-import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FeedScan;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.Receipt;
-import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -242,16 +237,7 @@ class FeedTest extends ScriptedTestBase {
   @Test
   void readsABacklogOfLargeEntriesForward() {
     int entryCount = 1_200;
-    RequestSignature request =
-        new RequestSignature(
-            new RequestHeader(0, BANK_ID, 0, 0, 1_024),
-            Signature.decode(new ByteReader(new byte[Signature.SIZE])),
-            IntStream.range(1, 1_024)
-                .mapToObj(index -> new RequestSignature.Duplicate(index, Hash.ZERO))
-                .toList());
-    for (int count = 0; count < entryCount; count++) {
-      network.getLedger().recordTransfer(BANK_ID, createTransfer(1), request);
-    }
+    recordLargeEntries(entryCount);
     List<ClientFrame> calls = recordCalls();
 
     assertDelivers(payee.openFeed(0), 0, entryCount, Duration.ofSeconds(1));

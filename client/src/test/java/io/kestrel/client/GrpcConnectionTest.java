@@ -2,9 +2,11 @@ package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.kestrel.client.scripted.LoopbackNetwork;
 import io.kestrel.client.transport.FrameListener;
 import io.kestrel.client.transport.GrpcTransport;
+import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
@@ -12,6 +14,8 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -67,16 +71,7 @@ class GrpcConnectionTest {
   @Test
   void reportsAHostThatGrpcRejectsAsAFailedConnection() throws Exception {
     CompletableFuture<String> closeReason = new CompletableFuture<>();
-    FrameListener listener =
-        new FrameListener() {
-          @Override
-          public void onFrame(ServerFrame frame) {}
-
-          @Override
-          public void onClosed(String reason) {
-            closeReason.complete(reason);
-          }
-        };
+    FrameListener listener = createListener(closeReason);
     try (GrpcTransport transport =
         new GrpcTransport(new SigningContext(Ed25519.INSTANCE, Hash.ZERO))) {
       CompletableFuture.runAsync(
@@ -85,6 +80,40 @@ class GrpcConnectionTest {
           .join();
       assertThat(closeReason.get(1, TimeUnit.MINUTES)).contains("invalid host");
     }
+  }
+
+  @Test
+  void endsASessionWhoseReplicaReadsNothing() throws Exception {
+    CompletableFuture<String> closeReason = new CompletableFuture<>();
+    ClientFrame.Builder frame = ClientFrame.newBuilder();
+    frame.getSubmitBuilder().setRequest(ByteString.copyFrom(new byte[1 << 20]));
+    try (ServerSocket replica = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        GrpcTransport transport =
+            new GrpcTransport(new SigningContext(Ed25519.INSTANCE, Hash.ZERO))) {
+      transport
+          .getExecutor()
+          .execute(
+              () -> {
+                var stream =
+                    transport.connect(
+                        "127.0.0.1:" + replica.getLocalPort(), null, createListener(closeReason));
+                IntStream.range(0, 64).forEach(index -> stream.send(frame.build()));
+              });
+
+      assertThat(closeReason.get(1, TimeUnit.MINUTES)).contains("has not read the last");
+    }
+  }
+
+  private static FrameListener createListener(CompletableFuture<String> closeReason) {
+    return new FrameListener() {
+      @Override
+      public void onFrame(ServerFrame frame) {}
+
+      @Override
+      public void onClosed(String reason) {
+        closeReason.complete(reason);
+      }
+    };
   }
 
   private static RegionConnection startAndConnect(LoopbackNetwork loopback) throws IOException {

@@ -10,8 +10,13 @@ import io.kestrel.client.scripted.VirtualScheduler;
 import io.kestrel.client.session.Failures;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.time.Duration;
@@ -21,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** Runs the SDK against scripted replicas on virtual time. Bank 1's home is region-0. */
 abstract class ScriptedTestBase implements Diagnostics {
@@ -151,5 +157,19 @@ abstract class ScriptedTestBase implements Diagnostics {
   @Override
   public final void recordRejection(String name, String detailFormat, Object... arguments) {
     events.add(name);
+  }
+
+  /** Records transfers whose entries have 35 KB. */
+  final void recordLargeEntries(int entryCount) {
+    RequestSignature request =
+        new RequestSignature(
+            new RequestHeader(0, BANK_ID, 0, 0, 1_024),
+            Signature.decode(new ByteReader(new byte[Signature.SIZE])),
+            IntStream.range(1, 1_024)
+                .mapToObj(index -> new RequestSignature.Duplicate(index, Hash.ZERO))
+                .toList());
+    for (int count = 0; count < entryCount; count++) {
+      network.getLedger().recordTransfer(BANK_ID, createTransfer(1), request);
+    }
   }
 }

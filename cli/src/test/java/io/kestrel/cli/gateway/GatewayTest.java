@@ -348,6 +348,30 @@ class GatewayTest {
   }
 
   @Test
+  void refusesABodyWhileOthersFillTheLimit() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3))) {
+      URI address = server.createRequest("/").build().uri();
+      String head =
+          "POST /v1/batches HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+              .formatted(Files.readString(server.getTokenFile()).strip(), HttpCall.MAX_BODY_BYTES);
+      Reply reply;
+      do {
+        sockets.add(new Socket(address.getHost(), address.getPort()));
+        sockets.getLast().getOutputStream().write(head.getBytes(US_ASCII));
+        reply = server.sendPost("/v1/batches", "{}");
+      } while (reply.status() == 400 && sockets.size() < 1_000);
+
+      assertReply(reply, 429, "33554432 bytes of bodies being read");
+      assertThat(sockets).hasSizeGreaterThanOrEqualTo(16);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void servesNoRetainedFeedEntryOnceItsKeyIsRevoked() throws IOException, InterruptedException {
     UUID id = UUID.randomUUID();
     try (GatewayProcess revoked = new GatewayProcess(network.getProfileFile(5))) {

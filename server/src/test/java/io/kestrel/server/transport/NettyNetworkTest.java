@@ -10,6 +10,7 @@ import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.server.runtime.EventLoops;
 import io.kestrel.server.transport.TestPeer.Received;
@@ -17,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 class NettyNetworkTest {
   private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
@@ -280,6 +283,30 @@ class NettyNetworkTest {
             receiver.received.stream().filter(next -> next.topic() == Topic.SYNC).count()
                 == messageCount);
     assertThat(receiver.received).hasSize(messageCount + UnknownPeerThrottle.MAX_MESSAGES_PER_TICK);
+  }
+
+  @Test
+  void boundsTheDatagramMessagesThatWaitForTheReplicaThread() throws Exception {
+    TestPeer receiver = startPeer();
+    Method onMessage =
+        NettyNetwork.class.getDeclaredMethod(
+            "onDatagramMessage", PublicKey.class, Topic.class, byte[].class);
+    byte[] message = new byte[1_000_000];
+
+    // No message is delivered until this task ends.
+    receiver
+        .thread
+        .submitQuery(
+            () -> {
+              for (int count = 0; count < 20; count++) {
+                ReflectionSupport.invokeMethod(
+                    onMessage, receiver.network, receiver.key, Topic.EXCHANGE, message);
+              }
+              return true;
+            })
+        .join();
+
+    assertThat(receiver.thread.submitQuery(receiver.received::size).join()).isEqualTo(8);
   }
 
   @Test

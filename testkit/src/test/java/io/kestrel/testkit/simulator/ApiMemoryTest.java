@@ -77,6 +77,25 @@ final class ApiMemoryTest extends ApiScenario {
   }
 
   @Test
+  void boundsTheBytesOfWaitingRequestsThatRepeatAnId() {
+    List<FrameClient> sessions = IntStream.range(100, 112).mapToObj(this::admitBank).toList();
+    for (int index = 0; index < 2 * sessions.size(); index++) {
+      FrameClient session = sessions.get(index / 2);
+      ClientFrame.Builder call =
+          session.createSubmit(
+              100 + index / 2,
+              session.getChainTimeMillis() + 20_000,
+              Collections.nCopies(1_024, createTransfer(1, 1)));
+      IntStream.range(0, 64).forEach(_ -> session.startCall(call));
+    }
+
+    assertThat(sessions.subList(0, 11)).allMatch(session -> listFailureCodes(session).isEmpty());
+    assertThat(sessions.getLast().listFrames(ServerFrame::hasFailure))
+        .isNotEmpty()
+        .allMatch(frame -> frame.getFailure().getMessage().contains("waitingBytes"));
+  }
+
+  @Test
   void readQuotaCountsTheParsedSizeOfACall() {
     bank.setWritable(false);
     IntStream.range(0, 5).forEach(_ -> bank.startCall(createLargeLookup(0)));
@@ -88,10 +107,7 @@ final class ApiMemoryTest extends ApiScenario {
   void boundsTheUnansweredReadsOfAllPrincipalsAndStillServesASmallOne() {
     List<FrameClient> sessions = new ArrayList<>();
     for (int bankId = 100; bankId < 111; bankId++) {
-      PublicKey key =
-          FastSignatureScheme.INSTANCE.derivePublicKey(simulation.getKeys().getBankKey(bankId));
-      executeOperation(Scope.NETWORK, new RegistryOperation.AdmitBank(bankId, "bank", HOME, key));
-      FrameClient session = connect(HOME, 1).authenticateBank(bankId);
+      FrameClient session = admitBank(bankId);
       session.setWritable(false);
       for (int count = 0; count < 4; count++) {
         session.startCall(createLargeLookup(bankId));
@@ -186,6 +202,13 @@ final class ApiMemoryTest extends ApiScenario {
 
     assertThat(connect(HOME, 1).authenticateOperator().getErrorCode(call))
         .isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
+  }
+
+  private FrameClient admitBank(int bankId) {
+    PublicKey key =
+        FastSignatureScheme.INSTANCE.derivePublicKey(simulation.getKeys().getBankKey(bankId));
+    executeOperation(Scope.NETWORK, new RegistryOperation.AdmitBank(bankId, "bank", HOME, key));
+    return connect(HOME, 1).authenticateBank(bankId);
   }
 
   private void recordLargeEntry() {
