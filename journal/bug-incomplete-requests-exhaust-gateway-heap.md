@@ -6,8 +6,8 @@
 
 **Cause.** It admitted 8,192 connections with any heap. The JDK's server keeps 21 KB for an idle one, and a thread and the header for one that is being read.
 
-**Fix.** It admits one connection per 128 KiB of heap.
+**Fix.** It admits one connection per 256 KiB of heap. With 128 KiB, requests with a long path and 100 headers still filled 70% of it.
 
-**Cost.** The full 8,192 connections need a heap of 1 GiB, which is the default on a machine of 4 GiB.
+**Cost.** The full 8,192 connections need a heap of 2 GiB, which is the default on a machine of 8 GiB.
 
 **Tests.** `GatewayTest.incompleteRequestsWithoutTheTokenFitASmallHeap`.

@@ -28,9 +28,11 @@ final class Gateway implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(Gateway.class.getName());
   private static final String DESCRIPTION_PATH = "/openapi.json";
 
-  /** A connection takes up to 48 KiB before its token is checked, so all take 3/8 of the heap. */
+  /**
+   * A connection takes up to 85 KB before its token is checked, so all take a third of the heap.
+   */
   private static final int MAX_CONNECTION_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (128 << 10), 1, 8192);
+      Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 10), 1, 8192);
 
   private static final int MAX_HEADER_BYTES = 8192;
   private static final int REQUEST_TIMEOUT_SECONDS = 30;
