@@ -18,7 +18,7 @@ Excess messages in datagrams are dropped. An undecodable message also uses up th
 | keepalives | 81% | 11% |
 | invalid messages of 4 MiB | 51% | 44% |
 
-These are single runs of 6 s, with all processes on three busy cores. The median under empty messages fell to 107 ms. The other floods did not raise it, before or after.
+These are single runs of 6 s, with all processes on three busy cores. The median under empty messages fell to 107 ms, and to 38 ms in a second run. The other floods did not raise it, before or after.
 
 **Cost.** One member delivers at most 256 MiB a second on a connection. A liar with such a link can still have that much decrypted.
 
