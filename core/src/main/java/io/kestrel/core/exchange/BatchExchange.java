@@ -11,7 +11,6 @@ import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.WideAreaPayloads;
-import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.Payload;
@@ -74,8 +73,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     this.roundTrips = new RoundTripTable(directory, environment.scheduler());
     this.timing = new ExchangeTiming(directory, environment.scheduler());
     this.publisher = new BatchPublisher(chains, log, directory, warmUp, timing, environment);
-    this.policy =
-        new VerificationPolicy(chains, publisher::hasSubscribers, environment.scheduler());
+    this.policy = new VerificationPolicy(chains);
   }
 
   /** Starts after the replay of the log. */
@@ -178,12 +176,6 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   }
 
   @Override
-  public void requireImports(BatchHeader proposal) {
-    policy.setProposal(proposal);
-    resolveDeferredBatches();
-  }
-
-  @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     cutAppended |= batch.getHeader().isCut();
     ChainHeights imports = batch.getHeader().imports();
@@ -231,7 +223,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     followers.values().forEach(follower -> follower.getRepairer().forgetUnknownPeers());
   }
 
-  /** Appends the deferred batches that a cut has proved or that a proposal needs. */
+  /** Appends the deferred batches that a cut has proved. */
   private void resolveDeferredBatches() {
     cutAppended = false;
     for (Chain chain : chains.getChains()) {

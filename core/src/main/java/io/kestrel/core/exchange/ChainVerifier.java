@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the received batches of one chain in height order, each once it is proved: by its own
- * certificate, by a proved child, or by an appended cut that lists its hash.
+ * certificate, by a proved child, or, once the own cluster has imported it, by an appended cut that
+ * lists its hash.
  *
  * <p>A certificate counts only against the configuration at the chain's tip: a batch of a later
  * epoch must be offered again after the batch that starts that epoch, and one of an earlier epoch
@@ -61,6 +62,7 @@ final class ChainVerifier {
 
   private final Map<PublicKey, Long> penaltyEndNanosByPeer = new HashMap<>();
   private int bufferedBytes;
+  private boolean isWorkerVerifying;
 
   ChainVerifier(
       int clusterId,
@@ -125,7 +127,7 @@ final class ChainVerifier {
     appendProved();
   }
 
-  /** Like {@link #accept}, for a batch from a local relay, whose verification may be deferred. */
+  /** Like {@link #accept}, for a batch from a local relay, which a worker may verify. */
   void acceptSpread(PublicKey sender, CertifiedBatch batch) {
     if (!penaltyEndNanosByPeer.containsKey(sender)
         && (spread.contains(batch.batch()) || defer(spread, sender, batch))) {
@@ -157,16 +159,16 @@ final class ChainVerifier {
     appendProved();
   }
 
-  /** Appends what is proved, and verifies the deferred batches if something waits for them. */
+  /**
+   * Appends what is proved, and verifies the newest batch from a relay unless a worker is busy with
+   * one.
+   */
   void resolveDeferred() {
     long nowNanos = scheduler.getMonotonicNanos();
     penaltyEndNanosByPeer.values().removeIf(endNanos -> endNanos < nowNanos);
     appendProved();
     List<Entry> entries = spread.getEntries();
-    if (!entries.isEmpty()
-        && !policy.isVerifying(clusterId)
-        && (nowNanos - entries.getFirst().arrivalNanos() > VerificationPolicy.MAX_DEFERRAL_NANOS
-            || policy.isAwaited(entries.getLast().getHeader()))) {
+    if (!entries.isEmpty() && !isWorkerVerifying) {
       if (chains.getChain(clusterId).getConfiguration().getQuorumSize()
           < MIN_WORKER_SIGNATURE_COUNT) {
         verifyNewest(spread);
@@ -181,7 +183,7 @@ final class ChainVerifier {
   private void verifyOnWorker(Entry entry) {
     Configuration configuration = chains.getChain(clusterId).getConfiguration();
     diagnostics.countEvent("certificate_verified");
-    policy.startVerification(entry.getHeader());
+    isWorkerVerifying = true;
     workers.submit(
         Workers.Pool.CERTIFICATES,
         () -> findCertificateError(entry.certified(), configuration),
@@ -190,7 +192,7 @@ final class ChainVerifier {
 
   /** Meanwhile the entry may have been proved or dropped, or its chain retired. */
   private void finishVerification(Entry entry, Optional<String> error) {
-    policy.finishVerification(clusterId);
+    isWorkerVerifying = false;
     if (chains.findChain(clusterId) == null) {
       return;
     }
@@ -261,9 +263,12 @@ final class ChainVerifier {
 
   private @Nullable Hash findProvedHash(long height) {
     CertifiedBatch child = buffered.get(height + 1);
-    return child == null
+    if (child != null) {
+      return child.getHeader().parentHash();
+    }
+    return height <= chains.getHeight(clusterId) || policy.acceptsProofByCut(clusterId, height)
         ? chains.findHeaderHash(clusterId, height)
-        : child.getHeader().parentHash();
+        : null;
   }
 
   /** Appends up to the newest batch with a valid certificate, and drops those after it. */

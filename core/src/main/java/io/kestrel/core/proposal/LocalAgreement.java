@@ -384,7 +384,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   }
 
   private void recordImportClaims(BatchHeader header, PublicKey leader) {
-    fetcher.requireImports(header);
     ChainHeights imports = header.imports();
     for (int index = 0; index < imports.getCount(); index++) {
       fetcher.recordClaim(leader, imports.getClusterIdAt(index), imports.getHeightAt(index));

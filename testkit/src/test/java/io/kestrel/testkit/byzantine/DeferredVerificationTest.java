@@ -7,7 +7,6 @@ import io.kestrel.core.exchange.ExchangeMessage.Delivery;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.RestartNonce;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.membership.VoterSignature;
@@ -21,14 +20,12 @@ import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Lagos commits without Sydney's acceptances, so it defers the verification of Sydney's chain. */
+/** Replicas of Lagos pass on forged batches and damaged certificates of Sydney's chain. */
 class DeferredVerificationTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final int LAGOS = 3;
@@ -38,52 +35,6 @@ class DeferredVerificationTest {
   private Duration lieDelay = Duration.ofSeconds(1);
   private boolean lying;
   private int rewrittenCount;
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void verifiesFewerCertificatesThanItAppendsBatches(boolean minorityHasComplained) {
-    Set<PublicKey> replicasWithoutCuts = new HashSet<>();
-    for (SimulatedReplica replica : simulation.getReplicas()) {
-      new ScriptedLiar(simulation, replica)
-          .setMessageRule(
-              (peer, topic, message) ->
-                  replicasWithoutCuts.contains(peer)
-                          && LyingNetwork.decodeExchange(topic, message)
-                              instanceof BatchDelivery delivery
-                          && delivery.clusterId() == 0
-                      ? List.of()
-                      : List.of(message));
-    }
-    startTraffic();
-    if (minorityHasComplained) {
-      simulation.getReplicas().stream()
-          .filter(replica -> replica.getClusterId() >= LAGOS)
-          .forEach(replica -> replicasWithoutCuts.add(replica.getMember().identityKey()));
-      simulation.runFor(Duration.ofSeconds(3));
-      replicasWithoutCuts.clear();
-      simulation.getBanks().stopTraffic();
-      // The backup subscriptions that the partition caused end within this time.
-      simulation.runFor(Duration.ofSeconds(40));
-      assertThat(simulation.getLog().getCount("complaint_sent")).isPositive();
-      assertThat(simulation.getLog().getCount("term_changed")).isZero();
-      simulation.getBanks().startTraffic(150);
-    }
-    AtomicLong remoteBatchCount = new AtomicLong();
-    for (SimulatedReplica replica : simulation.getReplicas()) {
-      replica
-          .getReplica()
-          .addChainListener(
-              (chain, _, _) ->
-                  remoteBatchCount.addAndGet(
-                      chain.getClusterId() == replica.getClusterId() ? 0 : 1));
-    }
-    long initialCount = simulation.getLog().getCount("certificate_verified");
-
-    simulation.runFor(Duration.ofSeconds(3));
-
-    assertThat(simulation.getLog().getCount("certificate_verified") - initialCount)
-        .isBetween(1L, remoteBatchCount.get() * 8 / 10);
-  }
 
   /**
    * The first two relays forge one batch in {@code heightInterval}. With 16, it is the grandparent
@@ -110,18 +61,32 @@ class DeferredVerificationTest {
     }
   }
 
+  @Test
+  void appendsNoForgedBatchOfAFetch() {
+    rewriteLocalDeliveries(Delivery.FETCH, 2, genuine -> forgeBatch(genuine, 16));
+    startTraffic();
+    SimulatedReplica lagging = simulation.getReplicas(LAGOS).getLast();
+    lagging.kill();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    lagging.start();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    simulation.finish(TIMEOUT);
+    assertThat(simulation.getLog().getCount("invalid_deferred_batch")).isPositive();
+  }
+
+  private static CertifiedBatch forgeBatch(CertifiedBatch genuine, int heightInterval) {
+    if ((genuine.getHeader().height() + 2) % heightInterval != 0) {
+      return genuine;
+    }
+    BatchEditor editor = new BatchEditor(genuine.batch());
+    editor.nonces.add(new RestartNonce(1, 1));
+    return new CertifiedBatch(genuine.certificate(), editor.createBatch());
+  }
+
   private void checkForgedBatches(int heightInterval, List<Integer> pausedClusterIds) {
-    rewriteLocalDeliveries(
-        Delivery.SPREAD,
-        2,
-        genuine -> {
-          if ((genuine.getHeader().height() + 2) % heightInterval != 0) {
-            return genuine;
-          }
-          BatchEditor editor = new BatchEditor(genuine.batch());
-          editor.nonces.add(new RestartNonce(1, 1));
-          return new CertifiedBatch(genuine.certificate(), editor.createBatch());
-        });
+    rewriteLocalDeliveries(Delivery.SPREAD, 2, genuine -> forgeBatch(genuine, heightInterval));
     startTraffic(pausedClusterIds);
 
     simulation.runFor(Duration.ofSeconds(3));
@@ -195,7 +160,6 @@ class DeferredVerificationTest {
    * A peer can prove such a batch only by a child or a cut, which a retirement may have dropped.
    */
   @Test
-  @ExpectedToFail("A batch that a cut proves is logged with its unverified certificate")
   void logsNoDamagedCertificate() {
     Certificate unsigned = new Certificate(0, new SignatureSet(List.of()));
     rewriteLocalDeliveries(

@@ -140,23 +140,22 @@ verify(signing, header.nextConfigurationHash() == null || header.epoch() == 0
   }
 
   private static List<Mutation> listDeferralMutations() {
-    Detector forgedSpreads =
-        Detector.create(
-            "byzantine.DeferredVerificationTest", "appendsNoForgedBatchAndKeepsCommitting", 16);
+    Detector forgedFetches =
+        Detector.create("byzantine.DeferredVerificationTest", "appendsNoForgedBatchOfAFetch");
     return List.of(
         new Mutation(
-            "deferred batch not compared with the cut's hash",
+            "deferred batch not compared with the proved hash",
             "core.exchange.ChainVerifier",
             "if (expected.equals(entry.getHeaderHash())) {",
             "if (true) {",
-            forgedSpreads,
+            forgedFetches,
             FORK),
         new Mutation(
             "deferred batch not linked to its parent",
             "core.exchange.DeferredBatches",
             "&& header.parentHash().equals(entries.getLast().getHeaderHash())",
             "",
-            forgedSpreads,
+            forgedFetches,
             FORK),
         new Mutation(
             "worker's result ignored",
