@@ -65,11 +65,18 @@ final class MutationCatalog {
         new Mutation(
             "read confirmed by a restarted voter's size",
             "core.api.ProgressReads",
-            "state.getExecutedHeight() >= restartHeight && holdsLease(callNanos)",
+            "state.getExecutedHeight() >= restartHeight",
             "true",
             Detector.create(
-                "simulator.ApiProgressTest", "isNotMonotonicAfterARestartUntilItHasCaughtUp"),
+                "simulator.ApiProgressTest", "isNotMonotonicBeforeItsRestartNonceIsCertified"),
             "monotonic after a restart"),
+        new Mutation(
+            "read confirmed by a voter without a lease",
+            "core.api.ProgressReads",
+            "&& holdsLease(callNanos) && nextEpoch",
+            "&& nextEpoch",
+            Detector.create("simulator.ApiProgressTest", "isNotMonotonicWithoutALease"),
+            "monotonic without a lease"),
         new Mutation(
             "read confirmed before the voter has drained",
             "core.api.ProgressReads",

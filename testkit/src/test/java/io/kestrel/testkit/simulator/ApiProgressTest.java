@@ -2,6 +2,9 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.ServerFrame;
@@ -10,6 +13,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +58,42 @@ final class ApiProgressTest extends ApiScenario {
     partition.cancel();
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(readProgress(reader, false).isMonotonic()).isTrue();
+  }
+
+  @Test
+  void isNotMonotonicWithoutALease() {
+    settleTransfer(createTransfer(1, 5));
+    FrameClient reader = connect(HOME, 2).authenticateBank(0);
+    var _ = cutFromPeers();
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(readProgress(reader, false).isMonotonic()).as("monotonic without a lease").isFalse();
+  }
+
+  @Test
+  void isNotMonotonicBeforeItsRestartNonceIsCertified() {
+    settleTransfer(createTransfer(1, 5));
+    voter.setHooks(
+        new ServerHooks() {
+          @Override
+          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+            return environment.withNetwork(
+                new InterceptedNetwork(
+                    environment.network(),
+                    (peer, topic, message) -> {
+                      if (topic != Topic.CONTROL_RECORDS && topic != Topic.AGREEMENT) {
+                        environment.network().send(peer, topic, message);
+                      }
+                    }));
+          }
+        });
+    voter.losePower();
+    voter.start();
+    simulation.runFor(Duration.ofSeconds(5));
+    FrameClient reader = connect(HOME, 2).authenticateBank(0);
+
+    // The answer to this call waits for a lease.
+    assertThat(readProgress(reader, true).isMonotonic()).as("monotonic after a restart").isFalse();
   }
 
   private Cancellable cutFromPeers() {
