@@ -166,8 +166,9 @@ public final class Ledger {
   }
 
   /**
-   * Returns an error if {@code command} would make a pending removal wait without end, or null.
-   * Execution accepts such a command before rules version 3.
+   * Returns an error if {@code command} would make a pending removal wait without end, or take a
+   * voter's last key under rules version 1; else null. Execution accepts such a command before
+   * rules version 3.
    */
   public @Nullable CommandError findRemovalConflict(Command command) {
     if (!(command.scope() instanceof Scope.RegionScope(int clusterId))) {
@@ -177,9 +178,14 @@ public final class Ledger {
     boolean isApplied = execution.applyOperations() == null;
     execution.rollBack();
     ClusterState before = findCluster(clusterId);
-    return isApplied && before != null
-        ? PendingRemovals.findNewConflict(before, execution.getDraftCluster(clusterId))
-        : null;
+    if (!isApplied || before == null) {
+      return null;
+    }
+    ClusterState after = execution.getDraftCluster(clusterId);
+    CommandError error = PendingRemovals.findNewConflict(before, after);
+    return error == null && getRulesVersion() == RulesVersions.V1
+        ? Version1ConfigurationRules.findKeyShortage(before, after)
+        : error;
   }
 
   /**

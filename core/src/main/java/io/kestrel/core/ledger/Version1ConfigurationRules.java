@@ -1,6 +1,7 @@
 package io.kestrel.core.ledger;
 
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
@@ -65,6 +66,41 @@ final class Version1ConfigurationRules {
       cluster.pendingChanges.addFirst(
           new PendingChange(position, addedName, removedName, lowersFaultTolerance));
     }
+  }
+
+  /**
+   * Returns an error if a command requests a change for which a remaining voter has no key left.
+   * Dropping such a voter is always allowed, so that two of them can be replaced in turn.
+   */
+  static @Nullable CommandError findKeyShortage(ClusterState before, ClusterState after) {
+    if (countChanges(after) <= countChanges(before)) {
+      return null;
+    }
+    List<MemberState> exhausted =
+        before.listLatestVoters().stream()
+            .filter(
+                voter ->
+                    !isLeaving(before, voter)
+                        && voter.epochKeys.size()
+                            < countChanges(after) - (before.finalConfiguration == null ? 0 : 1))
+            .toList();
+    return exhausted.isEmpty() || exhausted.stream().anyMatch(voter -> isLeaving(after, voter))
+        ? null
+        : new CommandError(
+            ResultCode.TOO_FEW_EPOCH_KEYS,
+            0,
+            "voter %s has no epoch key left for this change, and would lose its vote; start or replace it, wait for the pending changes, or see 'kestrel rules activate'"
+                .formatted(exhausted.getFirst().getName()));
+  }
+
+  private static int countChanges(ClusterState cluster) {
+    return cluster.pendingChanges.size() + (cluster.finalConfiguration == null ? 0 : 1);
+  }
+
+  private static boolean isLeaving(ClusterState cluster, MemberState voter) {
+    return cluster.findLatestVoter(voter) == null
+        || cluster.pendingChanges.stream()
+            .anyMatch(change -> voter.getName().equals(change.removedName()));
   }
 
   /** Returns why a change whose own conditions hold is not decided. */
