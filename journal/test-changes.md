@@ -47,3 +47,42 @@ These were checked by reading alone.
 | `BackPressureDeadlineTest` | The onset lasts 2.5 s instead of 4, with a limit of 850 ms instead of 2,000. | Stricter; the recovery is required sooner. |
 | `ThinLinkTest` | 20 phases for the recovery instead of 60. | Stricter |
 | `FreshnessChecker` | It uses the reader's home, not the signer of the answer, after seed 51166 failed. | Accepted; it now checks what `outcomes.md` promises. |
+
+## Version 0.3.0
+
+A model-run review compared each changed test with its earlier version, by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `DurabilityChecker` | A released replica also stops counting when its disk is wiped, and counts again after a new admission. A failed report releases nothing. | Accepted; every release still checks all cuts. |
+| `AvailabilityCheck`, `SubmissionCheck` | They also reject a stall without an outage, and a submission without an outcome. | Stricter; the new exemption applies only to the new intervals. |
+| `checker/record.py` | It applies the workload's defaults. | Accepted; no check changed. |
+| `ConnectionLimiterTest` | A new test replaced that of the handshake limit. | **Weakened; restored.** |
+| `ApiEndpointTest` | The principals have 19 and 8 streams, not 16 and 11. Another test waits for its first calls. | Accepted; same assertions, and the smaller principal still has the largest connection. |
+| `ReadTest` | The list has three entries, not two, and there is a second lie. | Stricter |
+| `RegionReturnTest` | The restarted voter first loses its stored skipped IDs. | Accepted; same assertions and mutant. A new test covers a voter that keeps them. |
+| `StateTransferSimulationTest` | Two voters have an index gap, not one. | Accepted; the stall with one was a bug, and `ReturningVoterTest` requires receipts there. |
+| `DeferredVerificationTest` | The minority lacks the cuts, and is not partitioned. | Accepted; it still requires complaints, and also no change of term. |
+| `RegionLossTest` | A retirement goes through Frankfurt, not a random region. | Accepted; same seed and assertions. |
+| `CommandExpiryTest` | An absent region keeps an expiry open only under rules version 2. | Accepted; version 3 has its own tests. |
+| `ThinLinkTest`, `conformance.test.ts` | One more seed; more readers, and no `resubmitTransfers` after a restart. | Stricter |
+| `MutationCatalog`, `JumpMutations` | Two quoted lines and two detectors follow the code. | Accepted; no mutant was removed. |
+| `ReleasedSandboxTest` | The test gives a restored replica its snapshot. It also opens 0.2.0. | Accepted; the same head is required. By design, a restored replica needs its peers for that snapshot. |
+| `BackupCommandTest` | The restored backup is forged. | Stricter |
+| `RepeatedFileTest` | A row with other details is `conflict`. An extended batch of 0.1.0 needs `--unchanged`. | Stricter |
+| `RepeatedFileTest`, interleaved files | It moved to `EditedFileTest`, and the shared row is `already_settled`, not `conflict`. | Accepted; it requires exit code 1, "by another file" and three payments. Its ledger is simulated. |
+| `FreshnessTest` | Saves fail after the request has left, not before. | Accepted; same assertions. |
+| `sent-ids.test.ts` | An exact test of 120,000 IDs replaces that of the Bloom filter. | Stricter |
+| `FileSubmissionTest`, `GenesisCommandTest`, `sandbox.test.ts` | Other file names and addresses. | Accepted |
+
+## Changed checkers reject doctored records
+
+Each of these tests was run. The two marked with * also fail on a checker without the rule.
+
+| commit | doctored record | test |
+| --- | --- | --- |
+| dc5cf81e | A voter reuses its key, a former key or another voter's. | `test_rejects_reused_signing_key`, `test_epoch_keys.py` |
+| fc1024cf | A current read lacks a receipt of its home, or of the successor. | `FreshnessCheckerTest` |
+| 8ad78ac3 | The disks are lost, or return without their logs. | `SavedDataTest.checkerRejectsACutWhoseDisksAreLostBeforeItsFirstExecution`, `checkerRejectsACutWhoseDetachedDisksReturnEmpty`* |
+| 9dd50bbd | A snapshot has its peers' sequence and a shorter ledger. The test checks the size that is credited, not a whole run. | `SavedDataTest.checkerDoesNotCreditASnapshotWithTheSizeOfAnotherOfItsSequence`* |
+| a0139a9c | A joiner never gets the history. | `ReconfigurationSimulationTest.indexCheckRejectsAJoinerWithoutTheHistory` |

@@ -25,3 +25,23 @@ Only the last was seen to fail, at a load average of over 100 on 4 cores.
 **Two cores.** On an unshared virtual machine of 2 cores, all of `bin/test` passed on 007cdda in 35 minutes, with the models, the checker, the TypeScript client and the
 dashboard. `bin/kestrel demo` took 114 s there, its build included. The Maven repository and npm's cache were filled beforehand. On 4599947 all passed in 33 minutes, except two
 simulator tests of the exchange that failed on any machine and have since been fixed. No later commit was run there in full.
+
+## Version 0.3.0
+
+A model-run review read the new tests that use threads, sockets, processes or wall time, and ran them at a load average of about 130 on 32 cores.
+
+| test | assumption | seen to fail | fix |
+| --- | --- | --- | --- |
+| `ApiEndpointTest`, eviction | One principal holds the most. But an arriving call is metered three times, so both held 52 MB. | 11 of 25 runs | 3b1ff661 keeps their sizes apart. |
+| `bank-client.test.ts` | The state file answers within 1 s. Otherwise `refused` becomes `unknown`. | In most runs with random pauses of up to 2 s; in none of 18 afterwards | Tests extend that timeout, except the one for a hung sync. |
+| `conformance.test.ts` | A directory is no larger than the state file. | 1 of 1 | [The client was wrong](bug-directory-taken-for-truncation.md). |
+| both conformance files | No concurrent Java test takes a stopped replica's port. | no | They hold the locks of `PortReservations`. |
+| every test with `dev up` | Its ports stay free while the replicas start. | no | [The command was wrong](bug-concurrent-sandboxes-share-a-port.md). |
+| `TcpForwarderTest` | The test answers within 750 ms. | no | It answers the attempt that has no timeout. |
+| `ThreadPriorityTest` | A started thread already has its native name. | no | It waits for the names. |
+| `GatewayTest` | A new gateway connects before its first submission is refused. | no | It waits for `/readyz`. |
+
+The server's changed socket tests passed 21 runs, and the main ones 4 more with pauses of up to 1.5 s. Those of the operator's commands, the gateway and backups passed 3 runs on 4 shared cores.
+The expected failures use virtual time or a simulated ledger.
+
+**What remains.** The conformance scenarios also fail if a region certifies nothing for 2 s. The guides hold no lock on the ports of the replicas that they stop.

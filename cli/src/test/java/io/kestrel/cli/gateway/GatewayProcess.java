@@ -1,5 +1,8 @@
 package io.kestrel.cli.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.PortReservations;
 import io.kestrel.server.monitoring.Json;
 import io.kestrel.testkit.fixture.KestrelProcess;
@@ -12,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -44,6 +48,13 @@ final class GatewayProcess implements AutoCloseable {
     JsonNode announcement = Json.parseLeniently(process.inputReader().readLine());
     url = announcement.path("url").stringValue();
     tokenFile = Path.of(announcement.path("token_file").stringValue());
+  }
+
+  /** A submission is refused if the gateway's first connections take too long. */
+  void waitUntilReady() throws IOException, InterruptedException {
+    HttpRequest.Builder request = createRequest("/readyz");
+    assertThat(Polling.waitUntil(() -> sendRequest(request).status() == 200, Duration.ofMinutes(2)))
+        .isTrue();
   }
 
   Path getTokenFile() {

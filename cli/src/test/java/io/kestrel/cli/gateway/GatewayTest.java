@@ -88,6 +88,7 @@ class GatewayTest {
             "--currency=EUR");
     foreignPosition = Json.parseLeniently(payment.output()).at("/transfer/position").longValue();
     gateway = new GatewayProcess(network.getProfileFile(1));
+    gateway.waitUntilReady();
   }
 
   @AfterAll
@@ -279,6 +280,7 @@ class GatewayTest {
     try (GatewayProcess small =
         new GatewayProcess(network.getProfileFile(3), "-Xmx96m", "-XX:+ExitOnOutOfMemoryError")) {
       String batch = formatBatch(Stream.generate(UUID::randomUUID).limit(4_096).toList());
+      small.waitUntilReady();
       assertReply(small.sendPost("/v1/batches", batch), 200, "saved");
 
       for (HttpClient client : clients) {
@@ -309,6 +311,7 @@ class GatewayTest {
           formatBatch(Stream.generate(UUID::randomUUID).limit(4_096).toList())
               .replace(":100,", ":300,\"reference\":\"" + "r".repeat(140) + "\",")
               .replace(":500,", ":300,");
+      small.waitUntilReady();
       assertReply(small.sendPost("/v1/batches", batch), 200, "saved");
 
       Callable<Integer> call =
@@ -375,6 +378,7 @@ class GatewayTest {
   void servesNoRetainedFeedEntryOnceItsKeyIsRevoked() throws IOException, InterruptedException {
     UUID id = UUID.randomUUID();
     try (GatewayProcess revoked = new GatewayProcess(network.getProfileFile(5))) {
+      revoked.waitUntilReady();
       revoked.sendPost("/v1/transfers", formatTransfer(id, 500, "1"));
       assertThat(readFeed(revoked, 0, 1)).isNotEmpty();
 

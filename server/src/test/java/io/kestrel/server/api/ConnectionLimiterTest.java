@@ -6,9 +6,36 @@ import io.kestrel.server.RecordingDiagnostics;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionLimiterTest {
+  @ParameterizedTest
+  @CsvSource({"true, 2000", "false, 500"})
+  void pausesAcceptingAfterEachConnection(boolean usesReplicaLoop, long expectedPauseMicros) {
+    EmbeddedChannel listener = new EmbeddedChannel();
+    EmbeddedChannel connection = new EmbeddedChannel();
+    connection.freezeTime();
+    listener
+        .pipeline()
+        .addLast(
+            new ConnectionLimiter(
+                (usesReplicaLoop ? connection : listener).eventLoop(), new RecordingDiagnostics()));
+
+    listener.writeInbound(connection);
+
+    advanceTime(connection, expectedPauseMicros - 1);
+    assertThat(listener.config().isAutoRead()).isFalse();
+    advanceTime(connection, 1);
+    assertThat(listener.config().isAutoRead()).isTrue();
+  }
+
+  private static void advanceTime(EmbeddedChannel channel, long micros) {
+    channel.advanceTimeBy(micros, TimeUnit.MICROSECONDS);
+    channel.runScheduledPendingTasks();
+  }
+
   @Test
   @ExpectedToFail(
       value = "all sources share one rate of handshakes",
