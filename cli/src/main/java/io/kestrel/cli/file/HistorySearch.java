@@ -6,6 +6,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -28,14 +29,15 @@ final class HistorySearch {
    * the file lacks. An entry's ID proves that, so no option overrides it.
    */
   List<Transfer> findRemovedRows(NamedBatch batch) {
-    List<Transfer> rows = new ArrayList<>();
+    Map<UUID, Transfer> rowsByContent = new LinkedHashMap<>();
     bank.readTransfers(
         receipt -> {
           if (batch.isRemovedRow(receipt.getTransfer())) {
-            rows.add(receipt.getTransfer());
+            rowsByContent.putIfAbsent(
+                computeContentKey(receipt.getTransfer()), receipt.getTransfer());
           }
         });
-    return rows;
+    return List.copyOf(rowsByContent.values());
   }
 
   /**

@@ -5,11 +5,18 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Derives the IDs of a CSV file that has {@code --batch} instead of an id column. */
 final class NamedBatch {
   private static final long SPREADSHEET_NUMBER_LIMIT =
       Math.powExact(10L, TransferIds.MAX_SPREADSHEET_DIGITS);
+
+  /**
+   * An interrupted run of 0.1.0 recorded no claim, and may have paid a row but not the equal ones
+   * before it.
+   */
+  private static final int MAX_UNPAID_OCCURRENCE_COUNT = 16;
 
   private final String name;
   private final Instant lastChangeTime;
@@ -67,6 +74,10 @@ final class NamedBatch {
 
   /** Returns whether {@code recorded} is a row of this batch name that the file lacks. */
   boolean isRemovedRow(Transfer recorded) {
-    return recorded.id().equals(deriveId(recorded, getRowCount(recorded) + 1));
+    int first = getRowCount(recorded) + 1;
+    return IntStream.rangeClosed(
+            first,
+            first + (FileTag.findSoleTag(recorded) == null ? MAX_UNPAID_OCCURRENCE_COUNT : 0))
+        .anyMatch(occurrence -> recorded.id().equals(deriveId(recorded, occurrence)));
   }
 }

@@ -390,6 +390,25 @@ class EditedFileTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The search tries 16 further occurrences.",
+      withExceptions = AssertionError.class)
+  void sendsNoEditedRowThatTheFirstReleasePaidAfterManyUnpaidOnes() {
+    recordFirstReleaseRow(5_00, 18);
+
+    assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 conflict");
+  }
+
+  @Test
+  void sendsNoEditedRowsOfWhichTheFirstReleasePaidOnlyTheSecond() {
+    recordFirstReleaseRow(5_00, 2);
+
+    assertThat(submitAmounts("6.00,Anna", "6.00,Mei")).isEqualTo("1 conflict conflict");
+    assertThat(submitAmounts("5.00,Anna", "6.00,Mei")).startsWith("1 ").doesNotContain("settled");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
   void extendsBatchOfTheFirstReleaseThatHasNoDetails() {
     recordFirstReleaseRow(5_00);
 
@@ -713,9 +732,15 @@ class EditedFileTest {
   }
 
   private void recordFirstReleaseRow(long amount) {
+    recordFirstReleaseRow(amount, 1);
+  }
+
+  private void recordFirstReleaseRow(long amount, int occurrence) {
     Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
     nextClient
-        .submit(TransferIds.replaceId(content, TransferIds.deriveFromBatch("payroll", content, 1)))
+        .submit(
+            TransferIds.replaceId(
+                content, TransferIds.deriveFromBatch("payroll", content, occurrence)))
         .join();
   }
 
