@@ -93,7 +93,14 @@ public record RegionStatus(
       return problem.isEmpty()
           && details != null
           && diagnosis.voting()
-          && details.at("/sync/history_complete").asBoolean(false);
+          && details.at("/sync/history_complete").asBoolean(false)
+          && !isBuildingBalanceIndex(details);
+    }
+
+    /** The limit is several seconds of peak load, so that a busy worker is no rebuild. */
+    private static boolean isBuildingBalanceIndex(JsonNode details) {
+      long maxUnindexedEntryCount = 1 << 18;
+      return details.at("/queue_depths/balance_index").asLong(0) > maxUnindexedEntryCount;
     }
 
     private VoterRow requireLedgerSize(long minLedgerSize) {
@@ -149,7 +156,11 @@ public record RegionStatus(
         return "recovering";
       }
       boolean isComplete = details.at("/sync/history_complete").asBoolean(true);
-      if (details.at("/ordering/leading").asBoolean(false)) {
+      boolean isLeader = details.at("/ordering/leading").asBoolean(false);
+      if (isComplete && isBuildingBalanceIndex(details)) {
+        return isLeader ? "leader, indexing" : "indexing";
+      }
+      if (isLeader) {
         return isComplete ? "leader" : "leader, backfilling";
       }
       return isComplete ? "follower" : "backfilling";

@@ -100,6 +100,33 @@ class RegionCommandsTest extends OperatorTestBase {
   }
 
   @Test
+  void statusWaitsForTheBalanceIndex() throws Exception {
+    AtomicBoolean isIndexing = new AtomicBoolean();
+    restartWithEditedReplies(
+        "lagos",
+        frame -> {
+          if (frame.hasOperatorStatus() && isIndexing.get()) {
+            String details = frame.getOperatorStatus().getDetailsJson();
+            frame
+                .getOperatorStatusBuilder()
+                .setDetailsJson(
+                    details.replaceAll("balance_index\\D+\\d+", "balance_index\":1000000"));
+          }
+        });
+    runCommand(network.addProfile("status", "--wait=2m"));
+
+    isIndexing.set(true);
+
+    waitUntil(
+        () -> {
+          CommandResult result =
+              CommandResult.runCommand(network.addProfile("status", "--wait=1s"));
+          assertThat(result.exitCode()).isEqualTo(1);
+          return result.output().contains("indexing");
+        });
+  }
+
+  @Test
   void staleMemberHistoryFails() throws Exception {
     addNairobi();
     for (int number = 1; number <= 4; number++) {

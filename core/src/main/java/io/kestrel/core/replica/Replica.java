@@ -28,6 +28,7 @@ import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.StateSync;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -61,6 +62,7 @@ public final class Replica {
   private final ReplicatedState state;
   private final BatchExchange exchange;
   private final StateSync sync;
+  private final BalanceIndex balanceIndex;
   private final ReadinessPool readiness;
   private final MembershipAgent membership;
   private final Ordering ordering;
@@ -79,6 +81,7 @@ public final class Replica {
       AddressProber addressProber,
       MergeProtocol.Factory mergeProtocol) {
     this.clusterId = settings.clusterId();
+    balanceIndex = storage.balanceIndex();
     network = new GatedNetwork(hostEnvironment.network());
     SampleWindow samples = new SampleWindow(hostEnvironment.diagnostics());
     environment = hostEnvironment.withNetwork(network).withDiagnostics(samples);
@@ -282,6 +285,8 @@ public final class Replica {
   private Map<String, Long> measureQueueDepths() {
     Map<String, Long> depths = new TreeMap<>(ordering.requests.measureQueueDepths());
     depths.put("vote_writes", state.log.countPendingVoteWrites());
+    depths.put(
+        "balance_index", Math.max(0, state.ledger.getSize() - balanceIndex.getIndexedSize()));
     return depths;
   }
 
