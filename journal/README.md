@@ -119,6 +119,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Showing that the tests can fail](mutation-testing.md)
 - [Bugs found by fault testing](bugs-found.md)
 - [Checking the promises from outside](outside-check.md)
+- [Which documented caveats are bugs](documented-limits.md)
 - [Races in the tests on real processes](test-races.md)
 - [Review of changed tests](test-changes.md)
 - [What the code assumes of its libraries](library-assumptions.md)
@@ -127,49 +128,68 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs of release 0.2.0
 
+- [A TypeScript call with a cancelled and a saved ID waited for its timeout](bug-partly-cancelled-call-waits.md)
 - [A backup lacked every configuration proof after a torn one](bug-backup-omits-proofs.md)
 - [A backup on a SquashFS image could not be read](bug-backup-on-read-only-image.md)
 - [A batch could be paid by version 0.1.0 and again in an edited form](bug-first-release-pays-again.md)
 - [A batch row for 2027.10 took the entry of the row for 2027.1](bug-batch-period-row-misassigned.md)
 - [A batch that 0.1.0 left half paid could not be finished](bug-first-release-batch-cannot-resume.md)
+- [A batch whose references quote other files' tags reported paid rows as conflicts](bug-tag-reference-blocks-batch.md)
+- [A cancelled `region add` was reported as active once another region had its name](bug-resubmitted-region-reported-active.md)
 - [A change that was queued under rules version 1 kept waiting under version 2](bug-activation-leaves-change-undecided.md)
+- [A client that knew only retired regions never found their successor](bug-only-retired-regions-known.md)
 - [A command exited with 0 although its output was lost](bug-statement-write-error-exit-zero.md)
 - [A command that was rejected as expired executed later](bug-expired-command-executes.md)
 - [A command whose session closed early kept its operator's read quota](bug-command-quota-leak.md)
 - [A conflict of the TxId consumes the new UETR (open)](bug-conflict-consumes-new-uetr.md)
 - [A crash during a start lost the Merkle nodes of a jump](bug-crash-at-start-loses-nodes.md)
+- [A current read could be shorter than a receipt of another process](bug-current-read-behind-unsaved-receipt.md)
+- [A custom store's filter turns refusals of new IDs into unknown (open)](bug-custom-store-filter-fills.md)
 - [A damaged configuration proof was never fetched again](bug-damaged-configuration-proof.md)
 - [A day was reported as open after other voters had closed it](bug-lagging-day-not-closed.md)
 - [A decided learner that lost its disk under rules version 1 was never promoted](bug-reopened-decision-lost-key.md)
 - [A disk error at the start exited with the code of a usage error](bug-read-only-volume-exit-code.md)
 - [A diverged replica excluded all its correct peers](bug-diverged-replica-excludes-peers.md)
 - [A failed transaction was a duplicate when resent without its UETR](bug-failed-resend-reported-duplicate.md)
+- [A feed never arrived over a slow link](bug-slow-link-feed-never-completes.md)
 - [A feed skipped entries after a cancelled call](bug-cancelled-feed-read.md)
 - [A file saved as Windows-1252 had false conflicts](bug-windows-1252-false-conflict.md)
 - [A file with references exited with 0 although another file had paid it](bug-subset-file-reported-paid.md)
 - [A follower's padded bundles exhausted its peers' heaps](bug-padded-bundles-exhaust-heap.md)
 - [A gateway served retained feed entries after its key was revoked](bug-feed-cache-after-revocation.md)
+- [A gateway signed an expired submission again after another had refused its ID](bug-expired-request-resent.md)
+- [A liar can get a correct peer penalized (open)](bug-liar-gets-correct-peer-penalized.md)
 - [A log can hold a genuine batch that no peer can prove](bug-unprovable-logged-batch.md)
 - [A look-up of many IDs never completed on a slow link](bug-slow-link-lookup-never-completes.md)
 - [A lost region's DNS timeouts delayed the dials between healthy regions](bug-dns-timeouts-block-dials.md)
 - [A lying leader blocked its own replacement while another region's clocks were ahead](bug-key-reports-block-replacement.md)
+- [A lying leader can ignore the back-pressure windows (open)](bug-leader-ignores-windows.md)
+- [A lying voter can replay the command of an ended process (open)](bug-replayed-command-of-ended-process.md)
+- [A member that floods its peers slows them](bug-flooding-member-slows-peers.md)
 - [A member's identity key was accepted for a bank or an auditor](bug-member-key-as-bank-key.md)
 - [A mistyped currency was recorded if the limit was 0](bug-unknown-currency-accepted-with-zero-limit.md)
 - [A network that was short of CPU gave no receipts](bug-cpu-shortage-collapse.md)
 - [A new connection missed its home's successor while one other region was down](bug-successor-never-found.md)
+- [A new connection's first stale read could have an age of 57 years](bug-overtaken-read-age-since-1970.md)
 - [A newer configuration proof made a returning region ignore every snapshot](bug-newer-proof-blocks-snapshot.md)
+- [A process missed a generation of sent IDs that began like the previous one](bug-sent-log-generations-confused.md)
 - [A process read behind a receipt of another process of its state file](bug-shared-state-read-behind.md)
 - [A profile that had listed a retirement still trusted the retired keys](bug-retirement-not-kept.md)
+- [A quorum with two backfilling voters refuses writes (open)](bug-two-returning-voters-stall.md)
 - [A read through another region was current without the bank's own payment](bug-other-region-read-current.md)
 - [A read with a valid key failed after another key was revoked](bug-rotated-key-read.md)
+- [A region of 40 voters returns slowly on a machine that is short of CPU](bug-large-region-returns-slowly.md)
 - [A region on a thin link did not recover from an outage of 3 s](bug-thin-link-never-recovers.md)
+- [A region whose 13 voters all restarted had no receipt for 13 s](bug-slow-restart-of-a-region.md)
 - [A region with an unknown engine name halted the network](bug-unknown-engine.md)
 - [A removed auditor read a balance from after its removal](bug-read-after-removal.md)
 - [A repeat during an outage rejected paid rows, and replaced their result](bug-outage-rerun-rejects-paid-rows.md)
 - [A replacement that had taken effect was reported as cancelled](bug-resubmitted-proposal-reported-cancelled.md)
+- [A replica dialed only the first address of a peer's name](bug-only-first-address-dialed.md)
 - [A resend that added a UETR paid a rejected transaction](bug-failed-payment-paid-by-resend.md)
 - [A resend that kept only an added UETR was paid again](bug-added-uetr-paid-twice.md)
 - [A resend with its UETR and a new TxId was rejected, and then paid again](bug-resend-with-other-txid-rejected.md)
+- [A resend with only the UETR that 0.2.0 had accepted was paid again](bug-released-added-uetr-paid-twice.md)
 - [A resent request that was already recorded waited 220 ms for its receipt](bug-resent-request-waits.md)
 - [A restart loop filled the disk](bug-failed-starts-grow-log.md)
 - [A restarted TypeScript client refused an ID that it had settled](bug-typescript-restart-refuses.md)
@@ -181,11 +201,14 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A retired region's successor answered and acted in its name](bug-status-of-retired-region.md)
 - [A retirement counted a region that had just failed as live](bug-retirement-counts-dead-region.md)
 - [A returning region could not join a region that was added during its outage](bug-returning-region-stranded.md)
+- [A rolling restart made a returned region refuse writes until its backfill ended](bug-restart-after-return-refuses-writes.md)
 - [A row added to a batch paid another invoice twice](bug-batch-reference-paid-twice.md)
 - [A saved and extended batch paid an old row again](bug-batch-saved-and-extended-paid-twice.md)
 - [A second UETR counts as paid if 0.2.0 added the first (open)](bug-second-uetr-after-upgrade.md)
 - [A second UETR was reported as settled, and never paid](bug-two-uetrs-one-payment.md)
 - [A short pause of the old voter made `member replace` say to wipe its disk](bug-pause-skips-handover.md)
+- [A state file behind a symbolic link was not shared](bug-symlinked-state-file-not-shared.md)
+- [A submission whose wait was not recorded was sent after another process had refused its ID](bug-unrecorded-wait-sent-after-refusal.md)
 - [A suspended bank's settled transfers were refused in large batches](bug-suspended-batch-refused.md)
 - [A transfer without an ID stopped all submissions of its connection](bug-null-id-hangs-connection.md)
 - [A truncated ledger_reference was recorded](bug-truncated-reference-recorded.md)
@@ -198,43 +221,63 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [After a conflict of its TxId, a resend that added a UETR was paid again](bug-conflict-then-resend-paid-twice.md)
 - [After a crash, a resend without UETRs rejected unpaid transactions](bug-interrupted-resend-rejected-unpaid.md)
 - [After a power loss, a client refused an ID that it had sent](bug-power-loss-forgets-sent-id.md)
+- [After a region's clocks had been ahead, new commands were rejected as expired](bug-clock-step-expires-commands.md)
 - [After an outage over midnight, new transfers were booked to the previous day](bug-morning-transfers-booked-yesterday.md)
+- [After two pauses of a region, a hung leader cost 3 s and failed transfers](bug-pauses-delay-leader-change.md)
 - [After two regions failed, the others never pruned their logs](bug-dead-regions-pin-log.md)
 - [An accepted removal waited without end after a cancellation or an addition](bug-cancelled-removal-strands-next.md)
 - [An added region became active without the history, and lost its only source](bug-stale-complete-region.md)
 - [An audit could miss a repeated ID after its temporary files were deleted](bug-audit-temporary-files.md)
-- [An edited batch row is paid again beside a row that differs in trailing zeros (open)](bug-batch-edit-with-trailing-zero-paid-twice.md)
+- [An edited batch row of an earlier release was paid again](bug-released-batch-edit-paid-twice.md)
+- [An edited batch row was paid again beside a row that differs in trailing zeros](bug-batch-edit-with-trailing-zero-paid-twice.md)
 - [An edited batch row was paid again if a new row had its old amount](bug-batch-edited-row-paid-twice.md)
+- [An edited row was paid again if 0.1.0 had paid only the second of two equal rows](bug-interrupted-first-release-paid-twice.md)
 - [An entry that changed between its hash and its checksum stayed on disk](bug-entry-changed-before-checksum.md)
 - [An epoch end that version 0.1.0 certified could stop every replica](bug-withdrawn-final-decision.md)
 - [An impaired region stalled the healthy ones, and made them replace their coordinator](bug-impaired-region-moves-coordinator.md)
 - [An outage during a resend rejected paid transactions](bug-failed-lookup-rejects-paid-rows.md)
 - [An unquoted 1,250.00 EUR was paid as 1.00](bug-unquoted-amount-misread.md)
+- [Banks rejected a joiner's signatures in a run that overlapped the previous one](bug-overlapping-runs-share-keys.md)
+- [Batch rows had wrong statuses after an outage, a kill or a delayed request](bug-batch-statuses-under-faults.md)
 - [Chain time fell behind while one voter was down and another reported a wrong clock](bug-chain-time-falls-behind.md)
-- [Concurrent statements of large entries exhaust a gateway's heap (open)](bug-statements-exhaust-gateway-heap.md)
+- [Concurrent statements of large entries exhaust a gateway's heap](bug-statements-exhaust-gateway-heap.md)
 - [Damage to the log's last sector went unreported](bug-last-log-sector-damage.md)
+- [During a slow sync, one gateway refused an ID that another then paid](bug-stalled-sync-hides-queued-id.md)
 - [Eight banks within their read quotas exhausted a replica's heap](bug-queued-reads-exhaust-heap.md)
+- [Fault runs on a slow machine stopped regions for good, and did not say why](bug-lost-disks-before-key-renewal.md)
+- [For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal (open)](bug-released-period-compares-equal.md)
+- [Hosts without a key share the handshake limit with banks (open)](bug-shared-handshake-limit.md)
 - [IDs with a French month were paid in two spellings](bug-month-name-ids-paid-twice.md)
 - [Idle connections exhausted a gateway's heap](bug-idle-connections-exhaust-heap.md)
+- [Incomplete requests without the token exhaust a gateway's heap](bug-incomplete-requests-exhaust-gateway-heap.md)
 - [Large entries stopped every replica at each start](bug-oversized-segment.md)
 - [Learners that had once been complete were all promoted while they backfilled](bug-stale-complete-learners.md)
-- [Nested JSON arrays exhaust a gateway's heap (open)](bug-json-bodies-exhaust-gateway-heap.md)
+- [Liars can use up a correct voter's budget at the leader (open)](bug-liars-use-up-voter-budget.md)
+- [Native memory grows by 4 to 45 MiB in ten minutes under load](bug-native-memory-grows.md)
+- [Nested JSON arrays exhaust a gateway's heap](bug-json-bodies-exhaust-gateway-heap.md)
+- [Nothing limits the disk space of an index compaction (open)](bug-compaction-space-unbounded.md)
 - [Of two gateways that started without a token file, one exited](bug-token-file-race.md)
 - [Old damage in the log erased the vote state at every start](bug-repaired-log-damage.md)
-- [One bank's delayed receipts stall its region for a second (open)](bug-delayed-receipts-stall-region.md)
+- [One bank's delayed receipts stall its region for a second](bug-delayed-receipts-stall-region.md)
 - [One bank's large entries blocked another bank's feed](bug-oversized-feed-scan.md)
 - [One faulty voter gave a stale read an age of 57 years](bug-stale-age-since-1970.md)
 - [One hung voter made a bootstrap address fail for some clients](bug-bootstrap-paused-voter.md)
 - [One lost disk kept a region pending for ever](bug-pending-region-lost-disk.md)
+- [One lying voter blocked feeds and the membership history](bug-long-page-blocks-reads.md)
+- [One lying voter executed a rotation that had been rejected as `new_key_unsigned`](bug-rejected-rotation-executes.md)
 - [One lying voter hid another region's outage from `kestrel status`](bug-false-view-hides-outage.md)
 - [One lying voter made `region cancel` cancel another region](bug-false-view-cancels-other-region.md)
+- [One lying voter made `status --json` fail with an internal error](bug-nested-details-break-status.md)
 - [One lying voter made a refused retirement take effect](bug-refused-retirement-executes.md)
 - [One lying voter made a replacement look cancelled or finished](bug-false-view-ends-replacement.md)
 - [One lying voter obtained a command for a future sequence number](bug-false-sequence-outlives-next-command.md)
+- [One lying voter slowed a live audit to ten entries a second](bug-short-pages-stall-audit.md)
 - [One member's requests stalled a joiner](bug-sync-requests-starve-joiner.md)
 - [One operator could read the balance of any account in debt](bug-operator-reads-debt.md)
 - [One paused process made every submission of its profile hang](bug-paused-lock-holder.md)
+- [One replacement waited 90 s for its learner (not reproduced)](bug-learner-never-ready.md)
 - [One short write hid all later sent IDs](bug-partial-sent-record.md)
+- [One unanswered poll failed a run on lossy links](bug-lost-leader-poll-fails-run.md)
 - [One unreadable sector stopped a replica at every start](bug-bad-sector-crash-loop.md)
 - [One valid read stopped every replica that it reached](bug-linked-entries-beyond-checkpoint.md)
 - [One voter could truncate the membership history](bug-truncated-member-history.md)
@@ -242,34 +285,50 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Peers that did not read their answers filled a replica's heap](bug-unknown-peer-queues.md)
 - [Repeating `member remove` during a handover released the disk](bug-repeated-removal-skips-handover.md)
 - [Replaced replicas made an alert accuse healthy voters](bug-alert-after-replacements.md)
+- [Resends that use another payment's TxId were rejected as duplicates](bug-shared-txid-resend-rejected.md)
+- [Six fixes had no test](bug-untested-fixes.md)
+- [The SDK could retire the last region with the whole history](bug-retired-region-holds-last-copy.md)
 - [The SDK refused an ID, and then paid its earlier submission](bug-refused-then-saved.md)
+- [The SDK trusted damaged files of sent IDs](bug-damaged-sent-files-refuse-saved.md)
 - [The TypeScript client did not recover from an outage under load](bug-typescript-retry-storm.md)
+- [The TypeScript client refused IDs that it saved while its default state file was unwritable](bug-unwritable-default-state-refuses-saved.md)
 - [The TypeScript client refused saved IDs after its state file was recreated](bug-recreated-state-file-refuses-saved.md)
-- [The TypeScript client refuses IDs that it saved while its default state file was unwritable (open)](bug-unwritable-default-state-refuses-saved.md)
+- [The TypeScript client sent nothing after a directory had held its state file's path](bug-directory-taken-for-truncation.md)
+- [The TypeScript client trusted a damaged index](bug-damaged-index-refuses-saved.md)
 - [The TypeScript client trusted the shape and the size of its input](bug-typescript-unchecked-input.md)
-- [The TypeScript client trusts a damaged index (open)](bug-damaged-index-refuses-saved.md)
 - [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
 - [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
 - [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
 - [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
+- [The gateway could not create its token on a file system without hard links](bug-token-file-needs-hard-links.md)
+- [The independent checker crashed on a workload without a name](bug-checker-needs-optional-keys.md)
 - [The ledger of an empty feed page was not saved](bug-feed-end-not-saved.md)
+- [The limit on all send queues disconnects healthy peers](bug-queue-limit-drops-healthy-peers.md)
+- [The memory limits together exceed the default heap](bug-limits-exceed-default-heap.md)
 - [The resend of a corrected payment was rejected](bug-corrected-payment-resend-rejected.md)
 - [The resend of a payment that 0.2.0 made with a reused TxId was rejected](bug-released-shared-txid-resend-rejected.md)
 - [The result of payments.002 replaced that of payments.001](bug-result-file-overwritten.md)
 - [The survivors of a region without a quorum never pruned their logs](bug-lost-quorum-pins-log.md)
+- [Two concurrent `kestrel dev up` could choose the same port](bug-concurrent-sandboxes-share-a-port.md)
+- [Two concurrent commands bypassed the checks before ordering](bug-concurrent-commands-bypass-checks.md)
 - [Two concurrent runs both reported a row as settled](bug-concurrent-runs-both-settled.md)
 - [Two gateways rotated the log of sent IDs twice, and forgot a generation](bug-sent-log-rotation-race.md)
 - [Two invalid frames on one stream stopped a replica](bug-stream-close-race.md)
 - [Two runs of a file corrupted its result](bug-concurrent-runs-corrupt-result.md)
+- [Two submissions of one new ID kept each other from being refused](bug-concurrent-duplicates-not-refused.md)
+- [Under rules version 1, a voter that was down lost its vote](bug-voter-without-epoch-key.md)
 - [Unfinished calls in small HTTP/2 frames exhausted a replica's heap](bug-small-data-frames.md)
+- [Voters of a returning region rejected a correct leader's imports](bug-returning-voter-rejects-imports.md)
+- [While chain time was ahead, the backup of a replica that had left counted as current](bug-stale-backup-after-fast-clocks.md)
 - [With a custom store, a restarted client refused an ID that it had settled](bug-custom-store-forgets-ids.md)
 - [With no genesis region left, no region could be added](bug-region-add-without-genesis.md)
-- [`--unchanged` is implied for an edited file (open)](bug-unchanged-implied-for-edited-file.md)
+- [Withholding voters stopped receipts for seconds](bug-withholding-source-blocks-repair.md)
+- [`--unchanged` was implied for an edited file](bug-unchanged-implied-for-edited-file.md)
 - [`audit` passed a segment with a wrong Merkle node, or without its trailer](bug-audit-ignores-stored-nodes.md)
 - [`audit` reported a finding after a replica was killed](bug-audit-after-crash.md)
 - [`backup create` succeeded with an outdated ledger](bug-backup-of-stale-replica.md)
 - [`backup verify` accepted a forged configuration proof](bug-backup-with-false-proof.md)
-- [`backup verify` cannot check a snapshot's chain positions (open)](bug-forged-chain-positions.md)
+- [`backup verify` cannot check a snapshot's chain positions](bug-forged-chain-positions.md)
 - [`bank accounts --json` printed large account numbers as numbers](bug-account-list-number-not-string.md)
 - [`evidence export` exited with 0 when it could ask no voter](bug-evidence-export-without-answers.md)
 - [`genesis` accepted four voters with one address](bug-genesis-accepts-shared-address.md)
@@ -279,6 +338,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`member history` printed a stale answer as if it were current](bug-stale-member-history.md)
 - [`proposal submit` through another region skipped the handover](bug-proposal-skips-handover.md)
 - [`proposal withdraw HASH` succeeded without voiding a region's proposal](bug-withdraw-voids-nothing.md)
+- [`proposal withdraw` succeeded for a command that had executed under rules version 1](bug-withdrawal-of-executed-command.md)
 - [`receipt verify` accepted a genuine file with a forged one appended](bug-appended-receipt-ignored.md)
+- [`status --wait` did not wait for the balance index](bug-status-ignores-balance-index.md)
 - [`status --wait` succeeded for a region that lacked saved entries](bug-status-wait-after-pause.md)
 - [`transfer submit` ended without an outcome on a busy machine](bug-submit-without-outcome.md)
