@@ -180,7 +180,7 @@ final class SentIdRecorder {
         .toList();
   }
 
-  /** Returns a number that only the refusals after this call exceed, or 0 if it is unreadable. */
+  /** Returns a number that every later refusal exceeds, or 0 if it is unreadable. */
   long findRefusalSequence() {
     try {
       return sentIds.isDurable() ? sentIds.findRefusalSequence() : 0;

@@ -66,6 +66,21 @@ final class IdLog implements IdMap {
 
   @Override
   public synchronized long[] getValues(long[] keys) throws IOException {
+    long[] values = getSharedValues(keys);
+    for (int index = 0; index < keys.length; index++) {
+      long pendingValue =
+          Math.max(unsyncedEntries.getValue(keys[index]), syncingEntries.getValue(keys[index]));
+      values[index] = Math.max(values[index], pendingValue);
+    }
+    return values;
+  }
+
+  @Override
+  public synchronized long getSharedValue(long key) throws IOException {
+    return getSharedValues(new long[] {key})[0];
+  }
+
+  private long[] getSharedValues(long[] keys) throws IOException {
     // In this order a concurrent rotation hides no record.
     currentReader.readNewRecords();
     oldReader.readNewRecords();
@@ -85,9 +100,7 @@ final class IdLog implements IdMap {
   }
 
   private long findInTables(long key) {
-    return Math.max(
-        Math.max(unsyncedEntries.getValue(key), syncingEntries.getValue(key)),
-        Math.max(currentReader.getTable().getValue(key), oldReader.getTable().getValue(key)));
+    return Math.max(currentReader.getTable().getValue(key), oldReader.getTable().getValue(key));
   }
 
   @Override

@@ -41,6 +41,11 @@ interface IdMap {
   /** Returns 0 for an absent key. */
   long[] getValues(long[] keys) throws IOException;
 
+  /** Like {@link #getValues}, without the entries that other processes cannot see yet. */
+  default long getSharedValue(long key) throws IOException {
+    return getValues(new long[] {key})[0];
+  }
+
   /** Blocks until the futures of all earlier entries have completed or failed. */
   default void sync() {}
 }

@@ -156,9 +156,9 @@ public final class SentIds {
             write, putValue(deriveKey(key, WAITING_TAG), counter + counter % 2));
   }
 
-  /** Returns a number that only the refusals after this call exceed. */
+  /** Returns a number that every refusal exceeds which any process decides after this call. */
   public long findRefusalSequence() throws IOException {
-    return sentIds.getValues(new long[] {REFUSAL_SEQUENCE_KEY})[0];
+    return sentIds.getSharedValue(REFUSAL_SEQUENCE_KEY);
   }
 
   /** Returns the sequence number of each ID's latest refusal, or 0. */

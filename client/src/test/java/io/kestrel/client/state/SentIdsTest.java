@@ -141,6 +141,20 @@ class SentIdsTest {
   }
 
   @Test
+  void aLaterRefusalExceedsTheSequenceOfAProcessWithUnsyncedRefusals() throws IOException {
+    SentIds stalled = new StateFile(directory.resolve("state")).getSentIds();
+    SentIds other = new StateFile(directory.resolve("state")).getSentIds();
+    stalled.cancelWaiting(BANK_ID + 1, ID);
+    long sequence = stalled.findRefusalSequence();
+
+    other.cancelWaiting(BANK_ID, ID);
+    other.sync();
+
+    assertThat(stalled.findRefusalSequence()).isGreaterThan(sequence);
+    assertThat(stalled.findRefusalSequences(BANK_ID, List.of(ID))[0]).isGreaterThan(sequence);
+  }
+
+  @Test
   void doesNotTakeAnInaccessibleLogForAnEmptyOne() throws IOException {
     SentIds ids = new StateFile(directory.resolve("volume/state")).getSentIds();
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
