@@ -62,11 +62,13 @@ A model-run review compared each changed test with its earlier version, by readi
 | `ReadTest` | The list has three entries, not two, and there is a second lie. | Stricter |
 | `RegionReturnTest` | The restarted voter first loses its stored skipped IDs. | Accepted; same assertions and mutant. A new test covers a voter that keeps them. |
 | `StateTransferSimulationTest` | Two voters have an index gap, not one. | Accepted; the stall with one was a bug, and `ReturningVoterTest` requires receipts there. |
-| `DeferredVerificationTest` | The minority lacks the cuts, and is not partitioned. | Accepted; it still requires complaints, and also no change of term. |
+| `DeferredVerificationTest` | The count of saved verifications is gone. Two mutants get forged fetches. | Accepted; that optimization was removed, and every forgery is still tested. |
+| `EpochKeyExhaustionTest` | Under rules version 1, the eighth replacement must be refused. | Accepted; that refusal is the fix, and the recovery is still required. |
 | `RegionLossTest` | A retirement goes through Frankfurt, not a random region. | Accepted; same seed and assertions. |
 | `CommandExpiryTest` | An absent region keeps an expiry open only under rules version 2. | Accepted; version 3 has its own tests. |
 | `ThinLinkTest`, `conformance.test.ts` | One more seed; more readers, and no `resubmitTransfers` after a restart. | Stricter |
-| `MutationCatalog`, `JumpMutations` | Two quoted lines and two detectors follow the code. | Accepted; no mutant was removed. |
+| `conformance.test.ts`, `TcpForwarderTest`, the TypeScript state timeout | [Assumptions on speed were removed](test-races.md#version-030). | Made by the reviewer; not checked by a second reader |
+| `MutationCatalog`, `JumpMutations` | Quoted lines and detectors follow the code. | Accepted; no mutant was removed. |
 | `ReleasedSandboxTest` | The test gives a restored replica its snapshot. It also opens 0.2.0. | Accepted; the same head is required. By design, a restored replica needs its peers for that snapshot. |
 | `BackupCommandTest` | The restored backup is forged. | Stricter |
 | `RepeatedFileTest` | A row with other details is `conflict`. An extended batch of 0.1.0 needs `--unchanged`. | Stricter |

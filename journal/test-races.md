@@ -35,6 +35,7 @@ A model-run review read the new tests that use threads, sockets, processes or wa
 | `ApiEndpointTest`, eviction | One principal holds the most. But an arriving call is metered three times, so both held 52 MB. | 11 of 25 runs | 3b1ff661 keeps their sizes apart. |
 | `bank-client.test.ts` | The state file answers within 1 s. Otherwise `refused` becomes `unknown`. | In most runs with random pauses of up to 2 s; in none of 18 afterwards | Tests extend that timeout, except the one for a hung sync. |
 | `conformance.test.ts` | A directory is no larger than the state file. | 1 of 1 | [The client was wrong](bug-directory-taken-for-truncation.md). |
+| `conformance.test.ts` | A new JVM connects within 15 s. | 1 of 3, on 4 cores beside other networks | It repeats only that refusal, up to three times, and not where it tests paying at once. |
 | both conformance files | No concurrent Java test takes a stopped replica's port. | no | They hold the locks of `PortReservations`. |
 | every test with `dev up` | Its ports stay free while the replicas start. | no | [The command was wrong](bug-concurrent-sandboxes-share-a-port.md). |
 | `TcpForwarderTest` | The test answers within 750 ms. | no | It answers the attempt that has no timeout. |

@@ -44,6 +44,17 @@ function listFirstClients(): Client[] {
   return clients.slice(0, 4);
 }
 
+/** Repeats only a refusal by a process that was too slow to open its first connections. */
+async function assertSaved(client: Client, id: string, euros: number): Promise<Outcome> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    const outcome = client.submitTransfer(id, euros);
+    const { status, detail = "" } = await outcome;
+    if (attemptCount === 4 || status !== "refused" || !detail.includes("no quorum has confirmed")) {
+      return assertStatus(outcome, "saved");
+    }
+  }
+}
+
 async function waitUntilWritesAreRefused(): Promise<void> {
   const command = `status --region ${HOME_REGION} --profile clients/operator.toml`;
   while (await sandbox.runKestrel(command).catch(() => false));
@@ -66,8 +77,8 @@ test("a retry is saved at the same position, and other content is a conflict", (
   runForEach(context, async (client) => {
     const id = randomUUID();
     savedIds.set(client, id);
-    const { transfer } = await assertStatus(client.submitTransfer(id, 1), "saved");
-    const retry = await assertStatus(client.submitTransfer(id, 1), "saved");
+    const { transfer } = await assertSaved(client, id, 1);
+    const retry = await assertSaved(client, id, 1);
     const conflict = await assertStatus(client.submitTransfer(id, 2), "conflict");
     assert.equal(transfer?.result, "ok");
     assert.equal(retry.transfer?.position, transfer.position);
@@ -76,7 +87,7 @@ test("a retry is saved at the same position, and other content is a conflict", (
 
 test("a transfer without funds is saved with a failed result", (context) =>
   runForEach(context, async (client) => {
-    const outcome = await assertStatus(client.submitTransfer(randomUUID(), 9_000_000), "saved");
+    const outcome = await assertSaved(client, randomUUID(), 9_000_000);
     assert.notEqual(outcome.transfer?.result, "ok");
   }));
 
@@ -86,7 +97,7 @@ test("a suspended bank is refused a new ID, but not one that another client paid
   await runForEach(
     context,
     async (client) => {
-      await assertStatus(client.submitTransfer(savedIds.get(clients[0]!)!, 1), "saved");
+      await assertSaved(client, savedIds.get(clients[0]!)!, 1);
       await assertStatus(client.submitTransfer(randomUUID(), 1), "refused");
     },
     others,
@@ -120,7 +131,7 @@ test("an ID that cannot be made durable is not sent", (context) =>
       assert.match(outcome.status, /refused|unknown/);
       // All later scenarios read the records behind this torn one.
       appendFileSync(sentIdsFile, "12345678");
-      await assertStatus(client.submitTransfer(id, 2), "saved");
+      await assertSaved(client, id, 2);
     },
     listFirstClients(),
   ));
@@ -154,7 +165,7 @@ test("a refusal also holds for an earlier submission that is still waiting", asy
         if (later.status === "refused") {
           assert.notEqual(status, "saved");
           await client.killProcess();
-          await assertStatus(client.submitTransfer(id, 2), "saved");
+          await assertSaved(client, id, 2);
         }
       });
     });
@@ -194,7 +205,7 @@ test("an outage refuses a new ID, and no ID that the client has sent", async (co
       openIds.set(client, id);
       await assertStatus(client.submitTransfer(id, 1), "unknown");
     }
-    await assertStatus(client.submitTransfer(savedIds.get(client)!, 1), "saved");
+    await assertSaved(client, savedIds.get(client)!, 1);
     refusedIds.set(client, randomUUID());
     await assertStatus(client.submitTransfer(refusedIds.get(client)!, 1), "refused");
   });
@@ -240,8 +251,8 @@ test("after the outage an unknown ID is saved, and a refused one is free", async
   await sandbox.runKestrel("dev up --directory .");
   await runForEach(context, async (client) => {
     await client.killProcess();
-    await assertStatus(client.submitTransfer(openIds.get(client) ?? randomUUID(), 1), "saved");
-    await assertStatus(client.submitTransfer(refusedIds.get(client)!, 2), "saved");
+    await assertSaved(client, openIds.get(client) ?? randomUUID(), 1);
+    await assertSaved(client, refusedIds.get(client)!, 2);
   });
 });
 
@@ -299,7 +310,7 @@ test(
     for (const client of readers) {
       await client.killProcess();
       lastId = randomUUID();
-      await assertStatus(client.submitTransfer(lastId, 1), "saved");
+      await assertSaved(client, lastId, 1);
       await client.killProcess();
     }
     for await (const line of feedLines) {
@@ -361,7 +372,7 @@ test("neither another region nor a retired home gives a current read", async (co
     );
     await runForEach(
       context,
-      async (client) => void (await assertStatus(client.submitTransfer(id, 1), "saved")),
+      async (client) => void (await assertSaved(client, id, 1)),
       movedClients,
     );
     const lagosNumbers = [1, 2, 3, 4].map((number) => number + 4 * ROTATION_COUNT);

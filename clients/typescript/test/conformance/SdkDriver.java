@@ -92,7 +92,9 @@ final class SdkDriver {
     return switch (outcome) {
       case Outcome.Saved(TransferReceipt receipt) -> formatReceipt("saved", receipt);
       case Outcome.Conflict(TransferReceipt receipt) -> formatReceipt("conflict", receipt);
-      case Outcome.Refused _ -> "{\"status\": \"refused\"}";
+      case Outcome.Refused refused ->
+          "{\"status\": \"refused\", \"detail\": \"%s\"}"
+              .formatted(refused.detail().replaceAll("[^\\w=:,.]", " "));
       case Outcome.Unknown _ -> "{\"status\": \"unknown\"}";
     };
   }
