@@ -110,9 +110,18 @@ class LyingSourceSimulationTest extends MembershipScenario {
     SimulatedReplica leavingVoter = listFollowers(FRANKFURT).getLast();
     waitUntilComplete(replaceMember(leavingVoter));
     switchOff(leavingVoter);
-    startCorruptSync(simulation.getVoters(FRANKFURT).getFirst());
-    // The backfill outlasts a timeout, so a source that is silent at first is asked again.
-    interceptor.setRule(SyncInterceptor.createCappedLink(CAPPED_BYTES_PER_SECOND));
+    SimulatedReplica liar = simulation.getVoters(FRANKFURT).getFirst();
+    startCorruptSync(liar);
+    // A silent or late source is avoided, so only the liar delivers entries until one is rejected.
+    var cappedLink = SyncInterceptor.createCappedLink(CAPPED_BYTES_PER_SECOND);
+    interceptor.setRule(
+        transmission -> {
+          if (transmission.sender().equals(liar)
+              || !(transmission.getMessage() instanceof SyncResponse.Entries)
+              || getEventCount("sync_response_invalid") > 0) {
+            cappedLink.accept(transmission);
+          }
+        });
 
     SimulatedReplica joiner = addMember(FRANKFURT);
     assertThat(waitUntilVoting(joiner)).isLessThan(TIME_TO_VOTE);
