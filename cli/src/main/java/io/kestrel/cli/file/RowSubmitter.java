@@ -168,10 +168,17 @@ final class RowSubmitter {
           if (!mayBePaymentOfRow(row, aliasReceipt)) {
             return submitWithSharedAlias(transfer, aliasId, transfer.id());
           }
-          // A loser of the competition is paid, so only rows with the payment's details take part.
-          return matcher.matchReceipt(row, aliasReceipt, null).hasEqualDetails()
-              ? claimAddedId(transfer, aliasId, aliasId)
-              : bank.submit(createAliasClaim(transfer.id(), aliasId));
+          // A loser is paid, so a row competes only with those that have its details.
+          PaymentMatcher.Match match = matcher.matchReceipt(row, aliasReceipt, null);
+          if (match.hasEqualDetails()) {
+            return claimAddedId(transfer, aliasId, aliasId);
+          }
+          return match == PaymentMatcher.Match.OTHER_PAYMENT || row.isCsvRow()
+              ? bank.submit(createAliasClaim(transfer.id(), aliasId))
+              : claimAddedId(
+                  transfer,
+                  aliasId,
+                  new UUID(0, FileTag.hashDetails(aliasId, row.details().text())));
         });
   }
 

@@ -641,6 +641,21 @@ class EditedFileTest {
   }
 
   @Test
+  void paysSecondUetrOfATxIdThatTheFirstReleasePaid() {
+    UUID id = TransferIds.deriveFromTransactionId("TX-1");
+    nextClient
+        .submit(new Transfer(id, 1, 3, 5_00, "EUR", TransferIds.deriveReference(id, "NOTPROVIDED")))
+        .join();
+    assertThat(submitTransaction("TX-1", UETR, "rent")).endsWith(" already_settled");
+
+    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
+
+    assertThat(submitTransaction("TX-1", UETR, "rent")).endsWith(" already_settled");
+    assertThat(submitTransaction("TX-2", OTHER_UETR, "rent")).endsWith(" already_settled");
+    assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @Test
   void sendsNoUetrThatMayHaveBeenAddedToAPaymentOfTheFirstRelease() {
     UUID id = TransferIds.deriveFromTransactionId("TX-1");
     nextClient
