@@ -42,6 +42,7 @@ We did not bisect by runs: the profile and the history of the options named the 
 
 **Later runs.** The fix had [a regression after pauses](bug-pauses-delay-leader-change.md). One run stopped all regions for good; its repetitions had [more than f lost disks](bug-lost-disks-before-key-renewal.md).
 Of four runs on 3 cores, two at a time on a busy machine, one passed, one exceeded f, and two had stalls of 10.8 to 15.5 s. One of those stalls was the cold start. The others came while a restarted voter needed longer than the 15 s that the checkers allow.
+Three further runs, one at a time and with the regression fixed, saved 633 to 790 transfers/s. **Two passed, and one had a stall of 12.2 s.**
 
 ## Cost
 

@@ -8,7 +8,7 @@ A joiner's epoch key is random, so the first run's configuration proof lists a k
 We started a second run while one replica of the first was still up. It failed earlier than the original: the operator's command had a valid result, but the new ledger stayed empty, and funding was refused with `UNKNOWN_BANK`.
 That shows that certified data crosses between runs. The rejected signatures themselves were not reproduced, so their cause remains an inference.
 
-**Fix.** The keys, and so the network ID, also derive from `--start-at`. `host.json` has version 2 and records that time. `kestrel bench-merge` reads both versions, and refuses the records of different starts.
+**Fix.** The keys, and so the network ID, also derive from `--start-at`. `host.json` has version 2 and records that time. `kestrel bench-merge` reads both versions, and refuses the records of different starts. The overlapping run then passed.
 
 **Cost.** None. The traffic and the targets depend on the seed alone.
 
