@@ -12,8 +12,8 @@ import io.kestrel.protocol.membership.Configuration;
  * @param source the voters that were asked
  * @param storingVoterCount how many of them confirmed in this call that they store the whole
  *     history
- * @param chainTimeMillis a chain time that a correct voter of the connection's own region has
- *     reached; 0 if unknown
+ * @param chainTimeMillis a chain time or network time that a correct voter of the connection's own
+ *     region has reached; 0 if unknown
  */
 public record AgreedMembership(
     Membership view, Configuration source, int storingVoterCount, long chainTimeMillis) {}

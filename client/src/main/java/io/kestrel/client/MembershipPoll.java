@@ -9,7 +9,6 @@ import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.GetMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;
-import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.RequestedChange;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.membership.Configuration;
@@ -69,7 +68,8 @@ final class MembershipPoll {
     return session.equals(core.getRouter().findHomeSession()) && session.isConfirmed()
         ? Math.max(
             session.getChainTimeMillis(),
-            session.computeLowerBound(ReplicaState::getChainTimeMillis))
+            session.computeLowerBound(
+                state -> Math.max(state.getChainTimeMillis(), state.getNetworkTimeMillis())))
         : 0;
   }
 

@@ -131,6 +131,8 @@ final class ExecutedState {
     ReplicaState.Builder state =
         ReplicaState.newBuilder()
             .setChainTimeMillis(getChainTimeMillis())
+            .setNetworkTimeMillis(
+                getNetworkTimeMillis() > getChainTimeMillis() ? getNetworkTimeMillis() : 0)
             .setEpoch(getEpoch())
             .setDraining(draining)
             .setLedgerSize(getSize())

@@ -210,7 +210,7 @@ final class OperatorCommands {
     if (error != null) {
       throw createRejection(error);
     }
-    long chainTimeMillis = state.describeReplica().getChainTimeMillis();
+    long chainTimeMillis = Math.max(state.getChainTimeMillis(), state.getNetworkTimeMillis());
     if (checkSignatures && chainTimeMillis > signed.command().expiryMillis()) {
       requireExpiredInEveryChain(signed.command());
       throw createRejection(

@@ -109,6 +109,26 @@ class CommandExpiryTest extends MembershipScenario {
     assertThat(awaitRejection().isRejectedWith(ResultCode.COMMAND_EXPIRED)).isTrue();
   }
 
+  @Test
+  void regionWithCorrectClocksReportsANetworkTimeThatIsAhead() {
+    signCommand(RulesVersions.V3);
+    long stepMillis = Duration.ofHours(1).toMillis();
+    for (int clusterId : List.of(SINGAPORE, SAO_PAULO)) {
+      simulation.getReplicas(clusterId).forEach(voter -> voter.setClockOffsetMillis(stepMillis));
+    }
+    simulation.runFor(Duration.ofMillis(1_500));
+
+    assertThat(awaitRejection().isRejectedWith(ResultCode.COMMAND_EXPIRED)).isTrue();
+    assertThat(getLeader(FRANKFURT).getReplica().getStatus().ordering().chainTimeMillis())
+        .isLessThan(command.command().expiryMillis());
+    assertThat(
+            simulation
+                .await("the membership", operator.readMembership(), TIMEOUT)
+                .value()
+                .chainTimeMillis())
+        .isGreaterThan(SimulatedProcess.START_MILLIS + stepMillis);
+  }
+
   private KestrelException awaitRejection() {
     return (KestrelException)
         simulation.await(
