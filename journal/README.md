@@ -205,6 +205,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A row added to a batch paid another invoice twice](bug-batch-reference-paid-twice.md)
 - [A saved and extended batch paid an old row again](bug-batch-saved-and-extended-paid-twice.md)
 - [A second UETR counts as paid if 0.2.0 added the first (open)](bug-second-uetr-after-upgrade.md)
+- [A second UETR for a `TxId` that 0.1.0 paid was reported as paid](bug-second-uetr-of-first-release-payment.md)
 - [A second UETR was reported as settled, and never paid](bug-two-uetrs-one-payment.md)
 - [A short pause of the old voter made `member replace` say to wipe its disk](bug-pause-skips-handover.md)
 - [A state file behind a symbolic link was not shared](bug-symlinked-state-file-not-shared.md)
@@ -223,6 +224,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [After a power loss, a client refused an ID that it had sent](bug-power-loss-forgets-sent-id.md)
 - [After a region's clocks had been ahead, new commands were rejected as expired](bug-clock-step-expires-commands.md)
 - [After an outage over midnight, new transfers were booked to the previous day](bug-morning-transfers-booked-yesterday.md)
+- [After other regions' clocks had been ahead, a region dropped every command](bug-network-time-drops-commands.md)
 - [After two pauses of a region, a hung leader cost 3 s and failed transfers](bug-pauses-delay-leader-change.md)
 - [After two regions failed, the others never pruned their logs](bug-dead-regions-pin-log.md)
 - [An accepted removal waited without end after a cancellation or an addition](bug-cancelled-removal-strands-next.md)

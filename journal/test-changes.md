@@ -75,6 +75,8 @@ A model-run review compared each changed test with its earlier version, by readi
 | `RepeatedFileTest`, interleaved files | It moved to `EditedFileTest`, and the shared row is `already_settled`, not `conflict`. | Accepted; it requires exit code 1, "by another file" and three payments. Its ledger is simulated. |
 | `FreshnessTest` | Saves fail after the request has left, not before. | Accepted; same assertions. |
 | `sent-ids.test.ts` | An exact test of 120,000 IDs replaces that of the Bloom filter. | Stricter |
+| `conformance.test.ts`, `assertSaved` | It repeated any refusal by a client without connections. | **Weakened; narrowed** to a start of over 7 s, beyond which a refusal is documented. |
+| `bank-client.test.ts` | An unwritable default state file is an error, and the state file has 60 s instead of 1 s. | Accepted; the first follows a fix, and the test of a hung sync keeps its limit. |
 | `FileSubmissionTest`, `GenesisCommandTest`, `sandbox.test.ts` | Other file names and addresses. | Accepted |
 
 ## Changed checkers reject doctored records

@@ -44,12 +44,15 @@ function listFirstClients(): Client[] {
   return clients.slice(0, 4);
 }
 
-/** Repeats only a refusal by a process that was too slow to open its first connections. */
+/** Repeats only a refusal by a process whose first connections took over the promised 7 s. */
 async function assertSaved(client: Client, id: string, euros: number): Promise<Outcome> {
   for (let attemptCount = 1; ; attemptCount++) {
+    const startMillis = performance.now();
     const outcome = client.submitTransfer(id, euros);
     const { status, detail = "" } = await outcome;
-    if (attemptCount === 4 || status !== "refused" || !detail.includes("no quorum has confirmed")) {
+    const isSlowStart =
+      performance.now() - startMillis > 7_000 && detail.includes("no quorum has confirmed");
+    if (attemptCount === 4 || status !== "refused" || !isSlowStart) {
       return assertStatus(outcome, "saved");
     }
   }
