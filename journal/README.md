@@ -186,6 +186,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A repeat during an outage rejected paid rows, and replaced their result](bug-outage-rerun-rejects-paid-rows.md)
 - [A replacement that had taken effect was reported as cancelled](bug-resubmitted-proposal-reported-cancelled.md)
 - [A replica dialed only the first address of a peer's name](bug-only-first-address-dialed.md)
+- [A replica of 0.2.0 that missed the activation of rules 3 exits with a decoding error (open)](bug-late-replica-fails-on-snapshot.md)
 - [A resend that added a UETR paid a rejected transaction](bug-failed-payment-paid-by-resend.md)
 - [A resend that kept only an added UETR was paid again](bug-added-uetr-paid-twice.md)
 - [A resend with its UETR and a new TxId was rejected, and then paid again](bug-resend-with-other-txid-rejected.md)

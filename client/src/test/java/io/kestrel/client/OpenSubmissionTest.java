@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A submission that waits unsent never records an ID that has been refused meanwhile. */
 class OpenSubmissionTest extends ScriptedTestBase {
@@ -212,6 +213,32 @@ class OpenSubmissionTest extends ScriptedTestBase {
     assertUnknown(first);
     assertThat(isRecorded(transfer)).isFalse();
     assertSaved(bank.submit(transfer), TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An ID is refused although its refusal cannot be recorded.",
+      withExceptions = AssertionError.class)
+  void doesNotPayAnIdThatAnotherProcessRefusedWhileItsWriteFailed() throws IOException {
+    BankClient bank = openBank(openSharingConnection(), BANK_ID);
+    RegionConnection otherConnection = openSharingConnection();
+    BankClient other = openBank(otherConnection, BANK_ID);
+    scheduler.advance(Duration.ofSeconds(1));
+    List<Runnable> blockedTasks = new ArrayList<>();
+    workerExecutor = blockedTasks::add;
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    scheduler.advance(Duration.ofMillis(100));
+    workerExecutor = scheduler;
+    Path unwritableLog = Files.createDirectory(directory.resolve("client.state.sent"));
+
+    Outcome second = await(other.submit(transfer));
+
+    Files.delete(unwritableLog);
+    blockedTasks.forEach(scheduler::execute);
+    await(first);
+    assertThat(second instanceof Outcome.Refused && isRecorded(transfer))
+        .as("recorded after outcome=%s", second)
+        .isFalse();
   }
 
   /** A process with two open IDs then learns nothing, while one with a single ID gets its proof. */
