@@ -8,6 +8,7 @@ import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Voter;
 import java.util.List;
 import java.util.stream.Stream;
@@ -94,7 +95,7 @@ final class HistoryHandover {
       requiredSize = own.isListed() ? ledger.getSize() : own.getRetirementPosition() + 1;
     }
     SyncRequest request =
-        isDropped()
+        usesEpochRequest()
             ? new SyncRequest.ConfirmEpochStored(ledger.getConfiguration(ownClusterId).epoch())
             : new SyncRequest.ConfirmStored(requiredSize);
     listSuccessorIds().stream()
@@ -113,9 +114,15 @@ final class HistoryHandover {
     return member == null ? wasMember : member.getRole() == MemberRole.RETIRING;
   }
 
-  /** A former member that its cluster no longer lists is an unknown peer to its successors. */
-  private boolean isDropped() {
-    return ledger.findMember(ownClusterId, identityKey) == null && getOwnCluster().isListed();
+  /**
+   * A former member that its cluster no longer lists is an unknown peer to its successors, and may
+   * ask only by epoch. Its own ledger may end before that entry. Under rules version 1 a voter may
+   * run Kestrel 0.1.0, which lacks that request.
+   */
+  private boolean usesEpochRequest() {
+    return getOwnCluster().isListed()
+        && (ledger.getRulesVersion() >= RulesVersions.V2
+            || ledger.findMember(ownClusterId, identityKey) == null);
   }
 
   private List<Integer> listSuccessorIds() {

@@ -180,6 +180,33 @@ class HandoverTest extends MembershipScenario {
     switchOff(leaving);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,0", "false,100", "false,500", "true,0", "true,100", "true,500"})
+  void voterThatCrashesJustAfterItsReleaseIsReleasedAgain(boolean losesPower, int delayMillis) {
+    startNetwork(4);
+    SimulatedReplica leaving = listFollowers(FRANKFURT).getFirst();
+    var _ = replaceMember(leaving);
+    runUntil(
+        "the report of its erased keys",
+        () ->
+            simulation.getNewestLedger().findMember(FRANKFURT, leaving.getMember().identityKey())
+                == null);
+    simulation.runFor(Duration.ofMillis(delayMillis));
+
+    if (losesPower) {
+      leaving.losePower();
+    } else {
+      leaving.kill();
+    }
+    simulation.runFor(LONG_OUTAGE);
+    leaving.start();
+    allowConfirmations(_ -> false);
+
+    assertThat(canBeSwitchedOff(leaving)).as("canBeSwitchedOff").isFalse();
+    interceptor.clearRule();
+    switchOff(leaving);
+  }
+
   @Test
   void replicaOfARetiredRegionRepeatsItsHandoverAfterARestart() {
     startQuietNetwork(4, 4, 4);
