@@ -1,11 +1,16 @@
 package io.kestrel.cli.audit;
 
+import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Table;
 import io.kestrel.core.ledger.Account;
 import io.kestrel.protocol.crypto.Hash;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * The result of an audit that found nothing.
@@ -26,7 +31,10 @@ record AuditReport(
    * @param balanceSum zero if money is conserved
    */
   record CurrencyTotal(
-      String currency, long accountCount, BigInteger issuedAmount, BigInteger balanceSum) {
+      String currency,
+      long accountCount,
+      @JsonSerialize(using = TotalSerializer.class) BigInteger issuedAmount,
+      @JsonSerialize(using = TotalSerializer.class) BigInteger balanceSum) {
     static CurrencyTotal fromAccount(Account account) {
       BigInteger balance = BigInteger.valueOf(account.balance());
       return new CurrencyTotal(account.currency(), 1, balance.max(BigInteger.ZERO), balance);
@@ -38,6 +46,19 @@ record AuditReport(
           accountCount + other.accountCount,
           issuedAmount.add(other.issuedAmount),
           balanceSum.add(other.balanceSum));
+    }
+  }
+
+  /** Writes a total as a JSON string if a reader with 64-bit floats would round it. */
+  static final class TotalSerializer extends ValueSerializer<BigInteger> {
+    @Override
+    public void serialize(BigInteger total, JsonGenerator generator, SerializationContext context) {
+      if (total.abs().compareTo(BigInteger.valueOf(AccountNumberSerializer.MAX_EXACT_INTEGER))
+          <= 0) {
+        generator.writeNumber(total);
+      } else {
+        generator.writeString(total.toString());
+      }
     }
   }
 
