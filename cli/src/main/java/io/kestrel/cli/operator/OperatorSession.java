@@ -13,6 +13,7 @@ import io.kestrel.client.Signer;
 import io.kestrel.client.Verified;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.MembershipViews;
+import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.RegistryPage;
@@ -97,18 +98,32 @@ final class OperatorSession implements AutoCloseable {
     return getClusterId(region);
   }
 
-  /** Returns a verified ID: with another, a lying replica could have the wrong region retired. */
+  /** Returns the verified ID of a region that is or was active. */
   int getClusterId(String regionName) {
-    if (MembershipViews.findCluster(timeout.await(operator.getMembership()), regionName)
-        .isEmpty()) {
-      throw createUnknownRegionError(regionName);
-    }
-    return timeout.await(connection.getClusterId(regionName));
+    return switch (getCluster(regionName).getState()) {
+      case STATE_PENDING -> throw createInactiveRegionError(regionName, "pending");
+      case STATE_CANCELLED -> throw createInactiveRegionError(regionName, "cancelled");
+      default -> timeout.await(connection.getClusterId(regionName));
+    };
+  }
+
+  private static CommandFailure createInactiveRegionError(String regionName, String state) {
+    return new CommandFailure(
+        "region=%s is %s, expected an active region; see 'kestrel region list'"
+            .formatted(regionName, state));
+  }
+
+  /** Returns the newest cluster of {@code regionName}, as f + 1 voters see it. */
+  ClusterMembership getCluster(String regionName) {
+    return MembershipViews.findCluster(timeout.await(operator.getMembership()), regionName)
+        .orElseThrow(() -> createUnknownRegionError(regionName));
   }
 
   /** Returns the scope of a region's operators, or of the network's for null. */
   Scope getScope(@Nullable String regionName) {
-    return regionName == null ? Scope.NETWORK : new Scope.RegionScope(getClusterId(regionName));
+    return regionName == null
+        ? Scope.NETWORK
+        : new Scope.RegionScope(getCluster(regionName).getClusterId());
   }
 
   /** Returns the name of a region that has operators. */

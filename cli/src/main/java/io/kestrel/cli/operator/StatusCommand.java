@@ -79,8 +79,14 @@ public final class StatusCommand implements Callable<Integer> {
             .toList();
     try (RegionSessions sessions = new RegionSessions(profile, options.timeout)) {
       if (!genesisRegions.contains(profile.region())) {
-        // Rejects a misspelled name, whose poll would wait for the whole timeout.
-        var _ = sessions.getSession(profile.region()).getClusterId();
+        OperatorSession session = sessions.getSession(profile.region());
+        while (System.nanoTime() - deadlineNanos < 0
+            && session.getCluster(profile.region()).getState()
+                == ClusterMembership.State.STATE_PENDING) {
+          Thread.sleep(POLL_INTERVAL);
+        }
+        // Rejects a region without voters, whose poll would wait for the whole timeout.
+        var _ = session.getClusterId();
       }
       long minLedgerSize = -1;
       while (true) {

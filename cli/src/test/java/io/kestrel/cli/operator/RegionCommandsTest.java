@@ -241,6 +241,34 @@ class RegionCommandsTest extends OperatorTestBase {
     cancelledFiles.forEach(assertCancelled);
   }
 
+  @Test
+  void commandsOnARegionThatHasNeverBeenActiveDoNotTimeOut() {
+    Path file =
+        proposeNairobi("addition", createNairobiReplicas("nairobi", 1), network.createKey("lost"));
+    runCommand(network.addProfile("proposal", "submit", file, "--no-wait"));
+    String key = network.createKey("successor");
+
+    network.runApprovedCommand(
+        "operator",
+        "rotate",
+        "--of-region=nairobi",
+        "--approved-by-network",
+        "--threshold=1",
+        "--operator=" + key,
+        "--sign-with=" + network.getFile("successor.key"));
+
+    assertThat(runCommand(network.addProfile("operator", "list")))
+        .containsPattern("region nairobi +1 +" + key);
+    assertFailure(1, "region=nairobi is pending", network.addProfile("status", "--region=nairobi"));
+    assertFailure(
+        1,
+        "region=nairobi is pending",
+        network.addProfile("status", "--region=nairobi", "--wait=1s"));
+    network.runApprovedCommand("region", "cancel", "nairobi");
+    assertFailure(
+        1, "region=nairobi is cancelled", network.addProfile("move", "coordinator", "nairobi"));
+  }
+
   private List<Path> createNairobiReplicas(String namePrefix, int clusterId) {
     return Stream.of(1, 2, 3, 4)
         .map(
