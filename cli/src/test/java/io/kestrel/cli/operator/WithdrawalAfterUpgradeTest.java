@@ -5,6 +5,7 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.GenesisFile;
 import java.io.IOException;
@@ -28,7 +29,12 @@ class WithdrawalAfterUpgradeTest {
       runCommand(network.addProfile("proposal", "submit", executed));
       network.runApprovedCommand("rules", "activate", 2);
       String approval = "--sign-with=" + network.getFile("cosigner.key");
+      Hash hash = CommandProposal.read(executed).getCommand().computeHash();
 
+      assertFailure(
+          1,
+          "already_executed",
+          network.addProfile("proposal", "withdraw", hash, "--of-network", approval));
       assertFailure(
           1, "already_executed", network.addProfile("proposal", "withdraw", executed, approval));
       assertFailure(

@@ -21,6 +21,7 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
@@ -28,6 +29,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.membership.Member;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -78,7 +80,8 @@ final class OperatorCommands {
     Hash hash = command.computeHash();
     if (submit.getDryRun()) {
       runDryRun(operator, signed, submit.getCommand().size());
-      awaitRetirementCheck(call, command, hash, call::acknowledge);
+      awaitRetirementCheck(
+          call, command, hash, () -> checkWithdrawalsAndAcknowledge(call, command));
     } else if (findPosition(command, hash) != Entry.NO_POSITION) {
       awaitOutcome(call, command, hash);
     } else {
@@ -120,6 +123,57 @@ final class OperatorCommands {
               : Failures.create(ErrorCode.BEHIND, "no cut executes here; use another replica");
         },
         step);
+  }
+
+  /**
+   * Execution accepts the withdrawal of a command that executed under rules version 1, because the
+   * state has its position but not its hash. At most 64 such entries are read.
+   */
+  private void checkWithdrawalsAndAcknowledge(Call call, Command command) {
+    OperatorState operators = ledger.findOperatorState(command.scope());
+    List<Long> positions =
+        operators == null
+                || command.operations().stream().noneMatch(WithdrawCommand.class::isInstance)
+            ? List.of()
+            : operators.recentCommands().stream()
+                .filter(recent -> recent.hash().equals(Hash.ZERO))
+                .map(OperatorState.RecentCommand::position)
+                .toList();
+    if (positions.isEmpty()) {
+      call.acknowledge();
+      return;
+    }
+    steps.runOnWorker(
+        call,
+        () ->
+            positions.stream()
+                .flatMap(position -> findExecutedTarget(command, position).stream())
+                .findFirst(),
+        error -> {
+          if (error.isPresent()) {
+            throw createRejection(error.get());
+          }
+          call.acknowledge();
+        });
+  }
+
+  private Optional<CommandError> findExecutedTarget(Command withdrawal, long position) {
+    byte[] entry;
+    try {
+      entry = ProofPage.readEntry(store, position);
+    } catch (CallException _) {
+      // A gap in the history must not block the withdrawal of a pending command.
+      return Optional.empty();
+    }
+    Hash hash = ((CommandEntry) Entry.fromBytes(entry)).getCommand().computeHash();
+    int index = withdrawal.operations().indexOf(new WithdrawCommand(hash));
+    return index < 0
+        ? Optional.empty()
+        : Optional.of(
+            new CommandError(
+                ResultCode.ALREADY_EXECUTED,
+                index,
+                "commandHash=%s has executed at position=%d".formatted(hash, position)));
   }
 
   private BooleanSupplier startHistoryCheck(Call call, Command command) {
