@@ -184,6 +184,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A region with an unknown engine name halted the network](bug-unknown-engine.md)
 - [A removed auditor read a balance from after its removal](bug-read-after-removal.md)
 - [A repeat during an outage rejected paid rows, and replaced their result](bug-outage-rerun-rejects-paid-rows.md)
+- [A replaced voter that was killed just after its release never reported `can_be_switched_off` again](bug-killed-former-voter-never-released.md)
 - [A replacement that had taken effect was reported as cancelled](bug-resubmitted-proposal-reported-cancelled.md)
 - [A replica dialed only the first address of a peer's name](bug-only-first-address-dialed.md)
 - [A replica of 0.2.0 that missed the activation of rules 3 exits with a decoding error (open)](bug-late-replica-fails-on-snapshot.md)
@@ -327,6 +328,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [With no genesis region left, no region could be added](bug-region-add-without-genesis.md)
 - [Withholding voters stopped receipts for seconds](bug-withholding-source-blocks-repair.md)
 - [`--unchanged` was implied for an edited file](bug-unchanged-implied-for-edited-file.md)
+- [`audit --json` printed totals from 2⁵³ on as JSON numbers](bug-audit-total-not-string.md)
 - [`audit` passed a segment with a wrong Merkle node, or without its trailer](bug-audit-ignores-stored-nodes.md)
 - [`audit` reported a finding after a replica was killed](bug-audit-after-crash.md)
 - [`backup create` succeeded with an outdated ledger](bug-backup-of-stale-replica.md)
@@ -339,6 +341,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`kestrel bootstrap` stopped following the membership without a word](bug-bootstrap-stale-after-key-rotation.md)
 - [`ledger export` wrote a part of a ledger and succeeded](bug-export-of-incomplete-backup.md)
 - [`member history` printed a stale answer as if it were current](bug-stale-member-history.md)
+- [`operator rotate --of-region` and `status --region` timed out for a pending region](bug-pending-region-times-out.md)
 - [`proposal submit` through another region skipped the handover](bug-proposal-skips-handover.md)
 - [`proposal withdraw HASH` succeeded without voiding a region's proposal](bug-withdraw-voids-nothing.md)
 - [`proposal withdraw` succeeded for a command that had executed under rules version 1](bug-withdrawal-of-executed-command.md)
