@@ -142,6 +142,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A command that was rejected as expired executed later](bug-expired-command-executes.md)
 - [A command whose session closed early kept its operator's read quota](bug-command-quota-leak.md)
 - [A conflict of the TxId consumes the new UETR (open)](bug-conflict-consumes-new-uetr.md)
+- [A correct sender was replaced after an outage, or as its link filled](bug-sender-replaced-for-its-link.md)
 - [A crash during a start lost the Merkle nodes of a jump](bug-crash-at-start-loses-nodes.md)
 - [A current read could be shorter than a receipt of another process](bug-current-read-behind-unsaved-receipt.md)
 - [A custom store's filter turns refusals of new IDs into unknown (open)](bug-custom-store-filter-fills.md)

@@ -384,7 +384,14 @@ final class ChainSubscriptions {
 
   private void evaluateSender(long batchCount) {
     // On a full link another sender would be as late.
-    if (sender == null || !isSetUp(senderStartNanos) || isLinkFull(sender)) {
+    if (sender == null
+        || !isSetUp(senderStartNanos)
+        || isLinkFull(sender)
+        || roundTrips.isQueueSuspected(sender)) {
+      return;
+    }
+    // Another route may have resumed first after an outage, and delivered this period's batches.
+    if (scheduler.getMonotonicNanos() <= senderSilentNanos + POLICY.getScoringNanos()) {
       return;
     }
     // After an outage, its first batches duplicate those that an earlier stream had queued.
