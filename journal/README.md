@@ -230,6 +230,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [After other regions' clocks had been ahead, a region dropped every command](bug-network-time-drops-commands.md)
 - [After two pauses of a region, a hung leader cost 3 s and failed transfers](bug-pauses-delay-leader-change.md)
 - [After two regions failed, the others never pruned their logs](bug-dead-regions-pin-log.md)
+- [An ID was refused after a process had saved it at the successor](bug-sent-before-retirement-verified.md)
 - [An accepted removal waited without end after a cancellation or an addition](bug-cancelled-removal-strands-next.md)
 - [An added region became active without the history, and lost its only source](bug-stale-complete-region.md)
 - [An audit could miss a repeated ID after its temporary files were deleted](bug-audit-temporary-files.md)

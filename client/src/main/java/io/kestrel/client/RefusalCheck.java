@@ -219,7 +219,8 @@ final class RefusalCheck {
                   submission.markResubmission();
                   sentIds.recordForeignIds(List.of(submission));
                 } else if (beforeMillis > 1 && index.isAbsent(submission.getId())) {
-                  sentIds.recordAbsence(submission, beforeMillis, networkEpoch);
+                  sentIds.recordAbsence(
+                      submission, beforeMillis, networkEpoch, session.getClusterId());
                 }
               }
               for (Refusal refusal : batch) {

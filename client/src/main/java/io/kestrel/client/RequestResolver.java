@@ -112,7 +112,8 @@ final class RequestResolver {
             .toList();
     request.removeSubmissions(Set.copyOf(absent));
     for (Submission submission : absent) {
-      sentIds.recordAbsence(submission, beforeMillis, networkEpoch);
+      sentIds.recordAbsence(
+          submission, beforeMillis, networkEpoch, request.getSession().getClusterId());
       refusals.refuseSubmission(submission, request.explainAbsence());
     }
     request.finishIfComplete();

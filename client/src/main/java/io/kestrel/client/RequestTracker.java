@@ -149,7 +149,7 @@ final class RequestTracker {
         new SentRequest(scheduler, statistics, finishListener, session, request, submissions);
     requests.add(pending);
     sentIds
-        .recordSending(submissions, pending.getExpiryMillis())
+        .recordSending(submissions, pending.getExpiryMillis(), session.getClusterId())
         .whenComplete(
             (ignored, failure) -> {
               if (failure == null) {

@@ -82,19 +82,25 @@ final class SentIdRecorder {
   }
 
   /** Completes once a request with {@code submissions} and {@code expiryMillis} may be sent. */
-  CompletableFuture<Void> recordSending(List<Submission> submissions, long expiryMillis) {
+  CompletableFuture<Void> recordSending(
+      List<Submission> submissions, long expiryMillis, int clusterId) {
     if (unsyncedCount >= MAX_UNSYNCED_COUNT) {
       return CompletableFuture.failedFuture(
           new IOException(unsyncedCount + " earlier transfers await a sync of the store"));
     }
     unsyncedCount += submissions.size();
-    return writeSending(submissions.get(0).getBankId(), listIds(submissions), expiryMillis)
+    return writeSending(
+            submissions.get(0).getBankId(), listIds(submissions), expiryMillis, clusterId)
         .whenComplete((ignored, failure) -> unsyncedCount -= submissions.size());
   }
 
-  private CompletableFuture<Void> writeSending(int bankId, List<UUID> ids, long expiryMillis) {
+  private CompletableFuture<Void> writeSending(
+      int bankId, List<UUID> ids, long expiryMillis, int clusterId) {
+    int networkEpoch = trustedState.getState().networkEpoch();
     CompletableFuture<Void> epochWrite =
-        sentIds.recordNetworkEpoch(trustedState.getState().networkEpoch());
+        CompletableFuture.allOf(
+            sentIds.recordNetworkEpoch(networkEpoch),
+            sentIds.recordHome(bankId, networkEpoch, clusterId));
     return areIdsInState
         ? trustedState
             .saveSentIds(bankId, ids, expiryMillis)
@@ -118,10 +124,12 @@ final class SentIdRecorder {
 
   /** Notes a proof that no request that expires before {@code beforeMillis} records the ID. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  void recordAbsence(Submission submission, long beforeMillis, int networkEpoch) {
+  void recordAbsence(Submission submission, long beforeMillis, int networkEpoch, int clusterId) {
     awaitSync(
-        sentIds.recordAbsent(
-            submission.getBankId(), submission.getId(), beforeMillis, networkEpoch));
+        CompletableFuture.allOf(
+            sentIds.recordHome(submission.getBankId(), networkEpoch, clusterId),
+            sentIds.recordAbsent(
+                submission.getBankId(), submission.getId(), beforeMillis, networkEpoch)));
   }
 
   /** Shows the other processes of the store that {@code submissions} wait unsent. */

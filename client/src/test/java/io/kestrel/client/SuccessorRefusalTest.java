@@ -61,6 +61,35 @@ class SuccessorRefusalTest extends ScriptedTestBase {
     assertRefused(bank.submit(transfer), ErrorCode.EXPIRED, TIMEOUT);
   }
 
+  @Test
+  void doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified(@TempDir Path directory) {
+    Path path = directory.resolve("client.state");
+    getHome().advanceChainTime(Duration.ofMinutes(10));
+    try (RegionConnection connection = openConnection(createBuilder().stateFile(path))) {
+      BankClient bank = openActiveBank(connection);
+      dropSubmits(0);
+      assertRefused(bank.submit(transfer), ErrorCode.EXPIRED, TIMEOUT);
+    }
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    network.retireCluster(0, 1);
+    for (ScriptedReplica voter : network.getCluster(1).getVoters()) {
+      voter.overrideCalls(
+          call -> call.hasGetTopologyProof() ? createFailure(ErrorCode.OVERLOADED) : null);
+    }
+    // One voter admits the bank before f + 1 have reported the new network epoch.
+    network.getCluster(1).getVoters().stream()
+        .skip(1)
+        .forEach(voter -> voter.delaySessions(Duration.ofMillis(200)));
+    try (RegionConnection connection =
+        openConnection(
+            RegionConnection.builder(network.getGenesis(), "region-1").stateFile(path))) {
+      assertSaved(openBank(connection, BANK_ID).submit(transfer), TIMEOUT);
+    }
+    network.getCluster(1).getVoters().forEach(ScriptedReplica::crash);
+
+    assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
+  }
+
   private void dropSubmits(int clusterId) {
     for (ScriptedReplica voter : network.getCluster(clusterId).getVoters()) {
       voter.overrideCalls(call -> call.hasSubmit() ? ServerFrame.getDefaultInstance() : null);

@@ -4,7 +4,9 @@ import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -23,6 +25,9 @@ import java.util.stream.IntStream;
  *   <li>Absent: the chain time before which no request records an ID. Chain time is per cluster,
  *       and a bank's home is fixed only within a network epoch. So the key includes that epoch, and
  *       only the latest epoch in which the client has sent or proved anything counts.
+ *   <li>Home: the highest and the lowest cluster ID that a bank has used in a network epoch. They
+ *       differ if a process sends to a successor before it has verified the retirement, which voids
+ *       that epoch's absences.
  *   <li>Waiting: a counter, which is odd while a submission of an ID waits unsent, and even once a
  *       refusal has cancelled those submissions.
  *   <li>Refused: the sequence number of an ID's latest refusal. One more key has the highest of
@@ -36,6 +41,8 @@ public final class SentIds {
   private static final long HASH_SEED = 0x4b65737472656cL;
   private static final int WAITING_TAG = -1;
   private static final int REFUSED_TAG = -2;
+  private static final int MAX_HOME_TAG = -3;
+  private static final int MIN_HOME_TAG = -4;
 
   // The keys of bank IDs that cannot exist.
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
@@ -48,6 +55,10 @@ public final class SentIds {
   // The latest network epoch that this object has put, and that record's future.
   private int recordedEpoch;
   private CompletableFuture<Void> epochWrite = CompletableFuture.completedFuture(null);
+
+  private final Map<Home, CompletableFuture<Void>> homeWrites = new HashMap<>();
+
+  private record Home(int bankId, int networkEpoch, int clusterId) {}
 
   SentIds(IdMap sentIds) {
     this(sentIds, SentIdFilter.EMPTY);
@@ -98,6 +109,32 @@ public final class SentIds {
         putValue(deriveKey(computeKey(bankId, id), networkEpoch), beforeMillis));
   }
 
+  /**
+   * Must complete before a request leaves for {@code clusterId}, and precede its proofs of absence.
+   */
+  public synchronized CompletableFuture<Void> recordHome(
+      int bankId, int networkEpoch, int clusterId) {
+    return homeWrites.compute(
+        new Home(bankId, networkEpoch, clusterId),
+        (home, write) ->
+            write != null && !write.isCompletedExceptionally()
+                ? write
+                : CompletableFuture.allOf(
+                    putValue(computeHomeKey(bankId, networkEpoch, MAX_HOME_TAG), clusterId + 1L),
+                    putValue(
+                        computeHomeKey(bankId, networkEpoch, MIN_HOME_TAG),
+                        Integer.MAX_VALUE - clusterId)));
+  }
+
+  private boolean hasSeveralHomes(int bankId, long networkEpoch) throws IOException {
+    return getValue(computeHomeKey(bankId, networkEpoch, MAX_HOME_TAG)) - 1
+        > Integer.MAX_VALUE - getValue(computeHomeKey(bankId, networkEpoch, MIN_HOME_TAG));
+  }
+
+  private static long computeHomeKey(int bankId, long networkEpoch, int tag) {
+    return deriveKey(computeKey(bankId, new UUID(0, networkEpoch)), tag);
+  }
+
   /** Returns the ID's latest expiry, or 0 if it was never sent. */
   public long findExpiryMillis(int bankId, UUID id) throws IOException {
     long key = computeKey(bankId, id);
@@ -108,7 +145,12 @@ public final class SentIds {
   public long findOpenExpiryMillis(int bankId, UUID id) throws IOException {
     long key = computeKey(bankId, id);
     long expiryMillis = findExpiryMillis(bankId, id);
-    return expiryMillis > 0 && expiryMillis >= getValue(deriveKey(key, getValue(NETWORK_EPOCH_KEY)))
+    if (expiryMillis == 0) {
+      return 0;
+    }
+    long networkEpoch = getValue(NETWORK_EPOCH_KEY);
+    return expiryMillis >= getValue(deriveKey(key, networkEpoch))
+            || hasSeveralHomes(bankId, networkEpoch)
         ? expiryMillis
         : 0;
   }
@@ -210,7 +252,7 @@ public final class SentIds {
         HASH_SEED, bankId, id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
-  /** {@code tag} is a network epoch, {@link #WAITING_TAG} or {@link #REFUSED_TAG}. */
+  /** {@code tag} is a network epoch, or one of the negative tags. */
   private static long deriveKey(long key, long tag) {
     return TransferKey.computeHash(HASH_SEED, Long.MIN_VALUE, key, tag);
   }
