@@ -305,6 +305,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
 - [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
 - [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
+- [The durability checker took an older snapshot for the restored one](bug-checker-takes-older-snapshot.md)
 - [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
 - [The gateway could not create its token on a file system without hard links](bug-token-file-needs-hard-links.md)
 - [The independent checker crashed on a workload without a name](bug-checker-needs-optional-keys.md)

@@ -160,7 +160,9 @@ final class DurableState {
     @Override
     public byte @Nullable [] read(long sequence) {
       byte[] bytes = delegate.read(sequence);
-      if (bytes != null) {
+      // A start restores the newest intact snapshot, and may then read an older one to prune the
+      // log.
+      if (bytes != null && sequence >= restored.sequence()) {
         restored = checker.decodeSnapshot(sequence, bytes, bytes.length);
       }
       return bytes;
@@ -175,6 +177,7 @@ final class DurableState {
     @Override
     public void quarantineSnapshots(LongPredicate isSelected) {
       delegate.quarantineSnapshots(isSelected);
+      restored = DurabilityChecker.SnapshotPoint.GENESIS;
     }
 
     @Override

@@ -18,6 +18,11 @@ class CampaignTest {
   }
 
   @Test
+  void startThatReadsAnOlderSnapshotIsNotTakenForALoss() {
+    assertThat(Campaign.runSeeds(17_283, 1, _ -> {}).failureBySeed()).isEmpty();
+  }
+
+  @Test
   void clusterCommitsAgainAfterAccidentsOfMembership() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.ROTATION, 1, 24, _ -> {});
 
