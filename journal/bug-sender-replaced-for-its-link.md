@@ -8,8 +8,8 @@ CI runs had passed by chance.
 **Cause.** After an outage, another route could resume first, and the sender was scored on that period. On a link that had just filled, the sender was scored before the
 second late echo, which the queue itself delays.
 
-**Fix.** A sender is not scored for one period after a stall in which it was silent, nor for 2 s after its first late echo. All 60 runs then passed.
+**Fix.** A sender is not scored for one period after a stall in which it was silent, nor for 3 s after its first late echo. All 60 runs then passed.
 
-**Cost.** A faulty sender can postpone its replacement by that time. Backups and fetches do not wait for it.
+**Cost.** A faulty sender can postpone its replacement by that time, and again after each prompt echo, as it could by feigning a queue. Backups and fetches do not wait for it.
 
 **Tests.** `RouteStabilityTest.outageOfALinkChangesNoSender` and `changeOfCoordinatorMovesNoRelayOfALinkThatWasFull`, both unchanged.

@@ -13,4 +13,6 @@ voters' states would have left a race with their next push.
 
 **Cost.** Two records for each process, bank and network epoch.
 
+**Not settled.** A sender whose verified epoch is below the highest in the files voids no absence of that epoch. We do not know whether a client can reach that state.
+
 **Tests.** `SuccessorRefusalTest.doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified`.

@@ -19,7 +19,8 @@ class CampaignTest {
 
   @Test
   void startThatReadsAnOlderSnapshotIsNotTakenForALoss() {
-    assertThat(Campaign.runSeeds(17_283, 1, _ -> {}).failureBySeed()).isEmpty();
+    assertThat(Campaign.runSeeds(ScenarioKind.OUTAGES, 17_283, 1, _ -> {}).failureBySeed())
+        .isEmpty();
   }
 
   @Test
