@@ -12,9 +12,12 @@ An independent, model-run check found the credited snapshot equal to the restore
 
 **Test.** `CampaignTest.startThatReadsAnOlderSnapshotIsNotTakenForALoss`.
 
-**The other two seeds still fail,** by their traces for reasons in the simulation:
+**The other two seeds** failed for reasons in the simulation:
 
 | seed | cause |
 | --- | --- |
 | 16541 | A worker's write fails on a full disk. The replica stops 1 ms after that fault has ended, when the simulator no longer expects it. |
 | 18725 | The simulated operator asks a destroyed region nine times. Its retirement therefore executes only 1.6 s before the deadline for its banks' receipts. |
+
+The simulator now restarts a replica whose stop was caused by the simulated full disk, whenever it arrives. The simulated operator gives no region more than three attempts
+beyond another's. No deadline or checker changed. Both seeds pass, and `CampaignTest` runs them.

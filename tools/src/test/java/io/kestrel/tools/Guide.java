@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -21,6 +23,8 @@ import org.apache.commons.io.file.PathUtils;
 final class Guide {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^ *```sh\n(.*?)^ *```$");
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int LOG_TAIL_LINE_COUNT = 40;
 
   /** Waits for the page's processes, which would otherwise write while JUnit deletes files. */
   private static final String PROLOGUE =
@@ -64,16 +68,44 @@ final class Guide {
     builder.environment().putAll(environment);
     Process shell = builder.start();
     shell.getOutputStream().close();
-    if (!shell.waitFor(TIMEOUT)) {
-      shell.descendants().forEach(ProcessHandle::destroy);
-      shell.destroy();
-    }
-    int exitCode = shell.waitFor();
+    int exitCode = awaitExit(shell, directory);
     String output = Files.readString(outputFile);
     assertThat(exitCode)
-        .as("%s printed:%n%s%n%s", page, output, Files.readString(traceFile))
+        .as(
+            "%s printed:%n%s%n%s%n%s",
+            page, output, Files.readString(traceFile), readLogTails(directory))
         .isZero();
     return output;
+  }
+
+  private static int awaitExit(Process shell, Path directory)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    try (SandboxPortLocks locks = new SandboxPortLocks(directory.resolve("sandbox"))) {
+      while (!shell.waitFor(POLL_INTERVAL)) {
+        locks.lockReleasedPorts();
+        if (Instant.now().isAfter(deadline)) {
+          shell.descendants().forEach(ProcessHandle::destroy);
+          shell.destroy();
+          break;
+        }
+      }
+    }
+    return shell.waitFor();
+  }
+
+  private static String readLogTails(Path directory) throws IOException {
+    StringBuilder tails = new StringBuilder();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(path -> path.endsWith("server.log")).sorted().toList()) {
+        List<String> lines = Files.readAllLines(file);
+        tails.append("The end of %s:%n".formatted(directory.relativize(file)));
+        lines.stream()
+            .skip(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT))
+            .forEach(line -> tails.append(line).append('\n'));
+      }
+    }
+    return tails.toString();
   }
 
   private static void prepareDirectory(Path directory) throws IOException {

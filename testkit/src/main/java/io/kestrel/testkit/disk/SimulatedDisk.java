@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * not thread-safe.
  */
 public final class SimulatedDisk {
+  private static final String FULL_DISK_MESSAGE = "No space left on device (simulated)";
+
   private final NavigableMap<String, SimulatedDirectory> directoriesByPath = new TreeMap<>();
   private final Set<String> corruptedPaths = new HashSet<>();
   private boolean isFull;
@@ -112,9 +114,16 @@ public final class SimulatedDisk {
     remainingChangeCount--;
   }
 
+  public static boolean isCausedByFullDisk(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause == null
+        ? FULL_DISK_MESSAGE.equals(failure.getMessage())
+        : isCausedByFullDisk(cause);
+  }
+
   void requireFreeSpace() {
     if (isFull) {
-      throw new UncheckedIOException(new IOException("No space left on device (simulated)"));
+      throw new UncheckedIOException(new IOException(FULL_DISK_MESSAGE));
     }
   }
 

@@ -14,6 +14,7 @@ import io.kestrel.testkit.fixture.SeededNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.concurrent.FutureTask;
 public final class Sandbox {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final SandboxFiles files;
 
@@ -35,8 +37,8 @@ public final class Sandbox {
   }
 
   /**
-   * Starts the processes that are not running, and returns when every region commits. If that
-   * fails, it stops them again.
+   * Starts the processes that are not running, and returns when the replicas among them listen and
+   * every region commits. If that fails, it stops them again.
    *
    * @param mainClass that of the {@code kestrel} command
    */
@@ -46,8 +48,13 @@ public final class Sandbox {
       files.writeBootstrapList(ports);
       Map<SandboxService, Process> started = new LinkedHashMap<>();
       try {
+        Map<SandboxService, Long> startCountByReplica = new HashMap<>();
+        files
+            .listReplicas()
+            .forEach(replica -> startCountByReplica.put(replica, replica.countStarts()));
         startMissingServices(mainClass, started);
-        awaitCommits(started);
+        startCountByReplica.keySet().retainAll(started.keySet());
+        awaitCommits(started, startCountByReplica);
       } catch (IOException | InterruptedException | RuntimeException exception) {
         started.values().forEach(process -> process.destroyForcibly().onExit().join());
         throw exception;
@@ -99,9 +106,15 @@ public final class Sandbox {
   }
 
   /** Waits for the network, but no longer than until one of the {@code started} processes ends. */
-  private void awaitCommits(Map<SandboxService, Process> started)
+  private void awaitCommits(
+      Map<SandboxService, Process> started, Map<SandboxService, Long> startCountByReplica)
       throws IOException, InterruptedException {
-    FutureTask<Boolean> preparation = new FutureTask<>(this::prepareNetwork);
+    FutureTask<Boolean> preparation =
+        new FutureTask<>(
+            () -> {
+              awaitStarts(startCountByReplica);
+              return prepareNetwork();
+            });
     Thread thread = Thread.ofPlatform().daemon().name("prepare-sandbox").start(preparation);
     Polling.waitUntil(
         () -> preparation.isDone() || !started.values().stream().allMatch(Process::isAlive),
@@ -127,6 +140,16 @@ public final class Sandbox {
     if (preparation.state() == Future.State.FAILED) {
       Throwable cause = preparation.exceptionNow();
       throw new RunFailure("cannot set up the sample banks: " + cause.getMessage(), cause);
+    }
+  }
+
+  /** A region also commits without f of its replicas, so that proves nothing about their start. */
+  private static void awaitStarts(Map<SandboxService, Long> startCountByReplica)
+      throws InterruptedException {
+    for (Map.Entry<SandboxService, Long> previous : startCountByReplica.entrySet()) {
+      while (previous.getKey().countStarts() <= previous.getValue()) {
+        Thread.sleep(LOG_POLL_INTERVAL);
+      }
     }
   }
 

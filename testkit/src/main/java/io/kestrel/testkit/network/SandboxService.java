@@ -1,9 +1,13 @@
 package io.kestrel.testkit.network;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,6 +32,17 @@ record SandboxService(ReplicaFiles files, List<String> arguments) {
 
   String getName() {
     return String.valueOf(files.directory().path().getFileName());
+  }
+
+  /** Returns how often a replica has logged that it listens on all its addresses. */
+  long countStarts() {
+    try (Stream<String> lines = Files.lines(files.logFile(), ISO_8859_1)) {
+      return lines.filter(line -> line.contains(" event=server_started ")).count();
+    } catch (NoSuchFileException _) {
+      return 0;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   Process startProcess(JavaLauncher launcher, String mainClass) throws IOException {

@@ -26,6 +26,7 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.testkit.fixture.CommandSigner;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +42,15 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedOperator {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int MAX_ATTEMPT_COUNT_DIFFERENCE = 3;
 
   private final Simulation simulation;
   private final CommandSigner signer;
   private final Diagnostics diagnostics;
   private final Map<Integer, OperatorClient> clientByClusterId = new HashMap<>();
   private final Map<Scope, CompletableFuture<?>> lastCommandByScope = new HashMap<>();
+  private final Map<CompletableFuture<ResultCode>, List<Integer>> attemptCountsByResult =
+      new HashMap<>();
   private boolean allowsIncompleteHistory;
   private OptionalInt fixedClusterId = OptionalInt.empty();
 
@@ -182,9 +186,7 @@ public final class SimulatedOperator {
       attemptCommand(sign(command.command().scope(), command.command().operations()), result);
       return;
     }
-    int clusterId =
-        fixedClusterId.orElseGet(
-            () -> simulation.getRandom().nextInt(simulation.getGenesis().getClusters().size()));
+    int clusterId = fixedClusterId.orElseGet(() -> drawClusterId(result));
     var _ =
         clientByClusterId
             .computeIfAbsent(clusterId, this::openClient)
@@ -210,6 +212,21 @@ public final class SimulatedOperator {
                         .schedule(RETRY_NANOS, () -> attemptCommand(command, result));
                   }
                 });
+  }
+
+  /** Draws a region, but not one that has had far more attempts of this command than another. */
+  private int drawClusterId(CompletableFuture<ResultCode> result) {
+    int clusterCount = simulation.getGenesis().getClusters().size();
+    List<Integer> attemptCounts =
+        attemptCountsByResult.computeIfAbsent(
+            result, _ -> new ArrayList<>(Collections.nCopies(clusterCount, 0)));
+    int clusterId = simulation.getRandom().nextInt(clusterCount);
+    int minCount = Collections.min(attemptCounts);
+    if (attemptCounts.get(clusterId) - minCount >= MAX_ATTEMPT_COUNT_DIFFERENCE) {
+      clusterId = attemptCounts.indexOf(minCount);
+    }
+    attemptCounts.set(clusterId, attemptCounts.get(clusterId) + 1);
+    return clusterId;
   }
 
   private SignedCommand sign(Scope scope, List<? extends Operation> operations) {

@@ -427,7 +427,9 @@ public final class SimulatedReplica {
       pendingRepair = null;
       return;
     }
-    if (!(diskFull && exception instanceof UncheckedIOException)) {
+    // A worker's failed write can reach the replica's thread after the disk has free space again.
+    if (!(exception instanceof UncheckedIOException
+        && (diskFull || SimulatedDisk.isCausedByFullDisk(exception)))) {
       throw new SimulationFailure(getName() + " stopped: " + exception, exception);
     }
     simulation
@@ -435,6 +437,9 @@ public final class SimulatedReplica {
         .createDiagnostics(getName())
         .recordEvent("stopped_on_full_disk", "%s", exception);
     kill();
+    if (!diskFull) {
+      start();
+    }
   }
 
   private Running getRunning() {

@@ -24,6 +24,16 @@ class CampaignTest {
   }
 
   @Test
+  void stopJustAfterAFullDiskIsNotTakenForAFailure() {
+    assertThat(Campaign.runSeeds(ScenarioKind.MIXED, 16_541, 1, _ -> {}).failureBySeed()).isEmpty();
+  }
+
+  @Test
+  void operatorDoesNotKeepAskingADestroyedRegion() {
+    assertThat(Campaign.runSeeds(ScenarioKind.MIXED, 18_725, 1, _ -> {}).failureBySeed()).isEmpty();
+  }
+
+  @Test
   void clusterCommitsAgainAfterAccidentsOfMembership() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.ROTATION, 1, 24, _ -> {});
 

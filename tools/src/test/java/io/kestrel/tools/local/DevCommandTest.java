@@ -12,6 +12,7 @@ import java.io.Writer;
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,6 +65,21 @@ class DevCommandTest {
     runSuccessfully("dev", "up", "--directory", directory);
     assertThat(runSuccessfully("account", "balance", 3, "--profile", payee))
         .contains("1000012.50 EUR");
+  }
+
+  @Test
+  void failsIfARestartedReplicaCannotListenAlthoughItsRegionCommits() throws IOException {
+    runSuccessfully("dev", "up", "--directory", directory, "--replicas", "lagos=4");
+    lockPorts();
+    runSuccessfully("dev", "down", "--directory", directory, "--replica", "lagos-1");
+    DatagramSocket lock = portLocks.getFirst();
+
+    try (var _ = new ServerSocket(lock.getLocalPort() - 1, 1, lock.getLocalAddress())) {
+      CommandResult result = runCommand("dev", "up", "--directory", directory);
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errorOutput()).contains("lagos-1 stopped");
+    }
   }
 
   @Test
