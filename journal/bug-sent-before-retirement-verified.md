@@ -8,11 +8,12 @@ outage.
 **Cause.** [The earlier fix](bug-absence-masks-later-send.md) voids an absence by the network epoch that the sender has verified. A new process that names the successor
 can send before it has verified the retirement. We inferred this from the code; the test below then gave the same answer.
 
-**Fix.** The records hold the lowest and highest cluster that a bank has used in each epoch, and absences count only while those are equal. Taking the epoch from the
-voters' states would have left a race with their next push.
+**First fix.** The records held the lowest and highest cluster that a bank had used in each epoch, and absences counted only while those were equal. Taking the epoch from the
+voters' states would have left a race with their next push. That missed a sender whose verified epoch was below the absence's, as after the deletion of a damaged state file.
 
-**Cost.** Two records for each process, bank and network epoch.
+**Fix.** The records hold every cluster that a bank has used, whatever the epoch, and a proof of absence adds the retirements that its process has verified.
+An epoch's absences count only if all but one of those clusters were retired by then. Writing the sender's home under the files' epoch would have missed a later proof by the retired home.
 
-**Not settled.** A sender whose verified epoch is below the highest in the files voids no absence of that epoch. We do not know whether a client can reach that state.
+**Cost.** Two records for each process, bank and home, and one per retired cluster for each sync with an absence.
 
-**Tests.** `SuccessorRefusalTest.doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified`.
+**Tests.** `SuccessorRefusalTest.doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified` and `doesNotRefuseAnIdThatWasSavedInAnEpochBeforeItsAbsence`.

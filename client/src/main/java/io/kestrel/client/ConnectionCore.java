@@ -184,6 +184,8 @@ final class ConnectionCore {
   Principal addBankPrincipal(int bankId, int keyId, Signer signer) {
     ClientSettings.requireInRange("bankId", bankId, 0, Integer.MAX_VALUE);
     ClientSettings.requireInRange("keyId", keyId, 0, Integer.MAX_VALUE);
+    // Creating the file may block. After a failure, the next submission tries again.
+    sentIdRecorder.tryAcquireSenderLock();
     return addPrincipal(
         Authenticate.newBuilder().setRole(Role.ROLE_BANK).setBankId(bankId).setKeyId(keyId),
         signer);

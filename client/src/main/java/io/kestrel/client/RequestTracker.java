@@ -173,8 +173,8 @@ final class RequestTracker {
     for (Submission cancelled : sentIds.listCancelled(request.listOpenSubmissions())) {
       cancelled.finish(
           OutcomeReporter.createUnknown(
-              "not sent, because another process of the state file refused this ID while it"
-                  + " waited"));
+              "not sent, because another process of the state file may have refused this ID"
+                  + " while it waited"));
     }
     List<Submission> open = request.listOpenSubmissions();
     if (open.size() == transferCount) {

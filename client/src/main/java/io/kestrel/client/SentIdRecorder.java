@@ -1,6 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.Failures;
+import io.kestrel.client.state.ClientState;
+import io.kestrel.client.state.ClusterRecord;
+import io.kestrel.client.state.SenderLock;
 import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Failure;
@@ -15,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a connection's submissions in its {@link SentIds}. One sync runs at a time, on a worker,
@@ -25,7 +29,16 @@ final class SentIdRecorder {
   /** Bounds the memory while the store hangs, since each submission ends at its deadline. */
   private static final int MAX_UNSYNCED_COUNT = 1 << 18;
 
+  /**
+   * The store when a submission began.
+   *
+   * @param refusalSequence every later refusal exceeds it
+   * @param lockFailure why the connection did not hold its {@link SenderLock}
+   */
+  record Baseline(long refusalSequence, int readGapCount, @Nullable Failure lockFailure) {}
+
   private final SentIds sentIds;
+  private final @Nullable SenderLock senderLock;
   private final TrustedState trustedState;
   private final boolean areIdsInState;
   private final Executor workerExecutor;
@@ -44,6 +57,7 @@ final class SentIdRecorder {
       Executor workerExecutor,
       Executor connectionExecutor) {
     this.sentIds = sentIds.withEarlierIds(trustedState.getState().sentIdFilter());
+    this.senderLock = sentIds.createSenderLock();
     this.trustedState = trustedState;
     this.areIdsInState = trustedState.hasStore() && !sentIds.isDurable();
     this.workerExecutor = workerExecutor;
@@ -99,8 +113,7 @@ final class SentIdRecorder {
     int networkEpoch = trustedState.getState().networkEpoch();
     CompletableFuture<Void> epochWrite =
         CompletableFuture.allOf(
-            sentIds.recordNetworkEpoch(networkEpoch),
-            sentIds.recordHome(bankId, networkEpoch, clusterId));
+            sentIds.recordNetworkEpoch(networkEpoch), sentIds.recordHome(bankId, clusterId));
     return areIdsInState
         ? trustedState
             .saveSentIds(bankId, ids, expiryMillis)
@@ -125,9 +138,15 @@ final class SentIdRecorder {
   /** Notes a proof that no request that expires before {@code beforeMillis} records the ID. */
   @SuppressWarnings("FutureReturnValueIgnored")
   void recordAbsence(Submission submission, long beforeMillis, int networkEpoch, int clusterId) {
+    ClientState state = trustedState.getState();
+    for (ClusterRecord cluster : state.clusters()) {
+      if (cluster.isRetired()) {
+        sentIds.recordRetirement(cluster.getClusterId(), state.networkEpoch());
+      }
+    }
     awaitSync(
         CompletableFuture.allOf(
-            sentIds.recordHome(submission.getBankId(), networkEpoch, clusterId),
+            sentIds.recordHome(submission.getBankId(), clusterId),
             sentIds.recordAbsent(
                 submission.getBankId(), submission.getId(), beforeMillis, networkEpoch)));
   }
@@ -164,9 +183,19 @@ final class SentIdRecorder {
 
   /** Completes once no process can send a waiting submission of the ID. Runs on any thread. */
   CompletableFuture<Void> cancelWaiting(Submission submission) {
-    if (!sentIds.isDurable()) {
+    SenderLock lock = senderLock;
+    if (lock == null) {
       return CompletableFuture.completedFuture(null);
     }
+    return recordRefusal(submission)
+        .exceptionallyCompose(
+            failure ->
+                lock.mayHaveOtherHolders()
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> recordRefusal(Submission submission) {
     try {
       return awaitSync(sentIds.cancelWaiting(submission.getBankId(), submission.getId()));
     } catch (IOException unreadable) {
@@ -183,18 +212,44 @@ final class SentIdRecorder {
     if (!sentIds.isDurable()) {
       return List.of();
     }
-    return Stream.concat(
-            listCancelledWaits(submissions).stream(), listRefused(submissions).stream())
+    // The look-ups come first, since they count the gaps.
+    return Stream.of(
+            listCancelledWaits(submissions), listRefused(submissions), listBeforeGap(submissions))
+        .flatMap(List::stream)
         .toList();
   }
 
-  /** Returns a number that every later refusal exceeds, or 0 if it is unreadable. */
-  long findRefusalSequence() {
+  /** Returns why the lock is not held, or null. Runs on any thread. */
+  @Nullable Failure tryAcquireSenderLock() {
+    try {
+      if (senderLock != null) {
+        senderLock.acquireLock();
+      }
+      return null;
+    } catch (IOException exception) {
+      return Failures.createStateNotSaved(exception);
+    }
+  }
+
+  Baseline readBaseline() {
+    Failure lockFailure = tryAcquireSenderLock();
+    long refusalSequence = findRefusalSequence();
+    return new Baseline(refusalSequence, sentIds.getReadGapCount(), lockFailure);
+  }
+
+  private long findRefusalSequence() {
     try {
       return sentIds.isDurable() ? sentIds.findRefusalSequence() : 0;
     } catch (IOException unreadable) {
       return 0;
     }
+  }
+
+  private List<Submission> listBeforeGap(List<Submission> submissions) {
+    int gapCount = sentIds.getReadGapCount();
+    return submissions.stream()
+        .filter(submission -> submission.getReadGapCount() != gapCount)
+        .toList();
   }
 
   private List<Submission> listRefused(List<Submission> submissions) {
@@ -246,6 +301,9 @@ final class SentIdRecorder {
     isClosed = true;
     sentIds.sync();
     runCallbacks();
+    if (senderLock != null) {
+      senderLock.close();
+    }
   }
 
   private CompletableFuture<Void> awaitSync(CompletableFuture<Void> write) {

@@ -21,6 +21,7 @@ final class Submission {
   private long waitCounter;
   private @Nullable Failure waitFailure;
   private long refusalSequence;
+  private int readGapCount;
   private int storeTickCount;
   private boolean isWithdrawn;
   private boolean isSent;
@@ -77,15 +78,18 @@ final class Submission {
     isSent = true;
   }
 
-  /**
-   * Returns the result of {@link SentIdRecorder#findRefusalSequence} when this submission began.
-   */
   long getRefusalSequence() {
     return refusalSequence;
   }
 
-  void setRefusalSequence(long sequence) {
-    refusalSequence = sequence;
+  int getReadGapCount() {
+    return readGapCount;
+  }
+
+  void setBaseline(SentIdRecorder.Baseline baseline) {
+    refusalSequence = baseline.refusalSequence();
+    readGapCount = baseline.readGapCount();
+    waitFailure = baseline.lockFailure();
   }
 
   /** Returns whether {@link OutcomeReporter#withdrawSubmission} has run. */
@@ -110,7 +114,7 @@ final class Submission {
     waitFailure = failure;
   }
 
-  /** Another process may have refused the ID of a submission that waited without a record. */
+  /** Another process may have refused the ID of a submission that lacked its lock or record. */
   void refuseIfWaitFailed() {
     if (waitFailure != null) {
       refuse(waitFailure);

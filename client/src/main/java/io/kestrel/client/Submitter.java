@@ -159,7 +159,7 @@ final class Submitter {
     if (inbox.isEmpty()) {
       return 0;
     }
-    long refusalSequence = sentIds.findRefusalSequence();
+    SentIdRecorder.Baseline baseline = sentIds.readBaseline();
     int count = 0;
     for (; count < MAX_TRANSFERS_PER_POLL && !isClosed; count++) {
       Submission submission = inbox.poll();
@@ -167,7 +167,7 @@ final class Submitter {
         break;
       }
       submission.startTimeout(nowNanos);
-      submission.setRefusalSequence(refusalSequence);
+      submission.setBaseline(baseline);
       enqueueSubmission(submission, nowNanos);
     }
     return count;

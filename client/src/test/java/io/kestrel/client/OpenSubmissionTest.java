@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A submission that waits unsent never records an ID that has been refused meanwhile. */
 class OpenSubmissionTest extends ScriptedTestBase {
@@ -216,9 +215,6 @@ class OpenSubmissionTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An ID is refused although its refusal cannot be recorded.",
-      withExceptions = AssertionError.class)
   void doesNotPayAnIdThatAnotherProcessRefusedWhileItsWriteFailed() throws IOException {
     BankClient bank = openBank(openSharingConnection(), BANK_ID);
     RegionConnection otherConnection = openSharingConnection();
@@ -239,6 +235,79 @@ class OpenSubmissionTest extends ScriptedTestBase {
     assertThat(second instanceof Outcome.Refused && isRecorded(transfer))
         .as("recorded after outcome=%s", second)
         .isFalse();
+  }
+
+  @Test
+  void refusesWithoutARecordOnlyWhileNoOtherConnectionCanSend() throws IOException {
+    Files.createDirectory(directory.resolve("client.state.sent"));
+    BankClient bank = openBank(openSharingConnection(), BANK_ID);
+    try (RegionConnection other = openSharingConnection()) {
+      assertRefused(bank.submit(transfer), ErrorCode.STATE_NOT_SAVED, TIMEOUT);
+      openBank(other, BANK_ID);
+
+      assertUnknown(bank.submit(transfer));
+    }
+
+    assertRefused(bank.submit(transfer), ErrorCode.STATE_NOT_SAVED, TIMEOUT);
+  }
+
+  @Test
+  void doesNotSendASubmissionThatBeganWithoutTheSenderLock() throws IOException {
+    delaySessions(Duration.ofSeconds(1));
+    Path unwritableLock = Files.createDirectory(directory.resolve("client.state.sent.lock"));
+    BankClient bank = openBank(openSharingConnection(), BANK_ID);
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    scheduler.advance(Duration.ofMillis(100));
+
+    Files.delete(unwritableLock);
+
+    assertThat(await(first)).isNotInstanceOf(Outcome.Saved.class);
+    assertThat(countReceivedRequests()).isZero();
+    assertSaved(bank.submit(transfer), TIMEOUT);
+  }
+
+  @Test
+  void paysButRefusesNothingWithAnUnreadableArchive() throws IOException {
+    createUnreadableArchive();
+
+    BankClient bank = openActiveBank(openSharingConnection());
+
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    scheduler.advance(TIMEOUT);
+    assertUnknown(bank.submit(transfer));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seesARefusalOrItsRotationWithAnUnreadableArchive(boolean isRotated) throws IOException {
+    RegionConnection otherConnection = openSharingConnection();
+    BankClient other = openActiveBank(otherConnection);
+    createUnreadableArchive();
+    BankClient bank = openActiveBank(openSharingConnection());
+    List<Runnable> blockedTasks = new ArrayList<>();
+    workerExecutor = blockedTasks::add;
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+    scheduler.advance(Duration.ofMillis(100));
+    workerExecutor = scheduler;
+    otherConnection.close();
+    Path log = directory.resolve("client.state.sent");
+    byte[] earlierRecords = Files.readAllBytes(log);
+
+    assertRefused(other.submit(transfer), ErrorCode.CONNECTION_CLOSED, TIMEOUT);
+    if (isRotated) {
+      // As after two rotations, neither file has the refusal.
+      Files.write(directory.resolve("client.state.sent.old"), earlierRecords);
+      Files.delete(log);
+    }
+
+    blockedTasks.forEach(scheduler::execute);
+    assertUnknown(first);
+    assertThat(isRecorded(transfer)).isFalse();
+    assertSaved(bank.submit(transfer), TIMEOUT);
+  }
+
+  private void createUnreadableArchive() throws IOException {
+    Files.createFile(directory.resolve("client.state.sent.archive"));
   }
 
   /** A process with two open IDs then learns nothing, while one with a single ID gets its proof. */

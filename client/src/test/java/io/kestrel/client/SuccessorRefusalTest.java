@@ -4,6 +4,8 @@ import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -64,12 +66,39 @@ class SuccessorRefusalTest extends ScriptedTestBase {
   @Test
   void doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified(@TempDir Path directory) {
     Path path = directory.resolve("client.state");
+    proveAbsenceWithFastClocks(path);
+    saveAtUnverifiedSuccessor(path);
+
+    assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
+  }
+
+  @Test
+  void doesNotRefuseAnIdThatWasSavedInAnEpochBeforeItsAbsence(@TempDir Path directory)
+      throws IOException {
+    Path path = directory.resolve("client.state");
+    startNetworkInSecondEpoch();
+    proveAbsenceWithFastClocks(path);
+    Files.delete(path);
+    saveAtUnverifiedSuccessor(path);
+
+    assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
+  }
+
+  private void startNetworkInSecondEpoch() {
+    network = createNetwork(4, 4, 4);
+    network.retireCluster(2, 1);
+  }
+
+  private void proveAbsenceWithFastClocks(Path path) {
     getHome().advanceChainTime(Duration.ofMinutes(10));
     try (RegionConnection connection = openConnection(createBuilder().stateFile(path))) {
       BankClient bank = openActiveBank(connection);
       dropSubmits(0);
       assertRefused(bank.submit(transfer), ErrorCode.EXPIRED, TIMEOUT);
     }
+  }
+
+  private void saveAtUnverifiedSuccessor(Path path) {
     getHome().getVoters().forEach(ScriptedReplica::crash);
     network.retireCluster(0, 1);
     for (ScriptedReplica voter : network.getCluster(1).getVoters()) {
@@ -86,8 +115,6 @@ class SuccessorRefusalTest extends ScriptedTestBase {
       assertSaved(openBank(connection, BANK_ID).submit(transfer), TIMEOUT);
     }
     network.getCluster(1).getVoters().forEach(ScriptedReplica::crash);
-
-    assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
   }
 
   private void dropSubmits(int clusterId) {

@@ -3,6 +3,7 @@ package io.kestrel.client.state;
 import static io.kestrel.client.state.IdLogReader.DAMAGE_KEY;
 import static io.kestrel.client.state.IdRun.RECORD_BYTES;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * {@link IdLogFormat} detects their damage.
  */
 final class IdLog implements IdMap {
+  private record FileVersion(long modifiedMillis, long length) {}
+
   private final Path path;
   private final Path oldPath;
   private final IdLogReader currentReader;
@@ -37,9 +40,12 @@ final class IdLog implements IdMap {
   private CompletableFuture<Void> nextSync = new CompletableFuture<>();
   private IdTable syncingEntries = new IdTable();
 
-  // The archive's runs, mapped after oldReader had opened the file that archivedBefore holds.
+  /** Mapped after {@link #oldReader} had read the file of {@link #oldVersion}. */
   private Collection<IdRun> archivedRuns = List.of();
-  private @Nullable IdTable archivedBefore;
+
+  private @Nullable FileVersion oldVersion;
+  private boolean areOlderFilesRead;
+  private int readGapCount;
 
   // The first record that this object has synced. Files that lack it have been replaced.
   private long firstKey;
@@ -56,6 +62,10 @@ final class IdLog implements IdMap {
         new IdArchive(path.resolveSibling(path.getFileName() + ".archive"), mergeExecutor);
   }
 
+  SenderLock createSenderLock() {
+    return new SenderLock(path.resolveSibling(path.getFileName() + ".lock"));
+  }
+
   @Override
   public synchronized CompletableFuture<Void> putAll(long[] keys, long value) {
     for (long key : keys) {
@@ -66,33 +76,67 @@ final class IdLog implements IdMap {
 
   @Override
   public synchronized long[] getValues(long[] keys) throws IOException {
-    long[] values = getSharedValues(keys);
-    for (int index = 0; index < keys.length; index++) {
-      long pendingValue =
-          Math.max(unsyncedEntries.getValue(keys[index]), syncingEntries.getValue(keys[index]));
-      values[index] = Math.max(values[index], pendingValue);
-    }
-    return values;
-  }
-
-  @Override
-  public synchronized long getSharedValue(long key) throws IOException {
-    return getSharedValues(new long[] {key})[0];
-  }
-
-  private long[] getSharedValues(long[] keys) throws IOException {
-    // In this order a concurrent rotation hides no record.
-    currentReader.readNewRecords();
-    oldReader.readNewRecords();
-    if (!oldReader.getTable().equals(archivedBefore)) {
-      archivedRuns = archive.mapRuns().keySet();
-      archivedBefore = oldReader.getTable();
+    readNewRecords();
+    if (!areOlderFilesRead) {
+      readOlderFiles();
     }
     boolean isDamaged =
         findInTables(DAMAGE_KEY) > 0
             || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
             || (firstValue > 0 && findValue(firstKey) < firstValue);
-    return Arrays.stream(keys).map(key -> isDamaged ? UNKNOWN_VALUE : findValue(key)).toArray();
+    return Arrays.stream(keys)
+        .map(key -> isDamaged ? UNKNOWN_VALUE : findLocalValue(key))
+        .toArray();
+  }
+
+  @Override
+  public synchronized long[] getReadableValues(long[] keys) throws IOException {
+    readNewRecords();
+    return Arrays.stream(keys).map(this::findLocalValue).toArray();
+  }
+
+  @Override
+  public synchronized long getSharedValue(long key) throws IOException {
+    readNewRecords();
+    return findValue(key);
+  }
+
+  @Override
+  public synchronized int getReadGapCount() {
+    return readGapCount;
+  }
+
+  private void readNewRecords() throws IOException {
+    // In this order a concurrent rotation hides no record.
+    currentReader.readNewRecords();
+    for (FileVersion version = findOldVersion();
+        !version.equals(oldVersion);
+        version = findOldVersion()) {
+      currentReader.readAfterRotation();
+      oldVersion = version;
+      try {
+        readOlderFiles();
+      } catch (IOException unreadable) {
+        readGapCount++;
+      }
+    }
+  }
+
+  private FileVersion findOldVersion() {
+    File file = oldPath.toFile();
+    return new FileVersion(file.lastModified(), file.length());
+  }
+
+  private void readOlderFiles() throws IOException {
+    areOlderFilesRead = false;
+    oldReader.readAfterRotation();
+    archivedRuns = archive.mapRuns().keySet();
+    areOlderFilesRead = true;
+  }
+
+  private long findLocalValue(long key) {
+    return Math.max(
+        findValue(key), Math.max(unsyncedEntries.getValue(key), syncingEntries.getValue(key)));
   }
 
   private long findValue(long key) {

@@ -14,6 +14,9 @@ final class IdLogFormat {
   /** The count is a trailer's last byte, so a torn and padded trailer is none. */
   static final int MAX_GROUP_BYTES = 255 * RECORD_BYTES;
 
+  /** The value of the record with a random key that starts a file. */
+  static final long NONCE_VALUE = 1;
+
   /** Above every time, size and counter. */
   private static final long TRAILER_BASE = 1L << 49;
 

@@ -25,6 +25,7 @@ final class IdLogReader {
   private IdTable table = new IdTable();
   private long offset;
   private long readMillis;
+  private boolean needsRewind;
 
   IdLogReader(Path file) {
     this.file = file;
@@ -35,6 +36,12 @@ final class IdLogReader {
     return table;
   }
 
+  /** Release 0.2.0 can start two files with the same record, so its files are read again. */
+  void readAfterRotation() throws IOException {
+    needsRewind = offset > 0 && firstRecord.getLong(Long.BYTES) != IdLogFormat.NONCE_VALUE;
+    readNewRecords();
+  }
+
   void readNewRecords() throws IOException {
     // During an outage every transfer causes a look-up, which should not open a file.
     File named = file.toFile();
@@ -42,10 +49,10 @@ final class IdLogReader {
     if (modifiedMillis == 0) {
       requireSearchableDirectory();
     }
-    if ((modifiedMillis == readMillis && named.length() == offset) || !named.isFile()) {
+    if ((!needsRewind && modifiedMillis == readMillis && named.length() == offset)
+        || !named.isFile()) {
       return;
     }
-    readMillis = modifiedMillis;
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer first = readBytes(channel, 0, RECORD_BYTES);
       if (!first.equals(firstRecord)) {
@@ -55,6 +62,10 @@ final class IdLogReader {
       }
       if (channel.size() < offset) {
         table.putValue(DAMAGE_KEY, 1);
+      }
+      if (needsRewind) {
+        needsRewind = false;
+        offset = 0;
       }
       while (channel.size() - offset >= RECORD_BYTES) {
         // A trailer may cover records that an earlier read has added.
@@ -68,6 +79,7 @@ final class IdLogReader {
         }
       }
     }
+    readMillis = modifiedMillis;
   }
 
   /** Returns false if the record at {@code index} shows that a synced one may be lost. */

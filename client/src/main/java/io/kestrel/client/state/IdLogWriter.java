@@ -67,7 +67,11 @@ final class IdLogWriter {
       if (channel.size() == 0) {
         // The first record identifies the file, so it has a random key.
         long nonce = new SecureRandom().nextLong();
-        channel.write(ByteBuffer.allocate(RECORD_BYTES).putLong(nonce).putLong(1).flip());
+        channel.write(
+            ByteBuffer.allocate(RECORD_BYTES)
+                .putLong(nonce)
+                .putLong(IdLogFormat.NONCE_VALUE)
+                .flip());
         return false;
       }
       int paddingBytes = Math.floorMod(-channel.size(), RECORD_BYTES);

@@ -41,7 +41,19 @@ interface IdMap {
   /** Returns 0 for an absent key. */
   long[] getValues(long[] keys) throws IOException;
 
-  /** Like {@link #getValues}, without the entries that other processes cannot see yet. */
+  /**
+   * Returns lower bounds of {@link #getValues}, also if older files are unreadable. They cover each
+   * entry that was put since {@link #getReadGapCount} last changed.
+   */
+  default long[] getReadableValues(long[] keys) throws IOException {
+    return getValues(keys);
+  }
+
+  default int getReadGapCount() {
+    return 0;
+  }
+
+  /** Like {@link #getReadableValues}, without the entries that other processes cannot see yet. */
   default long getSharedValue(long key) throws IOException {
     return getValues(new long[] {key})[0];
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transfer IDs that a client has sent, so that it refuses none that may be recorded.
@@ -25,9 +26,10 @@ import java.util.stream.IntStream;
  *   <li>Absent: the chain time before which no request records an ID. Chain time is per cluster,
  *       and a bank's home is fixed only within a network epoch. So the key includes that epoch, and
  *       only the latest epoch in which the client has sent or proved anything counts.
- *   <li>Home: the highest and the lowest cluster ID that a bank has used in a network epoch. They
- *       differ if a process sends to a successor before it has verified the retirement, which voids
- *       that epoch's absences.
+ *   <li>Home: each cluster that a bank has used. One more key has the highest cluster ID.
+ *   <li>Retired: the earliest network epoch in which a cluster is known to be retired. A process
+ *       may send to a successor before it has verified the retirement, so an epoch's absences count
+ *       only if all but one of the bank's homes were retired by then.
  *   <li>Waiting: a counter, which is odd while a submission of an ID waits unsent, and even once a
  *       refusal has cancelled those submissions.
  *   <li>Refused: the sequence number of an ID's latest refusal. One more key has the highest of
@@ -42,7 +44,8 @@ public final class SentIds {
   private static final int WAITING_TAG = -1;
   private static final int REFUSED_TAG = -2;
   private static final int MAX_HOME_TAG = -3;
-  private static final int MIN_HOME_TAG = -4;
+  private static final int HOME_TAG = -4;
+  private static final int RETIRED_TAG = -5;
 
   // The keys of bank IDs that cannot exist.
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
@@ -58,7 +61,7 @@ public final class SentIds {
 
   private final Map<Home, CompletableFuture<Void>> homeWrites = new HashMap<>();
 
-  private record Home(int bankId, int networkEpoch, int clusterId) {}
+  private record Home(int bankId, int clusterId) {}
 
   SentIds(IdMap sentIds) {
     this(sentIds, SentIdFilter.EMPTY);
@@ -82,6 +85,11 @@ public final class SentIds {
   /** Returns whether the records survive a restart. */
   public boolean isDurable() {
     return sentIds instanceof IdLog;
+  }
+
+  /** Returns a new connection's lock, or null if no other process can share the records. */
+  public @Nullable SenderLock createSenderLock() {
+    return sentIds instanceof IdLog log ? log.createSenderLock() : null;
   }
 
   /** Must complete, like {@link #recordNetworkEpoch}, before the request leaves the process. */
@@ -112,27 +120,40 @@ public final class SentIds {
   /**
    * Must complete before a request leaves for {@code clusterId}, and precede its proofs of absence.
    */
-  public synchronized CompletableFuture<Void> recordHome(
-      int bankId, int networkEpoch, int clusterId) {
+  public synchronized CompletableFuture<Void> recordHome(int bankId, int clusterId) {
     return homeWrites.compute(
-        new Home(bankId, networkEpoch, clusterId),
+        new Home(bankId, clusterId),
         (home, write) ->
             write != null && !write.isCompletedExceptionally()
                 ? write
                 : CompletableFuture.allOf(
-                    putValue(computeHomeKey(bankId, networkEpoch, MAX_HOME_TAG), clusterId + 1L),
-                    putValue(
-                        computeHomeKey(bankId, networkEpoch, MIN_HOME_TAG),
-                        Integer.MAX_VALUE - clusterId)));
+                    putValue(computeClusterKey(bankId, clusterId, HOME_TAG), 1),
+                    putValue(computeClusterKey(bankId, 0, MAX_HOME_TAG), clusterId + 1L)));
+  }
+
+  /** Records that {@code clusterId} is retired in {@code networkEpoch} and all later ones. */
+  public CompletableFuture<Void> recordRetirement(int clusterId, int networkEpoch) {
+    return putValue(computeClusterKey(0, clusterId, RETIRED_TAG), Integer.MAX_VALUE - networkEpoch);
   }
 
   private boolean hasSeveralHomes(int bankId, long networkEpoch) throws IOException {
-    return getValue(computeHomeKey(bankId, networkEpoch, MAX_HOME_TAG)) - 1
-        > Integer.MAX_VALUE - getValue(computeHomeKey(bankId, networkEpoch, MIN_HOME_TAG));
+    long clusterCount = getValue(computeClusterKey(bankId, 0, MAX_HOME_TAG));
+    int homeCount = 0;
+    for (int clusterId = 0; clusterId < clusterCount; clusterId++) {
+      if (getValue(computeClusterKey(bankId, clusterId, HOME_TAG)) > 0
+          && findRetirementEpoch(clusterId) > networkEpoch) {
+        homeCount++;
+      }
+    }
+    return homeCount > 1;
   }
 
-  private static long computeHomeKey(int bankId, long networkEpoch, int tag) {
-    return deriveKey(computeKey(bankId, new UUID(0, networkEpoch)), tag);
+  private long findRetirementEpoch(int clusterId) throws IOException {
+    return Integer.MAX_VALUE - getValue(computeClusterKey(0, clusterId, RETIRED_TAG));
+  }
+
+  private static long computeClusterKey(int bankId, int clusterId, int tag) {
+    return deriveKey(computeKey(bankId, new UUID(0, clusterId)), tag);
   }
 
   /** Returns the ID's latest expiry, or 0 if it was never sent. */
@@ -162,7 +183,7 @@ public final class SentIds {
   public WaitRecord recordWaiting(int bankId, List<UUID> ids) throws IOException {
     long[] keys = deriveKeys(bankId, ids, WAITING_TAG);
     List<Long> counters =
-        Arrays.stream(sentIds.getValues(keys)).mapToObj(counter -> counter | 1).toList();
+        Arrays.stream(sentIds.getReadableValues(keys)).mapToObj(counter -> counter | 1).toList();
     // An odd counter is written again, since its earlier write may still fail.
     return new WaitRecord(
         counters,
@@ -175,22 +196,17 @@ public final class SentIds {
 
   /** A counter above that of {@link #recordWaiting} shows that the ID has been refused since. */
   public long[] findWaitCounters(int bankId, List<UUID> ids) throws IOException {
-    return sentIds.getValues(deriveKeys(bankId, ids, WAITING_TAG));
+    return sentIds.getReadableValues(deriveKeys(bankId, ids, WAITING_TAG));
   }
 
   /** Forbids all processes to send a new request for a submission of the ID that has begun. */
   public CompletableFuture<Void> cancelWaiting(int bankId, UUID id) throws IOException {
     long key = computeKey(bankId, id);
     long counter = getValue(deriveKey(key, WAITING_TAG));
-    boolean isUnused = counter == 0 && getValue(key) == 0;
     CompletableFuture<Void> write =
         sentIds.putAll(
             new long[] {deriveKey(key, REFUSED_TAG), REFUSAL_SEQUENCE_KEY},
             getValue(REFUSAL_SEQUENCE_KEY) + 1);
-    if (isUnused) {
-      // Unwritable files refuse a new ID. A submission that could not record its wait is not sent.
-      return write.exceptionally(failure -> null);
-    }
     // An even counter may be of a cancellation that is not durable yet.
     return counter == 0
         ? write
@@ -205,7 +221,12 @@ public final class SentIds {
 
   /** Returns the sequence number of each ID's latest refusal, or 0. */
   public long[] findRefusalSequences(int bankId, List<UUID> ids) throws IOException {
-    return sentIds.getValues(deriveKeys(bankId, ids, REFUSED_TAG));
+    return sentIds.getReadableValues(deriveKeys(bankId, ids, REFUSED_TAG));
+  }
+
+  /** Returns a count that grows whenever a refusal may have moved to an unreadable file unseen. */
+  public int getReadGapCount() {
+    return sentIds.getReadGapCount();
   }
 
   /** Keeps a verified size that the state's own store did not accept. */

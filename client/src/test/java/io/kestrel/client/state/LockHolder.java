@@ -3,9 +3,7 @@ package io.kestrel.client.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 
 /** A process that holds a file's lock until its standard input ends. */
 final class LockHolder {
@@ -27,12 +25,17 @@ final class LockHolder {
   }
 
   public static void main(String[] arguments) throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(
-            Path.of(arguments[0]), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      channel.lock();
-      System.out.println(READY_LINE);
-      System.in.readAllBytes();
+    Path lockFile = Path.of(arguments[0]);
+    if (arguments[0].endsWith(".sent.lock")) {
+      new SenderLock(lockFile).acquireLock();
+      awaitEndOfInput();
+    } else {
+      new StateLock(lockFile).runTask(LockHolder::awaitEndOfInput);
     }
+  }
+
+  private static void awaitEndOfInput() throws IOException {
+    System.out.println(READY_LINE);
+    System.in.readAllBytes();
   }
 }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
@@ -141,6 +144,27 @@ class SentIdsTest {
   }
 
   @Test
+  void tellsApartTwoGenerationsOfRelease020ThatStartWithTheSameRecord() throws IOException {
+    Path log = directory.resolve("state.sent");
+    SentIds reader = new StateFile(directory.resolve("state")).getSentIds();
+    for (long generation = 1; generation <= 3; generation++) {
+      UUID id = new UUID(generation, 0);
+      ByteBuffer records = ByteBuffer.allocate(2 * IdRun.RECORD_BYTES);
+      for (long key : SentIds.computeKeys(BANK_ID, List.of(ID, id))) {
+        records.putLong(key).putLong(2 * SentIds.UNKNOWN_EXPIRY_MILLIS);
+      }
+      Files.write(log, records.array());
+      Files.setLastModifiedTime(log, FileTime.fromMillis(10_000 * generation));
+
+      for (long earlier = Math.max(1, generation - 1); earlier <= generation; earlier++) {
+        assertThat(reader.findOpenExpiryMillis(BANK_ID, new UUID(earlier, 0))).isPositive();
+      }
+
+      Files.move(log, directory.resolve("state.sent.old"), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  @Test
   void aLaterRefusalExceedsTheSequenceOfAProcessWithUnsyncedRefusals() throws IOException {
     SentIds stalled = new StateFile(directory.resolve("state")).getSentIds();
     SentIds other = new StateFile(directory.resolve("state")).getSentIds();
@@ -193,6 +217,26 @@ class SentIdsTest {
     ids.sync();
     assertThat(directory.resolve("state.sent.old")).exists();
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
+  }
+
+  @Test
+  @Timeout(120)
+  void detectsTheSenderLockOfAnotherProcessUntilItIsKilled() throws Exception {
+    Path lockFile = directory.resolve("state.sent.lock");
+    SenderLock lock = new SenderLock(lockFile);
+    assertThat(lock.mayHaveOtherHolders()).isFalse();
+
+    Process holder = LockHolder.startProcess(lockFile);
+    try {
+      assertThat(lock.mayHaveOtherHolders()).isTrue();
+      lock.acquireLock();
+      assertThat(lock.mayHaveOtherHolders()).isTrue();
+    } finally {
+      holder.destroyForcibly().waitFor();
+    }
+
+    assertThat(lock.mayHaveOtherHolders()).isFalse();
+    lock.close();
   }
 
   @Test

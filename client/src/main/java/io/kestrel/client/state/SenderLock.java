@@ -1,0 +1,128 @@
+package io.kestrel.client.state;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.file.DurableDirectories;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows that a connection may send transfers, without a write: its process locks one random byte of
+ * an empty file. The kernel releases the lock however the process ends. Thread-safe.
+ */
+public final class SenderLock {
+  private record ProcessLock(
+      Path realPath, FileChannel channel, long position, Set<SenderLock> holders) {}
+
+  /**
+   * Closing any channel of a file releases all of the process's locks on it, so connections share
+   * one. By real path, and guarded by itself.
+   */
+  private static final Map<Path, ProcessLock> PROCESS_LOCKS = new HashMap<>();
+
+  private final Path path;
+  private final Path directory;
+  private volatile @Nullable ProcessLock heldLock;
+  private boolean isClosed;
+
+  SenderLock(Path path) {
+    this.path = path;
+    this.directory = requireNonNull(path.getParent());
+  }
+
+  /** Does nothing if the lock is held or closed. */
+  public void acquireLock() throws IOException {
+    if (heldLock != null) {
+      return;
+    }
+    DurableDirectories.createDirectories(directory);
+    synchronized (PROCESS_LOCKS) {
+      if (!isClosed) {
+        Path realPath = resolveRealPath();
+        ProcessLock lock = PROCESS_LOCKS.get(realPath);
+        if (lock == null) {
+          lock = lockRandomByte(realPath);
+          PROCESS_LOCKS.put(realPath, lock);
+        }
+        lock.holders().add(this);
+        heldLock = lock;
+      }
+    }
+  }
+
+  private Path resolveRealPath() throws IOException {
+    return directory.toRealPath().resolve(path.getFileName());
+  }
+
+  private static ProcessLock lockRandomByte(Path realPath) throws IOException {
+    long position = new SecureRandom().nextLong(1, Long.MAX_VALUE - 1);
+    FileChannel channel = FileChannel.open(realPath, CREATE, READ, WRITE);
+    try {
+      if (channel.tryLock(position, 1, /* shared= */ false) == null) {
+        throw new LockTimeoutException(realPath);
+      }
+      return new ProcessLock(realPath, channel, position, new HashSet<>());
+    } catch (IOException exception) {
+      channel.close();
+      throw exception;
+    }
+  }
+
+  /** Returns false only if no other connection of any process holds the lock. */
+  public boolean mayHaveOtherHolders() {
+    if (Files.notExists(path)) {
+      return heldLock != null;
+    }
+    synchronized (PROCESS_LOCKS) {
+      try {
+        ProcessLock lock = PROCESS_LOCKS.get(resolveRealPath());
+        if (lock == null) {
+          try (FileChannel channel = FileChannel.open(path)) {
+            return isRangeLocked(channel, 0, Long.MAX_VALUE);
+          }
+        }
+        return !lock.holders().equals(Set.of(this))
+            || isRangeLocked(lock.channel(), 0, lock.position())
+            || isRangeLocked(lock.channel(), lock.position() + 1, Long.MAX_VALUE);
+      } catch (IOException | OverlappingFileLockException exception) {
+        return true;
+      }
+    }
+  }
+
+  private static boolean isRangeLocked(FileChannel channel, long start, long end)
+      throws IOException {
+    try (FileLock probe = channel.tryLock(start, end - start, /* shared= */ true)) {
+      return probe == null;
+    }
+  }
+
+  /** Releases the lock for good. The connection must send nothing afterwards. */
+  public void close() {
+    synchronized (PROCESS_LOCKS) {
+      isClosed = true;
+      ProcessLock lock = heldLock;
+      if (lock != null && lock.holders().remove(this) && lock.holders().isEmpty()) {
+        PROCESS_LOCKS.remove(lock.realPath());
+        try {
+          lock.channel().close();
+        } catch (IOException closeFailure) {
+          // The file has no content, and a remaining lock only prevents refusals.
+        }
+      }
+    }
+  }
+}
