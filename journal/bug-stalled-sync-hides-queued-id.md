@@ -6,7 +6,7 @@
 
 **Cause.** The first gateway's records waited in memory for the running sync. A refusal that saw no record wrote none, and a sender checked only submissions with a recorded wait.
 
-**Fix.** Every refusal writes its ID with the next sequence number. A submission notes the highest number when it leaves the inbox, and is not sent if its ID has a higher one after the sync.
+**Fix.** Every refusal writes its ID with the next sequence number. A submission notes the highest number [when it begins](bug-inbox-submission-paid-after-refusal.md), and is not sent if its ID has a higher one after the sync.
 While the highest number is unchanged, that needs no look-up per ID. A timestamp would need no read at all, but would make safety depend on the clock.
 A further independent test broke the first version: the number included the process's own unsynced refusals, which another process cannot exceed. It is read from the files alone.
 

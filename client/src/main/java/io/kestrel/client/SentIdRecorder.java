@@ -7,6 +7,7 @@ import io.kestrel.client.state.SenderLock;
 import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +39,13 @@ final class SentIdRecorder {
    */
   record Baseline(long refusalSequence, int readGapCount, @Nullable Failure lockFailure) {}
 
+  private record CachedBaseline(Baseline baseline, long readNanos, int ownRefusalCount) {}
+
+  private static final Baseline UNSHARED_BASELINE = new Baseline(0, 0, null);
+
+  /** An older baseline is safe, but cancels a retry that follows another process's refusal. */
+  private static final long MAX_BASELINE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final SentIds sentIds;
   private final @Nullable SenderLock senderLock;
   private final TrustedState trustedState;
@@ -48,6 +57,8 @@ final class SentIdRecorder {
   /** A closed connection runs no task, so {@link #close} runs the remaining ones of these. */
   private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
 
+  private final AtomicInteger ownRefusalCount = new AtomicInteger();
+  private volatile @Nullable CachedBaseline cachedBaseline;
   private volatile boolean isClosed;
   private int unsyncedCount;
 
@@ -188,6 +199,7 @@ final class SentIdRecorder {
       return CompletableFuture.completedFuture(null);
     }
     return recordRefusal(submission)
+        .whenComplete((ignored, failure) -> ownRefusalCount.incrementAndGet())
         .exceptionallyCompose(
             failure ->
                 lock.mayHaveOtherHolders()
@@ -231,15 +243,30 @@ final class SentIdRecorder {
     }
   }
 
-  Baseline readBaseline() {
+  /**
+   * Returns the baseline of a submission that begins at {@code clock}'s time. Runs on any thread.
+   */
+  Baseline readBaseline(Scheduler clock) {
+    if (senderLock == null) {
+      return UNSHARED_BASELINE;
+    }
+    CachedBaseline cached = cachedBaseline;
+    int refusalCount = ownRefusalCount.get();
+    if (cached != null
+        && cached.ownRefusalCount() == refusalCount
+        && clock.getMonotonicNanos() - cached.readNanos() < MAX_BASELINE_AGE_NANOS) {
+      return cached.baseline();
+    }
     Failure lockFailure = tryAcquireSenderLock();
     long refusalSequence = findRefusalSequence();
-    return new Baseline(refusalSequence, sentIds.getReadGapCount(), lockFailure);
+    Baseline baseline = new Baseline(refusalSequence, sentIds.getReadGapCount(), lockFailure);
+    cachedBaseline = new CachedBaseline(baseline, clock.getMonotonicNanos(), refusalCount);
+    return baseline;
   }
 
   private long findRefusalSequence() {
     try {
-      return sentIds.isDurable() ? sentIds.findRefusalSequence() : 0;
+      return sentIds.findRefusalSequence();
     } catch (IOException unreadable) {
       return 0;
     }

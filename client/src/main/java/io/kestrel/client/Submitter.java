@@ -106,6 +106,7 @@ final class Submitter {
                   .formatted(settings.maxOutstandingTransfers())));
       return submission.getFuture();
     }
+    submission.setBaseline(sentIds.readBaseline(scheduler));
     inbox.add(submission);
     if (isClosed) {
       refuseInbox();
@@ -156,10 +157,6 @@ final class Submitter {
 
   /** Moves transfers from the inbox to their banks, and returns their number. */
   private int drainInbox(long nowNanos) {
-    if (inbox.isEmpty()) {
-      return 0;
-    }
-    SentIdRecorder.Baseline baseline = sentIds.readBaseline();
     int count = 0;
     for (; count < MAX_TRANSFERS_PER_POLL && !isClosed; count++) {
       Submission submission = inbox.poll();
@@ -167,7 +164,6 @@ final class Submitter {
         break;
       }
       submission.startTimeout(nowNanos);
-      submission.setBaseline(baseline);
       enqueueSubmission(submission, nowNanos);
     }
     return count;

@@ -215,6 +215,24 @@ class OpenSubmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  void doesNotSendAnIdThatAnotherProcessRefusedWhileItWasInTheInbox() {
+    BankClient bank = openActiveBank(openSharingConnection());
+    RegionConnection otherConnection = openSharingConnection();
+    BankClient other = openActiveBank(otherConnection);
+    otherConnection.close();
+    scheduler.advance(Duration.ofSeconds(1));
+    CompletableFuture<Outcome> unrelated = bank.submit(createTransfer(3));
+    CompletableFuture<Outcome> first = bank.submit(transfer);
+
+    assertThat(other.submit(transfer).join()).isInstanceOf(Outcome.Refused.class);
+
+    assertUnknown(first);
+    assertSaved(unrelated, TIMEOUT);
+    assertThat(isRecorded(transfer)).isFalse();
+    assertSaved(bank.submit(transfer), TIMEOUT);
+  }
+
+  @Test
   void doesNotPayAnIdThatAnotherProcessRefusedWhileItsWriteFailed() throws IOException {
     BankClient bank = openBank(openSharingConnection(), BANK_ID);
     RegionConnection otherConnection = openSharingConnection();
