@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The votes of one phase of one round, at most one for each voter. It verifies a signature once,
- * and verifies neither this replica's own nor any beyond the quorum.
+ * and verifies neither this replica's own nor any beyond the quorum, except the leader's prepare
+ * vote.
  */
 final class VoteTally {
   /** Receives what a tally learns about single voters. */
@@ -71,7 +72,7 @@ final class VoteTally {
       detectEquivocation(vote);
       return;
     }
-    if (certificate == null) {
+    if (certificate == null || isRelayed(signature)) {
       voters.verifySignature(phase.getDomain(), vote.vote(), signature);
     }
     storeVote(vote);
@@ -108,6 +109,11 @@ final class VoteTally {
       equivocators.set(voterIndex);
       listener.onEquivocation(equivocation);
     }
+  }
+
+  /** Voters compare their copies of this vote, and charge the sender of an invalid one. */
+  private boolean isRelayed(VoterSignature signature) {
+    return phase == Phase.PREPARE && signature.voterIndex() == voters.getLeaderIndex(round.view());
   }
 
   private SignedVote createVote(Hash headerHash, VoterSignature signature) {

@@ -30,6 +30,7 @@ import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.membership.VoterSignature;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,32 @@ class FaultyPeersTest {
         1, new ViewStatus(other.round(), true, ViewStatus.NO_LOCK, null, null, relayed));
 
     assertThat(peers.listSentMessages(EquivocationNotice.class)).hasSize(1);
+  }
+
+  /** A voter that has received the leader's real vote would charge this one for the forgery. */
+  @Test
+  void relaysNoForgedVoteThatTheLeaderSendsAfterTheCertificate() {
+    deliverForgedLeaderVoteAfterCertificate();
+
+    peers.getCluster().getClock().advanceMillis(2_000);
+
+    assertThat(peers.listSentMessages(ViewStatus.class))
+        .anyMatch(status -> status.suspicion() != null)
+        .allMatch(status -> status.leaderVote() == null);
+  }
+
+  @Test
+  void chargesNoVoterForRelayingTheLeadersRealVote() {
+    deliverForgedLeaderVoteAfterCertificate();
+    VoteMessage real = peers.createVote(0, Phase.PREPARE, 0, first);
+    Vote vote = real.round().createVote(TestKeys.CLUSTER_ID, real.headerHash());
+    SignedVote relayed =
+        new SignedVote(Phase.PREPARE, vote, new VoterSignature(0, real.signature()));
+
+    peers.deliverMessage(
+        1, new ViewStatus(real.round(), true, ViewStatus.NO_LOCK, null, null, relayed));
+
+    assertThat(peers.getReplica().getChargedPeers()).containsExactly(TestKeys.getPublicKey(0));
   }
 
   @Test
@@ -277,6 +304,22 @@ class FaultyPeersTest {
         assertThat(thrown).matches(actual -> actual == null || actual instanceof DecodeException);
       }
     }
+  }
+
+  /** The leader has collected the votes of all others, and leaves out its own. */
+  private void deliverForgedLeaderVoteAfterCertificate() {
+    List<VoterSignature> signatures =
+        Stream.of(1, 2, ScriptedPeers.REAL_REPLICA_ID)
+            .map(
+                id ->
+                    new VoterSignature(
+                        id, peers.createVote(id, Phase.PREPARE, 0, first).signature()))
+            .toList();
+    peers.deliverCertificate(
+        Phase.PREPARE, first, new Certificate(0, new SignatureSet(signatures)));
+    Signature forged = Signature.fromBytes(new byte[Signature.SIZE]);
+    peers.deliverMessage(
+        0, new VoteMessage(Phase.PREPARE, new Round(0, 1, 0), second.getHeaderHash(), forged));
   }
 
   private void lockOnFirst(long view) {

@@ -44,6 +44,7 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   private final TestDisk disk;
   private final List<CertifiedBatch> chain = new ArrayList<>();
   private final Map<Hash, Batch> storedBatches = new HashMap<>();
+  private final List<PublicKey> chargedPeers = new ArrayList<>();
   private final List<Equivocation> equivocations = new ArrayList<>();
   private final Set<String> eventNames = new HashSet<>();
   private final Map<PublicKey, Long> catchUpNanosByPeer = new HashMap<>();
@@ -285,7 +286,13 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   }
 
   @Override
-  public void reportInvalidMessage(PublicKey peer, int sizeBytes) {}
+  public void reportInvalidMessage(PublicKey peer, int sizeBytes) {
+    chargedPeers.add(peer);
+  }
+
+  List<PublicKey> getChargedPeers() {
+    return chargedPeers;
+  }
 
   @Override
   public void reportEquivocation(Equivocation equivocation) {
