@@ -2,8 +2,10 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.exchange.ExchangeMessage.BatchDelivery;
 import io.kestrel.core.exchange.ExchangeMessage.Delivery;
+import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.RestartNonce;
@@ -15,6 +17,8 @@ import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -24,6 +28,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Replicas of Lagos pass on forged batches and damaged certificates of Sydney's chain. */
 class DeferredVerificationTest {
@@ -178,6 +184,48 @@ class DeferredVerificationTest {
     simulation.runFor(Duration.ofMillis(300));
 
     assertThat(certificates).doesNotContain(unsigned);
+  }
+
+  /** Its receiver would penalize the replica, which only logged what a liar had sent. */
+  @Test
+  @ExpectedToFail(
+      value = "a fetched batch that a child proves keeps its unverified certificate",
+      withExceptions = AssertionFailedError.class)
+  void servesNoDamagedCertificateOfAFetchedBatch() {
+    Certificate unsigned = new Certificate(0, new SignatureSet(List.of()));
+    rewriteLocalDeliveries(
+        Delivery.FETCH,
+        2,
+        genuine ->
+            genuine.getHeader().height() % 2 == 0
+                ? genuine
+                : new CertifiedBatch(unsigned, genuine.batch()));
+    SimulatedReplica lagging = simulation.getReplicas(LAGOS).getLast();
+    List<Certificate> served = new ArrayList<>();
+    new ScriptedLiar(simulation, lagging)
+        .setMessageRule(
+            (_, topic, message) -> {
+              if (LyingNetwork.decodeExchange(topic, message) instanceof BatchDelivery delivery) {
+                served.add(delivery.decodeBatch().certificate());
+              }
+              return List.of(message);
+            });
+    ScriptedLiar requester = new ScriptedLiar(simulation, simulation.getReplicas(0).getLast());
+    startTraffic();
+    long firstHeight = getSydneyHeight(lagging);
+    lagging.kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    lagging.start();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    requester.send(
+        lagging.getMember().identityKey(),
+        Topic.EXCHANGE,
+        new ExchangeMessage.Fetch(SYDNEY, firstHeight, getSydneyHeight(lagging), new BitSet())
+            .toBytes());
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(Collections.frequency(served, unsigned)).isEqualTo(0);
   }
 
   private void setPaused(int clusterId, boolean paused) {

@@ -3,7 +3,9 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.core.replica.Replica;
 import io.kestrel.protocol.transfer.Transfer;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -12,6 +14,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The latency of the other banks while one bank submits far more than they do. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -61,6 +65,26 @@ class BackPressureDeadlineTest {
   void overloadDelaysOnlyItsSourceWithIdleCores() {
     hasIdleCores = true;
     overloadDelaysOnlyItsSource(SINGAPORE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "voters do not enforce the windows",
+      withExceptions = AssertionError.class)
+  void overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows()
+      throws ReflectiveOperationException {
+    startNetwork(SINGAPORE);
+    Replica leader = simulation.findLeader(SINGAPORE).getReplica();
+    Object throttle = ReviewScenario.readField(leader, "ordering", "requests", "throttle");
+    Method clearBatches = throttle.getClass().getDeclaredMethod("clearBatches");
+    leader.addChainListener((_, _, _) -> ReflectionSupport.invokeMethod(clearBatches, throttle));
+    throttleOtherRegions();
+    submitTransfers(OVERLOAD_PER_SECOND, 2.5);
+    otherLatency = new MaxLatency();
+
+    submitTransfers(OVERLOAD_PER_SECOND, 0.8);
+
+    assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
   }
 
   @Test
