@@ -37,15 +37,22 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final long REPLICA_LOOP_ACCEPT_INTERVAL_MICROS = 2_000;
   private static final long API_LOOP_ACCEPT_INTERVAL_MICROS = 500;
 
+  /** A connection that is closed without a handshake costs so little that many share one delay. */
+  private static final int REFUSALS_PER_ACCEPT_INTERVAL = 32;
+
   private final EventLoop replicaLoop;
   private final Diagnostics diagnostics;
   private final long maxConnectionCount = OpenFileLimit.computeClientConnectionLimit();
   private final PooledByteBufAllocator pool = new PooledByteBufAllocator(true);
+  private final HandshakeQuota handshakeQuota = new HandshakeQuota();
   private final AtomicLong totalBufferBytes = new AtomicLong();
   private final Map<Addresses, Connection> connections = new ConcurrentHashMap<>();
 
   /** The connections that are not evicted. Guarded by itself. */
   private final HolderTable<Connection> holders = new HolderTable<>();
+
+  /** Used on the accepting thread. */
+  private long refusalCount;
 
   private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
@@ -72,8 +79,13 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
-    ChannelConfig listenerConfig = context.channel().config().setAutoRead(false);
     Channel channel = (Channel) accepted;
+    if (!handshakeQuota.admitHandshake(
+        channel.remoteAddress(), context.executor().ticker().nanoTime())) {
+      refuseConnection(context.channel(), channel);
+      return;
+    }
+    ChannelConfig listenerConfig = context.channel().config().setAutoRead(false);
     synchronized (holders) {
       if (holders.getItemCount() >= maxConnectionCount) {
         holders
@@ -84,6 +96,18 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     new Connection(channel).register();
     context.fireChannelRead(channel);
     resumeAccepting(listenerConfig, channel.eventLoop());
+  }
+
+  private void refuseConnection(Channel listener, Channel channel) {
+    diagnostics.recordRejection(
+        "api_connection_evicted",
+        "source=%s has exceeded the handshake quota of a host that has not authenticated",
+        channel.remoteAddress());
+    // The channel has no event loop yet.
+    channel.unsafe().closeForcibly();
+    if (++refusalCount % REFUSALS_PER_ACCEPT_INTERVAL == 0) {
+      resumeAccepting(listener.config().setAutoRead(false), listener.eventLoop());
+    }
   }
 
   /** Uses the timer of the loop that runs the handshake, so a busy loop gets fewer of them. */
@@ -184,6 +208,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         holderNames.remove(oldName);
         if (!newName.equals(HolderTable.ANONYMOUS)) {
           holderNames.add(newName);
+          handshakeQuota.recordAuthentication(channel.remoteAddress());
         }
         if (holders.findHolder(this) != null) {
           holders.putItem(
