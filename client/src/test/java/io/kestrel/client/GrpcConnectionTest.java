@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.kestrel.client.scripted.LoopbackNetwork;
+import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.transport.FrameListener;
 import io.kestrel.client.transport.GrpcTransport;
 import io.kestrel.protocol.api.ClientFrame;
@@ -101,6 +102,28 @@ class GrpcConnectionTest {
               });
 
       assertThat(closeReason.get(1, TimeUnit.MINUTES)).contains("has not read the last");
+    }
+  }
+
+  @Test
+  void endsASessionAtAFrameAbove16Mebibytes() throws Exception {
+    CompletableFuture<String> closeReason = new CompletableFuture<>();
+    ServerFrame.Builder frame = ServerFrame.newBuilder();
+    frame.getHelloBuilder().setChallenge(ByteString.copyFrom(new byte[16 << 20]));
+    try (LoopbackNetwork loopback = new LoopbackNetwork(4);
+        GrpcTransport transport = new GrpcTransport(loopback.getNetwork().getSigningContext())) {
+      ScriptedReplica replica = loopback.getNetwork().getCluster(0).getVoters().get(0);
+      replica.filterOutput(original -> frame.build());
+      loopback.startServer(0, replica.getIdentityKey());
+
+      transport
+          .getExecutor()
+          .execute(
+              () ->
+                  transport.connect(
+                      replica.getMember().apiAddress(), null, createListener(closeReason)));
+
+      assertThat(closeReason.get(1, TimeUnit.MINUTES)).contains("exceeds maximum size 16777216");
     }
   }
 

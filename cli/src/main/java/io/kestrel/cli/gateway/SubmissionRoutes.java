@@ -66,11 +66,13 @@ final class SubmissionRoutes {
   private <T> T parseBody(HttpCall call, Function<byte[], T> parser)
       throws IOException, InterruptedException {
     try (var _ = bodyBytes.reserveUnits(call.getMaxBodyBytes())) {
-      byte[] body = call.readBody();
-      try (var _ =
-          treeBytes.awaitUnits(TransferParser.estimateTreeBytes(body), bank.getTimeout())) {
-        return parser.apply(body);
-      }
+      return parseWithinLimit(call.readBody(), parser);
+    }
+  }
+
+  <T> T parseWithinLimit(byte[] body, Function<byte[], T> parser) throws InterruptedException {
+    try (var _ = treeBytes.awaitUnits(TransferParser.estimateTreeBytes(body), bank.getTimeout())) {
+      return parser.apply(body);
     }
   }
 

@@ -15,6 +15,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.RegionOperation;
@@ -40,19 +41,23 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -347,6 +352,56 @@ class GatewayTest {
 
       Polling.waitUntil(() -> catchThrowable(() -> small.sendRequest(checkpoint)) == null, TIMEOUT);
       assertReply(small.sendRequest(checkpoint), 200, "ledger_size");
+    }
+  }
+
+  @Test
+  void parsesAtMostFourLargeBodiesAtOnce() throws IOException {
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(1));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      BankClient bank = connection.openBank(profile.bankId(), 0, profile.readSigner());
+      SubmissionRoutes routes =
+          new SubmissionRoutes(
+              bank.withTimeout(Duration.ofMillis(100)), new GatewayMetrics(), new ResponseWriter());
+      AtomicInteger parserCount = new AtomicInteger();
+
+      assertThatThrownBy(() -> startNestedParsers(routes, parserCount))
+          .hasMessageContaining("25165824 bytes of bodies being parsed");
+      assertThat(parserCount).hasValue(4);
+    }
+  }
+
+  private static boolean startNestedParsers(SubmissionRoutes routes, AtomicInteger parserCount) {
+    try {
+      return routes.parseWithinLimit(
+          new byte[HttpCall.MAX_BODY_BYTES],
+          _ -> parserCount.incrementAndGet() == 10 || startNestedParsers(routes, parserCount));
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void dropsTheOldestRetainedFeedEntryAtTheLimit() throws Exception {
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(2));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      BankClient bank = connection.openBank(profile.bankId(), 0, profile.readSigner());
+      SharedFeed feed = new SharedFeed(bank);
+      var retained =
+          (NavigableMap<Long, ?>)
+              ReflectionSupport.tryToReadFieldValue(
+                      SharedFeed.class.getDeclaredField("retainedEntries"), feed)
+                  .get();
+      LongStream.range(-32_768, 0).forEach(position -> retained.put(position, null));
+
+      ReflectionSupport.invokeMethod(
+          SharedFeed.class.getDeclaredMethod("retainEntry", TransferReceipt.class),
+          feed,
+          bank.openFeed(foreignPosition).readNext(TIMEOUT).join().getFirst());
+
+      assertThat(retained.firstKey()).isEqualTo(-32_767);
+      assertThat(feed).extracting("firstPosition").isEqualTo(-32_767L);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseQueueTest implements Scheduler, Workers, Network, Diagnostics {
@@ -46,12 +47,30 @@ class ResponseQueueTest implements Scheduler, Workers, Network, Diagnostics {
     schedule(100_000_000, () -> requestChunk(JOINER, CHUNK_BYTES));
 
     while (nowNanos < TimeUnit.SECONDS.toNanos(10)) {
-      nowNanos = tasksByNanos.firstKey();
-      tasksByNanos.remove(nowNanos).forEach(Runnable::run);
+      runNextTasks();
     }
 
     assertThat(sentBytes).isBetween(9L * BYTES_PER_SECOND, 11L * BYTES_PER_SECOND);
     assertThat(joinerBytes).isGreaterThan(sentBytes / (1 + 4 * floodingPeerCount) / 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 8", "5, 33", "30, 48"})
+  void boundsThePendingResponses(int peerCount, int expectedResponseCount) {
+    for (int index = 0; index < 10 * peerCount; index++) {
+      requestChunk(createKey(1 + index / 10), CHUNK_BYTES);
+    }
+
+    while (!tasksByNanos.isEmpty()) {
+      runNextTasks();
+    }
+
+    assertThat(sentBytes / CHUNK_BYTES).isEqualTo(expectedResponseCount);
+  }
+
+  private void runNextTasks() {
+    nowNanos = tasksByNanos.firstKey();
+    tasksByNanos.remove(nowNanos).forEach(Runnable::run);
   }
 
   private void requestChunk(PublicKey peer, int sizeBytes) {
