@@ -19,8 +19,8 @@ public interface IdDatabase extends AutoCloseable {
   List<TransferKey> listKeys(@Nullable TransferKey previousKey, int maxCount);
 
   /**
-   * Waits, for a bounded time, while so many writes await compaction that look-ups are slow. A bulk
-   * load calls it between its writes. Thread-safe.
+   * Waits, for a bounded time, while so many writes await compaction that look-ups are slow, or
+   * while merged files take too much space. A bulk load calls it between its writes. Thread-safe.
    */
   default void awaitCompaction() {}
 

@@ -39,6 +39,9 @@ public final class RocksIdDatabase implements IdDatabase {
   private static final int UNFILTERED_RUN_COUNT = 4;
   private static final int FILTERED_RUN_COUNT = 10;
 
+  /** With the output of a merge of all files, the index then takes 2.5 times its size. */
+  private static final int LIVE_TO_OBSOLETE_RATIO = 2;
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_POLL_COUNT = 100;
 
@@ -78,7 +81,7 @@ public final class RocksIdDatabase implements IdDatabase {
     callDatabase(
         () -> {
           rowWriter.writeRows(database, options.getOptions(), mappings, coverage);
-          options.paceCompaction(countUnmergedFiles() - mergedRunCount);
+          paceCompaction();
           return mappings;
         });
   }
@@ -119,8 +122,10 @@ public final class RocksIdDatabase implements IdDatabase {
   @Override
   public void awaitCompaction() {
     for (int poll = 0;
-        poll < MAX_POLL_COUNT && countUnmergedFiles() > MAX_UNMERGED_FILE_COUNT;
+        poll < MAX_POLL_COUNT
+            && (countUnmergedFiles() > MAX_UNMERGED_FILE_COUNT || exceedsObsoleteLimit());
         poll++) {
+      paceCompaction();
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
   }
@@ -148,6 +153,26 @@ public final class RocksIdDatabase implements IdDatabase {
           callDatabase(() -> database.getLongProperty("rocksdb.num-running-compactions"));
       idleCount = runningCount == 0 ? idleCount + 1 : 0;
     }
+  }
+
+  private void paceCompaction() {
+    callDatabase(
+        () -> {
+          options.paceCompaction(
+              exceedsObsoleteLimit() ? Long.MAX_VALUE : countUnmergedFiles() - mergedRunCount);
+          return options;
+        });
+  }
+
+  /**
+   * RocksDB deletes no file that is newer than a running merge. The inputs of small merges
+   * therefore accumulate until a long one ends.
+   */
+  private boolean exceedsObsoleteLimit() {
+    return callDatabase(
+        () ->
+            database.getLongProperty("rocksdb.obsolete-sst-files-size")
+                > database.getLongProperty("rocksdb.live-sst-files-size") / LIVE_TO_OBSOLETE_RATIO);
   }
 
   private long countUnmergedFiles() {

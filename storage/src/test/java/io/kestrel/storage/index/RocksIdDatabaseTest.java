@@ -9,6 +9,7 @@ import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.support.ReflectionSupport;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
 
 class RocksIdDatabaseTest {
   private static final int ID_COUNT = 5000;
@@ -92,12 +96,43 @@ class RocksIdDatabaseTest {
     assertIndexIsEmpty();
   }
 
+  /** Disabled deletions stand in for a long merge, which keeps all newer files until it ends. */
+  @Test
+  void bulkLoadWaitsAndMergesRunAtFullRateWhileObsoleteFilesRemain() throws Exception {
+    try (RocksIdDatabase database = openDatabase()) {
+      RocksDB rocks = (RocksDB) readField(database, "database");
+      RateLimiter limiter = (RateLimiter) readField(readField(database, "options"), "rateLimiter");
+      rocks.disableFileDeletions();
+      database.write(createMappings(), COVERAGE);
+      database.write(createMappings(), COVERAGE);
+      rocks.compactRange();
+
+      long startNanos = System.nanoTime();
+      database.awaitCompaction();
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMillis(900));
+      assertThat(limiter.getBytesPerSecond()).isGreaterThan(399 << 20);
+      database.write(List.of(), COVERAGE);
+      assertThat(limiter.getBytesPerSecond()).isGreaterThan(399 << 20);
+
+      rocks.enableFileDeletions();
+      database.write(List.of(), COVERAGE);
+      database.awaitCompaction();
+      assertThat(limiter.getBytesPerSecond()).isLessThan(5 << 20);
+    }
+  }
+
   @Test
   void refusesCallsAfterClosing() {
     RocksIdDatabase database = openDatabase();
     database.close();
 
     assertThatThrownBy(() -> findPositions(database, keys)).hasMessageContaining("is closed");
+  }
+
+  private static Object readField(Object owner, String name) throws Exception {
+    return ReflectionSupport.tryToReadFieldValue(owner.getClass().getDeclaredField(name), owner)
+        .get();
   }
 
   private static long[] findPositions(IdDatabase database, List<TransferKey> keys) {
