@@ -13,9 +13,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sums the limits of docs/memory-limits.md, for regions of 13, 10, 7, 4 and 4 voters. */
 class MemoryLimitsTest {
@@ -31,12 +34,18 @@ class MemoryLimitsTest {
   private static final long POOLED_TRANSFER_BYTES = 200;
   private static final long TABLE_ROW_BYTES = 48;
 
+  /** A virtual machine reports somewhat less memory than it is sold with. */
+  private static final long REPORTED_BYTES_PER_GIBIBYTE = (3_850L << 20) / 4;
+
   private record Heap(long maxBytes, long oldGenerationBytes) {}
 
   @Test
   void allLimitsTogetherFitTheDefaultHeapOfTheDocumentedMachine() throws Exception {
-    // A virtual machine of 4 GiB reports somewhat less.
-    long machineBytes = 3_850L << 20;
+    Matcher documented =
+        Pattern.compile("\\| memory \\| (\\d+) GiB")
+            .matcher(Files.readString(Path.of("../docs/sizing.md")));
+    assertThat(documented.find()).isTrue();
+    long machineBytes = Integer.parseInt(documented.group(1)) * REPORTED_BYTES_PER_GIBIBYTE;
     Heap heap = measureDefaultHeap(machineBytes);
     long totalBytes = sumClientBytes() + sumPeerBytes() + sumLedgerBytes(heap);
 
@@ -56,6 +65,17 @@ class MemoryLimitsTest {
                 sumLedgerBytes(heap) >> 20,
                 totalBytes >> 20,
                 heap.oldGenerationBytes() >> 20));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the limits do not shrink with the heap",
+      withExceptions = AssertionError.class)
+  void allLimitsTogetherFitTheDefaultHeapOfAMachineOf1Gibibyte() throws Exception {
+    Heap heap = measureDefaultHeap(REPORTED_BYTES_PER_GIBIBYTE);
+
+    assertThat(sumClientBytes() + sumPeerBytes() + sumLedgerBytes(heap))
+        .isLessThan(heap.oldGenerationBytes());
   }
 
   @ParameterizedTest
