@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -49,8 +50,8 @@ public final class SimulatedOperator {
   private final Diagnostics diagnostics;
   private final Map<Integer, OperatorClient> clientByClusterId = new HashMap<>();
   private final Map<Scope, CompletableFuture<?>> lastCommandByScope = new HashMap<>();
-  private final Map<CompletableFuture<ResultCode>, List<Integer>> attemptCountsByResult =
-      new HashMap<>();
+  private final IdentityHashMap<CompletableFuture<ResultCode>, List<Integer>>
+      attemptCountsByResult = new IdentityHashMap<>();
   private boolean allowsIncompleteHistory;
   private OptionalInt fixedClusterId = OptionalInt.empty();
 
