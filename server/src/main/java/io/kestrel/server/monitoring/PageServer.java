@@ -80,6 +80,8 @@ public final class PageServer implements AutoCloseable {
     for (int offset = 0; offset < body.length; offset += SLICE_BYTES) {
       output.write(body, offset, Math.min(SLICE_BYTES, body.length - offset));
     }
+    // The JDK's server releases a broken connection only if the error leaves the handler.
+    output.flush();
   }
 
   @Override

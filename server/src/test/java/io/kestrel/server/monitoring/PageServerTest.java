@@ -3,12 +3,15 @@ package io.kestrel.server.monitoring;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.server.runtime.OpenFileLimit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class PageServerTest {
@@ -31,6 +34,30 @@ class PageServerTest {
     } finally {
       for (Socket socket : sockets) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void releasesTheConnectionsOfCallersThatLeaveBeforeTheResponse() throws Exception {
+    Semaphore requests = new Semaphore(0);
+    Semaphore resets = new Semaphore(0);
+    try (PageServer server =
+        new PageServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            _ -> {
+              requests.release();
+              resets.acquireUninterruptibly();
+              return PageServer.Page.createText(200, "ok");
+            })) {
+      for (int index = 0; index < 2 * OpenFileLimit.computePageConnectionLimit(); index++) {
+        try (Socket socket = sendText(server, "GET /livez HTTP/1.1\r\nHost: a\r\n\r\n")) {
+          socket.setSoLinger(true, 0);
+          assertThat(requests.tryAcquire(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+              .as("request at index=%d is handled", index)
+              .isTrue();
+        }
+        resets.release();
       }
     }
   }
