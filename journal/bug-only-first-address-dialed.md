@@ -7,8 +7,11 @@
 **Cause.** Each dial resolved the name again, but took only the first result.
 
 **Fix.** A dial takes the first address that has not failed, or else the one that failed longest ago. A failed handshake counts too, since another replica may have the address. The check of a joiner's addresses dials in the same way.
-A replica still listens on one address of its name, which its peers now find. `kestrel bootstrap` still uses each target's first address, and then goes on to the next target.
+A replica still listens on one address of its name, which its peers now find.
 
-**Cost.** After an outage of a peer, a dial may try an address that drops packets, and lose 3 s.
+`kestrel bootstrap` had the same fault, and now dials a target's addresses in turn. The SDK's gRPC went on to the next address only after a refusal or 30 s, and the SDK starts again after 8 s.
+For a host name, each address now gets 1.5 s. Node.js tries all addresses by itself.
 
-**Test.** `ConnectorTest.reachesAPeerAtTheSecondAddressOfItsName`.
+**Cost.** After an outage of a peer, a dial may try an address that drops packets, and lose 3 s. The SDK dials again after two lost SYN packets to a host name.
+
+**Tests.** `ConnectorTest.reachesAPeerAtTheSecondAddressOfItsName`, `TcpForwarderTest.reachesATargetAtTheSecondAddressOfItsName` and `GrpcConnectionTest.abandonsAnAddressOfANameThatDropsPackets`.

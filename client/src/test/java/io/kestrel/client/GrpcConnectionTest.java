@@ -17,6 +17,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -24,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Runs the SDK on its own threads, over gRPC and TLS. */
 class GrpcConnectionTest {
@@ -124,6 +127,28 @@ class GrpcConnectionTest {
                       replica.getMember().apiAddress(), null, createListener(closeReason)));
 
       assertThat(closeReason.get(1, TimeUnit.MINUTES)).contains("exceeds maximum size 16777216");
+    }
+  }
+
+  /** gRPC dials the next address of a name only after that. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void abandonsAnAddressOfANameThatDropsPackets() throws Exception {
+    CompletableFuture<String> closeReason = new CompletableFuture<>();
+    try (ServerSocket replica = new ServerSocket(0, 1);
+        Socket first = new Socket("localhost", replica.getLocalPort());
+        Socket second = new Socket("localhost", replica.getLocalPort());
+        GrpcTransport transport =
+            new GrpcTransport(new SigningContext(Ed25519.INSTANCE, Hash.ZERO))) {
+      // Linux drops further SYN packets while these two fill the backlog.
+      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
+      String address = "localhost:" + replica.getLocalPort();
+
+      transport
+          .getExecutor()
+          .execute(() -> transport.connect(address, null, createListener(closeReason)));
+
+      assertThat(closeReason.get(2, TimeUnit.MINUTES)).contains("timed out after 1500 ms");
     }
   }
 

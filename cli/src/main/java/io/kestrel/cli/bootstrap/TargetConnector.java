@@ -3,12 +3,15 @@ package io.kestrel.cli.bootstrap;
 import io.kestrel.protocol.membership.HostPort;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a target that answers one client. The kernel accepts connections for a hung process too, so
@@ -21,6 +24,10 @@ final class TargetConnector {
   private static final int RESPONSE_TIMEOUT_MILLIS = 750;
   private static final int POLL_INTERVAL_MILLIS = 25;
   private static final int MAX_HELLO_BYTES = 32 << 10;
+
+  interface HostResolver {
+    InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
 
   private final Socket client;
   private final byte[] hello = new byte[MAX_HELLO_BYTES];
@@ -35,20 +42,26 @@ final class TargetConnector {
    * be slow. Every byte that this method reads from either side has been passed on when it returns.
    */
   static Socket connectToTarget(Socket client, List<String> addresses) throws IOException {
+    return connectToTarget(client, addresses, InetAddress::getAllByName);
+  }
+
+  static Socket connectToTarget(Socket client, List<String> addresses, HostResolver resolver)
+      throws IOException {
     client.setTcpNoDelay(true);
     TargetConnector connector = new TargetConnector(client);
     List<String> attempts = new ArrayList<>(addresses);
     Collections.shuffle(attempts);
     for (int index = 0; index < attempts.size(); index++) {
-      Socket target = new Socket();
+      Socket target = tryConnect(HostPort.parse(attempts.get(index)), resolver);
+      if (target == null) {
+        continue;
+      }
       try {
-        if (tryConnect(target, attempts.get(index))) {
-          target.getOutputStream().write(connector.hello, 0, connector.helloSizeBytes);
-          if (index >= addresses.size() || connector.awaitResponse(target)) {
-            return target;
-          }
-          attempts.add(attempts.get(index));
+        target.getOutputStream().write(connector.hello, 0, connector.helloSizeBytes);
+        if (index >= addresses.size() || connector.awaitResponse(target)) {
+          return target;
         }
+        attempts.add(attempts.get(index));
       } catch (IOException exception) {
         target.close();
         throw exception;
@@ -58,16 +71,26 @@ final class TargetConnector {
     throw new IOException("none of addresses=" + addresses + " accepts a connection");
   }
 
-  private static boolean tryConnect(Socket target, String address) {
-    HostPort hostPort = HostPort.parse(address);
+  /** Returns a connection to the host's first IP address that accepts one, or null. */
+  private static @Nullable Socket tryConnect(HostPort hostPort, HostResolver resolver)
+      throws IOException {
+    InetAddress[] ipAddresses;
     try {
-      target.setTcpNoDelay(true);
-      target.connect(
-          new InetSocketAddress(hostPort.host(), hostPort.port()), CONNECT_TIMEOUT_MILLIS);
-      return true;
-    } catch (IOException _) {
-      return false;
+      ipAddresses = resolver.resolveHost(hostPort.host());
+    } catch (UnknownHostException _) {
+      return null;
     }
+    for (InetAddress ipAddress : ipAddresses) {
+      Socket target = new Socket();
+      try {
+        target.setTcpNoDelay(true);
+        target.connect(new InetSocketAddress(ipAddress, hostPort.port()), CONNECT_TIMEOUT_MILLIS);
+        return target;
+      } catch (IOException _) {
+        target.close();
+      }
+    }
+    return null;
   }
 
   /** Returns whether {@code target} answers in time. */

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -41,6 +42,29 @@ class TcpForwarderTest {
     } finally {
       for (Socket socket : sockets) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void reachesATargetAtTheSecondAddressOfItsName() throws Exception {
+    InetAddress[] ipAddresses = {InetAddress.ofLiteral("127.0.0.2"), LOOPBACK};
+    try (ServerSocket listener = new ServerSocket(0, 1, LOOPBACK);
+        Socket client = new Socket(LOOPBACK, listener.getLocalPort());
+        Socket accepted = listener.accept()) {
+      listener.setSoTimeout(20_000);
+      client.getOutputStream().write(1);
+      List<String> names = List.of("replica.test:" + listener.getLocalPort());
+      FutureTask<Socket> connection =
+          new FutureTask<>(
+              () -> TargetConnector.connectToTarget(accepted, names, _ -> ipAddresses));
+      Thread.startVirtualThread(connection);
+
+      try (Socket target = listener.accept()) {
+        target.getOutputStream().write(2);
+
+        assertThat(target.getInputStream().read()).isEqualTo(1);
+        connection.get().close();
       }
     }
   }

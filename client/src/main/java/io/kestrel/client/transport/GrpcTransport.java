@@ -9,6 +9,7 @@ import io.kestrel.protocol.grpc.SessionMethod;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.tls.IdentityTrustManager;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,6 +38,9 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   private static final int MAX_FRAME_BYTES = 16 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final int MAX_SSL_CONTEXT_COUNT = 256;
+
+  /** gRPC then dials the next address of a host name. It allows for one lost SYN packet. */
+  private static final int NAME_CONNECT_TIMEOUT_MILLIS = 1_500;
 
   /** Lets the channels finish closing; the loop exits once it has been idle for this long. */
   private static final long SHUTDOWN_QUIET_PERIOD_MILLIS = 100;
@@ -84,6 +89,9 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
     } catch (IllegalArgumentException exception) {
       // A certified configuration may list such a voter, which then counts as one that is down.
       return FailedStream.open(eventLoop, listener, "address=" + address + " has an invalid host");
+    }
+    if (NetUtil.createByteArrayFromIpAddressString(hostPort.host()) == null) {
+      builder.withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, NAME_CONNECT_TIMEOUT_MILLIS);
     }
     ManagedChannel channel =
         builder
