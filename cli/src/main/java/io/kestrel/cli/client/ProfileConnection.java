@@ -89,7 +89,7 @@ public final class ProfileConnection implements AutoCloseable {
 
   /** Returns the result of a call, or fails the command with its error. */
   public <T> T await(CompletableFuture<T> call) {
-    return timeoutOption.await(call);
+    return timeoutOption.awaitSdkCall(call);
   }
 
   @Override

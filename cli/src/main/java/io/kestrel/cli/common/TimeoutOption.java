@@ -12,6 +12,9 @@ public final class TimeoutOption {
   /** Lets a call that has the same timeout fail first, since its error names the cause. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
+  /** An SDK call's deadline starts on the connection's thread, which a busy machine delays. */
+  private static final Duration SDK_GRACE_PERIOD = Duration.ofMinutes(1);
+
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
@@ -23,10 +26,19 @@ public final class TimeoutOption {
     return timeout;
   }
 
+  /** Like {@link #await}, for a single SDK call that has this timeout. */
+  public <T> T awaitSdkCall(CompletableFuture<T> call) {
+    return await(call, SDK_GRACE_PERIOD);
+  }
+
   /** Returns the result of {@code future}, or fails the command with its error or the timeout. */
   public <T> T await(CompletableFuture<T> future) {
+    return await(future, GRACE_PERIOD);
+  }
+
+  private <T> T await(CompletableFuture<T> future, Duration gracePeriod) {
     try {
-      long limitMillis = timeout.plus(GRACE_PERIOD).toMillis();
+      long limitMillis = timeout.plus(gracePeriod).toMillis();
       return future.copy().orTimeout(limitMillis, TimeUnit.MILLISECONDS).join();
     } catch (CompletionException exception) {
       Throwable cause = exception.getCause() == null ? exception : exception.getCause();
