@@ -14,6 +14,7 @@ import {
   HOME_REGION,
   type Client,
   type Outcome,
+  type Read,
 } from "./conformance/clients.js";
 import { killProcess, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
 import { assertStatus, findByName, killProcesses, runForClients } from "./conformance/scenario.js";
@@ -21,10 +22,12 @@ import { assertStatus, findByName, killProcesses, runForClients } from "./confor
 /** How often the last scenario replaces every voter. */
 const ROTATION_COUNT = Number(process.env.KESTREL_ROTATION_COUNT ?? 1);
 const REGIONS = [HOME_REGION, "lagos"];
+const MAX_ATTEMPT_COUNT = 4;
 const sandbox = new Sandbox();
 const savedIds = new Map<Client, string>();
 const openIds = new Map<Client, string>();
 const refusedIds = new Map<Client, string>();
+const sentKeys = new Set<string>();
 let clients: Client[];
 
 function runForEach(
@@ -44,16 +47,42 @@ function listFirstClients(): Client[] {
   return clients.slice(0, 4);
 }
 
-/** Repeats only a refusal by a process whose first connections took over the promised 7 s. */
+/**
+ * Repeats only the refusal of an ID that the client has not sent, and only if its first connections
+ * took over the promised 7 s, or the machine stalled a replica.
+ */
 async function assertSaved(client: Client, id: string, euros: number): Promise<Outcome> {
+  const isSent = sentKeys.has(`${client.name}/${id}`) || openIds.get(client) === id;
+  sentKeys.add(`${client.name}/${id}`);
   for (let attemptCount = 1; ; attemptCount++) {
-    const startMillis = performance.now();
+    const startMillis = Date.now();
     const outcome = client.submitTransfer(id, euros);
-    const { status, detail = "" } = await outcome;
+    const { status, detail } = await outcome;
     const isSlowStart =
-      performance.now() - startMillis > 7_000 && detail.includes("no quorum has confirmed");
-    if (attemptCount === 4 || status !== "refused" || !isSlowStart) {
+      Date.now() - startMillis > 7_000 && detail?.includes("no quorum has confirmed");
+    const isRepeatable =
+      attemptCount < MAX_ATTEMPT_COUNT &&
+      status === "refused" &&
+      !isSent &&
+      !/suspended/i.test(detail ?? "") &&
+      (isSlowStart || (await sandbox.hasStalledSince(startMillis)));
+    if (!isRepeatable) {
       return assertStatus(outcome, "saved");
+    }
+  }
+}
+
+/** Repeats a stale read if it outlasted the 2.5 s for a handshake, or the machine stalled a replica. */
+async function readBalanceWithoutStall(client: Client): Promise<Read> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    const startMillis = Date.now();
+    const read = await client.readBalance!();
+    const isRepeatable =
+      attemptCount < MAX_ATTEMPT_COUNT &&
+      read.stale === true &&
+      (Date.now() - startMillis > 2_500 || (await sandbox.hasStalledSince(startMillis)));
+    if (!isRepeatable) {
+      return read;
     }
   }
 }
@@ -184,11 +213,11 @@ test("a refusal also holds for an earlier submission that is still waiting", asy
 
 test("a read is current with one voter down, and has another client's receipt", async (context) => {
   await sandbox.stopReplicas(HOME_REGION, [4]);
-  const { transfer } = await assertStatus(clients[1]!.submitTransfer(randomUUID(), 1), "saved");
+  const { transfer } = await assertSaved(clients[1]!, randomUUID(), 1);
   await runForEach(
     context,
     async (client) => {
-      const read = await client.readBalance!();
+      const read = await readBalanceWithoutStall(client);
       assert.equal(read.stale, false);
       assert.ok(read.ledger_size! > transfer!.position);
     },

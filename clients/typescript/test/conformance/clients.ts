@@ -11,7 +11,7 @@ import { CHECKOUT, findFreeAddress, killProcess, LAUNCHER, type Sandbox } from "
 export interface Outcome {
   status: string;
   transfer?: { position: number; result: string };
-  detail?: string;
+  detail?: string | null;
 }
 
 /** Has no property if the read failed. */
