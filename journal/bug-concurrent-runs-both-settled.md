@@ -12,6 +12,7 @@ The runs send identical transfers, and get identical receipts.
 
 The first two were not built. The wait ends at `--timeout`, so that a paused run blocks nobody. The bug stays open for runs that overlap after that, or share neither a state file nor a user and a machine.
 Only the recorded bytes could tell those apart, and 0.2.0 compares all of them: it would advise new IDs for the rows of every file with a nonce.
-For a referenced row no fix exists: the ledger is the same whether the other run died before its payment or just after it.
+A request's first entry has its signature, which often shows whose request was recorded. That was not built, and is not exact: two runs with one key that choose the same millisecond of expiry sign the same bytes.
+Each then receives what it would receive alone, where it must report `settled`. So no fix is possible unless every run, also of a plain file, records a claim of its own.
 
 Test: `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns` and `waitsForRunWithAnotherStateFile`. `EditedFileTest.reportsRowAsSettledOnOnlyOneMachine` is expected to fail.

@@ -7,5 +7,6 @@ The rejected run claims the UETR for January's payment, since it may be a resend
 Failed attempt: record no claim if the details differ. That pays February, but `PaymentFileModelTest` then finds a double payment at seed 136.
 A resend with rewritten details that adds a UETR, and then changes its `TxId`, sends the same messages as the corrected rent. A rejection is the lesser harm, so the claim stays, and the result says that both IDs must be new.
 No rule can do both: the two histories have the same three messages, and need one payment and two.
+The rejection itself is true in both: the UETR is recorded, so no run can pay under it. `pending` would never end.
 
 Test: `EditedFileTest.paysUetrWhoseConflictingTxIdIsCorrected` is expected to fail. `paysNoResendThatKeepsTheUetrOfAConflict` covers the double payment.

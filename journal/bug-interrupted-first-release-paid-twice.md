@@ -6,8 +6,16 @@
 
 **Cause.** The search for paid rows that the file lacks tried only the first missing occurrence of each entry. That release recorded no claim that would show the others.
 
-**Fix.** For an entry without a tag, it tries 16 more. An ID cannot be inverted, so some bound is needed: a paid row after more than 16 equal unpaid ones is still missed.
+**Fix.** An ID cannot be inverted, so the search needs a bound. The first fix tried 16 more occurrences, and missed a row after a longer gap.
+The exact bound is the window of 0.1.0: it sent a row only once the row 16,384 before it was recorded. `OccurrenceSearch` tries that many for each distinct content in the feed.
+It omits what 0.1.0 cannot have paid as a removed row: failed, tagged and claimed entries, counters, and the file's own IDs. A name with a claim needs no such search.
 
-**Cost.** 16 more hashes for each untagged entry of the feed, whenever a batch searches it.
+| rejected option | reason |
+| --- | --- |
+| Omit version 4 IDs, as most applications use | 1 in 64 hashes has that form. |
+| Bound the gap by the file's size | The edit may have removed rows. |
+| `pending` beyond a number of hashes | It stops every batch of a bank that also uses the SDK. |
 
-**Tests.** `EditedFileTest.sendsNoEditedRowsOfWhichTheFirstReleasePaidOnlyTheSecond`.
+**Cost.** A new name takes 16,384 hashes for each distinct content that the bank has paid through the SDK, the gateway or 0.1.0. With `--skip-history` it tries gaps of up to 16.
+
+**Tests.** `EditedFileTest.sendsNoEditedRowsOfWhichTheFirstReleasePaidOnlyTheSecond` and `sendsNoEditedRowThatTheFirstReleasePaidAfterManyUnpaidOnes`.

@@ -7,6 +7,6 @@
 **Cause.** 0.2.0 dropped the zeros before it hashed the details.
 
 **No fix is possible.** Had 0.2.0 paid the second file, the ledger would have the same bytes, and exit code 0 would be the promised answer to its repeat.
-Exiting with 1 would fail every unchanged repeat of a file with a fraction in its details. No money moves in either case.
+Exiting with 1, with `pending` or any other status, would fail every unchanged repeat of a file with a fraction in its details. No money moves in either case.
 
 **Tests.** `EditedFileTest.neverPassesOtherTrailingZerosThanTheSecondReleasePaid` is expected to fail.

@@ -7,7 +7,7 @@
 **Cause.** 0.2.0 recorded no claim for the added UETR, so the new one wins it in `RowSubmitter`.
 
 **No fix is possible.** The resend of 0.2.0 submitted the recorded `TxId` again, so a search of the feed finds nothing: the ledger is the same without that resend.
-There, the same message is the first resend with a UETR, and paying it would pay twice. Leaving all such resends `pending` would give the common case no answer.
+There, the same message is the first resend with a UETR, and paying it would pay twice. `pending` is wrong there too: the manual of 0.2.0 promises that resend `already_settled`, and no later run could learn more.
 The exit code is 1, and `StsId` names the earlier payment.
 
 **Tests.** `EditedFileTest.paysSecondUetrAfterTheSecondReleaseAddedTheFirst` is expected to fail.

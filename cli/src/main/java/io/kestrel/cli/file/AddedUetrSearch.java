@@ -10,34 +10,55 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
- * Finds the transactions whose unrecorded UETR version 0.2.0 may have accepted for a payment under
- * a TxId. Such a resend left no claim, so only the content leads to the payment.
+ * Finds the transactions whose unrecorded ID version 0.2.0 may have seen in a resend: a UETR for a
+ * payment under a TxId, or a TxId for one under a UETR. Such a resend left no claim, so only the
+ * content leads to the payment.
  *
- * <p>A bank's first message records the upgrade claim. Only payments before it are candidates, so a
- * transaction with a later settlement date needs no search.
+ * <p>A bank's first message records the upgrade claim. Only payments before it are candidates. One
+ * that certainly has the other kind of ID matches at any date and with any details. A version 4 ID
+ * without a claim may be of either kind, so its payment matches only an exact copy.
  */
 final class AddedUetrSearch {
+  /** Reading fewer entries takes no longer than recording a claim. */
+  static final int LONG_FEED_ENTRY_COUNT = 10_000;
+
   private static final Transfer UPGRADE_CLAIM =
       BankLedger.createClaim(TransferIds.deriveId("upgrade", "0.3.0"), "upgrade/0.3.0");
+
+  /** States that every pacs.008 payment before the upgrade claim has the form of a UETR. */
+  private static final Transfer UETRS_CLAIM =
+      BankLedger.createClaim(TransferIds.deriveId("upgrade", "uetrs"), "upgrade/uetrs");
+
   private static final long MAX_COMPARISON_COUNT = 100_000_000;
 
   private final LedgerClient bank;
   private final BankLedger ledger;
 
-  /** The IDs and the content keys of the unrecorded transactions that have a UETR. */
+  /** Selects the transactions that this search covers. */
+  private final boolean lacksUetr;
+
+  /** The IDs and the content keys of those that are unrecorded. */
   private final TransferIdMap openKeys = new TransferIdMap();
 
   /** The UETRs whose claim of a TxId has been read, and whose payment has not. */
   private final Set<UUID> claimantIds = new HashSet<>();
 
   private final Map<UUID, List<TransferReceipt>> candidatesByContent = new HashMap<>();
-  private final Map<UUID, TransferReceipt> candidatesById = new HashMap<>();
 
-  AddedUetrSearch(LedgerClient bank) {
+  /** The IDs of the candidates that match whatever their details. */
+  private final Set<UUID> otherKindIds = new HashSet<>();
+
+  private long entryCount;
+  private boolean hasPaymentUnderTxId;
+
+  AddedUetrSearch(LedgerClient bank, boolean lacksUetr) {
+    this.lacksUetr = lacksUetr;
     this.bank = bank;
     this.ledger = new BankLedger(bank);
   }
@@ -49,14 +70,15 @@ final class AddedUetrSearch {
     long earliestMillis = Long.MAX_VALUE;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
-      List<Instruction> rows = spool.readPage();
-      if (rows.getFirst().isCsvRow()) {
+      List<Instruction> page = spool.readPage();
+      if (page.getFirst().isCsvRow()) {
         return Map.of();
       }
+      List<Instruction> rows = page.stream().filter(row -> row.lacksUetr() == lacksUetr).toList();
       Map<UUID, TransferReceipt> recorded = ledger.findRows(rows);
       hasOpenRow |= recorded.size() < rows.size();
       for (Instruction row : rows) {
-        if (!row.lacksUetr() && !recorded.containsKey(row.transfer().id())) {
+        if (!recorded.containsKey(row.transfer().id())) {
           openKeys.putValue(row.transfer().id(), row.line());
           openKeys.putValue(HistorySearch.computeContentKey(row.transfer()), row.line());
           earliestMillis = Math.min(earliestMillis, row.earliestMillis());
@@ -70,73 +92,107 @@ final class AddedUetrSearch {
     if (claim == null) {
       claim = ledger.submitClaim(UPGRADE_CLAIM);
     }
-    if (earliestMillis <= InstructionResult.getChainTime(claim).toEpochMilli()) {
-      bank.readTransfers(claim.getPosition(), entry -> addFeedEntry(entry, spool));
+    boolean mayHaveCopy = earliestMillis <= InstructionResult.getChainTime(claim).toEpochMilli();
+    boolean mayMatchUetr = mayHaveCopy || lacksUetr;
+    if (mayMatchUetr || ledger.findTransfer(UETRS_CLAIM.id()) == null) {
+      bank.readTransfers(claim.getPosition(), entry -> addFeedEntry(entry, spool, mayHaveCopy));
+      if (!mayMatchUetr && !hasPaymentUnderTxId && entryCount >= LONG_FEED_ENTRY_COUNT) {
+        ledger.submitClaim(UETRS_CLAIM);
+      }
     }
     return candidatesByContent.isEmpty() ? Map.of() : compareCandidates(spool);
   }
 
-  private void addFeedEntry(TransferReceipt entry, InstructionSpool spool) {
+  private void addFeedEntry(TransferReceipt entry, InstructionSpool spool, boolean mayHaveCopy) {
+    entryCount++;
     Transfer transfer = entry.getTransfer();
     UUID claimantId = RowSubmitter.findClaimantId(entry);
     if (claimantId != null) {
       claimantIds.add(claimantId);
-    } else if (!claimantIds.remove(transfer.id())
-        && entry.getResult() == ResultCode.OK
-        && transfer.reference().length >= 2 * TransferIds.REFERENCE_HASH_BYTES
-        && !spool.hasId(transfer.id())) {
-      UUID contentKey = HistorySearch.computeContentKey(transfer);
-      if (openKeys.getValue(contentKey) != TransferIdMap.ABSENT) {
-        candidatesByContent.computeIfAbsent(contentKey, _ -> new ArrayList<>()).add(entry);
-        candidatesById.put(transfer.id(), entry);
+      return;
+    }
+    boolean isUnderUetr = claimantIds.remove(transfer.id()) && TransferIds.isUetr(transfer.id());
+    if (entry.getResult() != ResultCode.OK
+        || transfer.reference().length < 2 * TransferIds.REFERENCE_HASH_BYTES) {
+      return;
+    }
+    boolean isUnderTxId = TransferIds.isFromTransactionId(transfer.id());
+    hasPaymentUnderTxId |= isUnderTxId;
+    boolean hasOtherIdKind = lacksUetr ? isUnderUetr : isUnderTxId;
+    UUID contentKey = HistorySearch.computeContentKey(transfer);
+    if ((hasOtherIdKind || (mayHaveCopy && !isUnderUetr && !isUnderTxId))
+        && !spool.hasId(transfer.id())
+        && openKeys.getValue(contentKey) != TransferIdMap.ABSENT) {
+      candidatesByContent.computeIfAbsent(contentKey, _ -> new ArrayList<>()).add(entry);
+      if (hasOtherIdKind) {
+        otherKindIds.add(transfer.id());
       }
     }
   }
 
   private Map<UUID, TransferReceipt> compareCandidates(InstructionSpool spool) throws IOException {
+    if (!lacksUetr) {
+      removePaymentsWithAddedUetr();
+    }
     Map<UUID, TransferReceipt> payments = new HashMap<>();
     long comparisonCount = 0;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
-      Instruction row = spool.readInstruction();
-      if (openKeys.getValue(row.transfer().id()) == TransferIdMap.ABSENT || keepsTxId(row)) {
-        continue;
+      for (Instruction row : filterNewRows(spool.readPage())) {
+        List<TransferReceipt> candidates =
+            candidatesByContent.getOrDefault(
+                HistorySearch.computeContentKey(row.transfer()), List.of());
+        comparisonCount += candidates.size();
+        if (comparisonCount > MAX_COMPARISON_COUNT) {
+          throw new CommandFailure(
+              "not sent: over %d comparisons with payments of earlier versions are needed; split the message, or pass --skip-history if they paid none of its transactions"
+                  .formatted(MAX_COMPARISON_COUNT));
+        }
+        candidates.stream()
+            .filter(candidate -> mayBeResend(row, candidate.getTransfer()))
+            .findFirst()
+            .ifPresent(payment -> payments.put(row.transfer().id(), payment));
       }
-      List<TransferReceipt> candidates =
-          candidatesByContent.getOrDefault(
-              HistorySearch.computeContentKey(row.transfer()), List.of());
-      comparisonCount += candidates.size();
-      if (comparisonCount > MAX_COMPARISON_COUNT) {
-        throw new CommandFailure(
-            "not sent: over %d comparisons with payments of earlier versions are needed; split the message, or pass --skip-history if they paid none of its transactions"
-                .formatted(MAX_COMPARISON_COUNT));
-      }
-      candidates.stream()
-          .filter(candidate -> mayBeResend(row, candidate))
-          .findFirst()
-          .ifPresent(payment -> payments.put(row.transfer().id(), payment));
     }
     return payments;
   }
 
-  /** Returns whether {@link RowSubmitter} finds the row's payment by its TxId. */
-  private boolean keepsTxId(Instruction row) {
-    Transfer alias = row.alias();
-    TransferReceipt payment = alias == null ? null : candidatesById.get(alias.id());
-    return payment != null && RowSubmitter.mayBePaymentOfRow(row, payment);
+  /** A claim names the one UETR of such a payment. */
+  private void removePaymentsWithAddedUetr() {
+    PaymentLookup lookup = new PaymentLookup(ids -> Optional.of(ledger.findTransfers(ids)));
+    AddedUetrClaims.readChains(
+        otherKindIds.stream().map(AddedUetrClaims::createForPayment).toList(), lookup);
+    otherKindIds.removeIf(id -> AddedUetrClaims.createForPayment(id).findWinnerId(lookup) != null);
   }
 
-  private static boolean mayBeResend(Instruction row, TransferReceipt payment) {
-    Transfer recorded = payment.getTransfer();
+  /** Returns the open rows for whose TxId {@link RowSubmitter} finds no payment. */
+  private List<Instruction> filterNewRows(List<Instruction> page) {
+    List<Instruction> rows =
+        page.stream()
+            .filter(row -> openKeys.getValue(row.transfer().id()) != TransferIdMap.ABSENT)
+            .toList();
+    Map<UUID, TransferReceipt> aliases =
+        ledger.findTransfers(
+            rows.stream()
+                .flatMap(row -> Stream.ofNullable(row.alias()))
+                .map(Transfer::id)
+                .toList());
+    return rows.stream()
+        .filter(
+            row -> {
+              Transfer alias = row.alias();
+              TransferReceipt entry = alias == null ? null : aliases.get(alias.id());
+              return entry == null || !RowSubmitter.mayBePaymentOfRow(row, entry);
+            })
+        .toList();
+  }
+
+  private boolean mayBeResend(Instruction row, Transfer recorded) {
     Transfer expected = row.createTransferWithId(recorded.id());
-    if (recorded.equals(expected)) {
-      // Version 0.1.0 recorded no details, and a new UETR must resolve a conflict with its
-      // payments.
-      return !TransferIds.isUetr(recorded.id())
-          && !row.getEndToEndId().equals("NOTPROVIDED")
-          && row.earliestMillis() <= InstructionResult.getChainTime(payment).toEpochMilli();
-    }
     FileTag tag = FileTag.findTag(recorded, expected);
+    if (otherKindIds.contains(recorded.id())) {
+      return tag != null || recorded.equals(expected);
+    }
     return tag != null
         && tag.detailsHash() == FileTag.hashDetails(recorded.id(), row.details().text());
   }

@@ -113,7 +113,7 @@ final class BatchClaim {
       return null;
     }
     if (!hasIds(lastClaim, assignment.hashRecordedIds(List.of()))) {
-      List<Transfer> removedRows = history.findRemovedRows(batch);
+      List<Transfer> removedRows = history.findRemovedRows(batch, spool, lastClaim != null);
       if (lastClaim != null && !hasIds(lastClaim, assignment.hashRecordedIds(removedRows))) {
         return createPending(assignment, UNFINISHED);
       }

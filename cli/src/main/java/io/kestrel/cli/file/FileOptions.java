@@ -54,8 +54,8 @@ public final class FileOptions {
   @Option(
       names = "--skip-history",
       description =
-          "For pacs.008: state that versions 0.1.0 and 0.2.0 paid no form of this message, so the"
-              + " bank's feed is not searched for dropped or added UETRs.")
+          "State that versions 0.1.0 and 0.2.0 paid no form of this file. The bank's feed is then"
+              + " not searched for dropped or added UETRs, and faster for a --batch name.")
   boolean skipsHistory;
 
   @Option(

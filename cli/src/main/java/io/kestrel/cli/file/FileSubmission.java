@@ -119,7 +119,8 @@ final class FileSubmission {
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
     UUID rowId = row.transfer().id();
-    TransferReceipt earlier = (row.lacksUetr() ? droppedUetrs : addedUetrs).get(rowId);
+    TransferReceipt earlier =
+        (droppedUetrs.containsKey(rowId) ? droppedUetrs : addedUetrs).get(rowId);
     if (earlier != null) {
       return CompletableFuture.completedFuture(new Outcome.Conflict(earlier));
     }
@@ -161,8 +162,14 @@ final class FileSubmission {
             .map(answer -> lookup.findPaymentId(answer.instruction()))
             .filter(id -> lookup.findEntry(id) != null)
             .map(PaymentMatcher::deriveRowClaimId));
-    return answers.stream()
-        .map(answer -> createResult(answer, lookup))
+    AddedUetrCheck check =
+        new AddedUetrCheck(
+            answers.stream().map(answer -> createResult(answer, lookup)).toList(),
+            () -> new PaymentLookup(this::findTransfers));
+    if (!window.isStopped() && !isLedgerUnreadable) {
+      check.claimUndecidedPayments(submitter);
+    }
+    return check.listCheckedResults().stream()
         .map(
             result ->
                 restriction == null
@@ -203,18 +210,21 @@ final class FileSubmission {
       return InstructionResult.createUnsent(
           row,
           InstructionResult.Status.CONFLICT,
-          "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 %s at position=%d; remove it if it is that payment, or else give it a new UETR"
+          "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 %s at position=%d; remove it if it is that payment, or else %s"
               .formatted(
                   droppedUetr.getTransfer().id(),
                   droppedUetr.getResult() == ResultCode.OK ? "paid" : "recorded as failed",
-                  droppedUetr.getPosition()));
+                  droppedUetr.getPosition(),
+                  TransferIds.isFromTransactionId(droppedUetr.getTransfer().id())
+                      ? "pass --skip-history"
+                      : "give it a new UETR"));
     }
     TransferReceipt addedUetr = addedUetrs.get(rowId);
     if (addedUetr != null) {
       return InstructionResult.createUnsent(
           row,
           InstructionResult.Status.PENDING,
-          "not sent: it differs only in its IDs from id=%s, which an earlier version paid at position=%d; remove it if it is that payment, or else pass --skip-history"
+          "not sent: it has the accounts, amount and EndToEndId of id=%s, which an earlier version paid at position=%d, and version 0.2.0 recorded no ID that a resend added; remove it if it is that payment, or else pass --skip-history"
               .formatted(addedUetr.getTransfer().id(), addedUetr.getPosition()));
     }
     UUID paymentId = resentPaymentIds.getOrDefault(rowId, lookup.findPaymentId(row));

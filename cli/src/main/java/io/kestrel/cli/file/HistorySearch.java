@@ -10,34 +10,41 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** Searches the bank's feed for payments of version 0.1.0, which recorded no claims. */
 final class HistorySearch {
 
   private final LedgerClient bank;
-
   private final boolean isSkipped;
+  private final Consumer<String> progressListener;
 
-  HistorySearch(LedgerClient bank, boolean isSkipped) {
+  HistorySearch(LedgerClient bank, boolean isSkipped, Consumer<String> progressListener) {
     this.bank = bank;
-
     this.isSkipped = isSkipped;
+    this.progressListener = progressListener;
   }
 
   /**
-   * Returns, for each content, the first row of the name of {@code batch} that the ledger has and
-   * the file lacks. An entry's ID proves that, so no option overrides it.
+   * Returns the contents of the rows of the name of {@code batch} that the ledger has and the file
+   * lacks. An entry's ID proves that, so no option overrides it. If the name {@code hasClaim}, that
+   * shows any row which only an {@link OccurrenceSearch} would find.
    */
-  List<Transfer> findRemovedRows(NamedBatch batch) {
+  List<Transfer> findRemovedRows(NamedBatch batch, InstructionSpool spool, boolean hasClaim) {
     Map<UUID, Transfer> rowsByContent = new LinkedHashMap<>();
+    OccurrenceSearch occurrences = new OccurrenceSearch(batch, spool, progressListener);
     bank.readTransfers(
         receipt -> {
           if (batch.isRemovedRow(receipt.getTransfer())) {
             rowsByContent.putIfAbsent(
                 computeContentKey(receipt.getTransfer()), receipt.getTransfer());
+          } else if (!isSkipped && !hasClaim && rowsByContent.isEmpty()) {
+            occurrences.addFeedEntry(receipt);
           }
         });
-    return List.copyOf(rowsByContent.values());
+    return rowsByContent.isEmpty()
+        ? occurrences.findRemovedContent().stream().toList()
+        : List.copyOf(rowsByContent.values());
   }
 
   /**
@@ -98,7 +105,12 @@ final class HistorySearch {
   /** Returns the result of {@link AddedUetrSearch}. */
   Map<UUID, TransferReceipt> findAddedUetrs(InstructionSpool spool)
       throws IOException, InterruptedException {
-    return isSkipped ? Map.of() : new AddedUetrSearch(bank).findPayments(spool);
+    Map<UUID, TransferReceipt> payments = new HashMap<>();
+    if (!isSkipped) {
+      payments.putAll(new AddedUetrSearch(bank, /* lacksUetr= */ false).findPayments(spool));
+      payments.putAll(new AddedUetrSearch(bank, /* lacksUetr= */ true).findPayments(spool));
+    }
+    return payments;
   }
 
   static UUID computeContentKey(Transfer transfer) {

@@ -14,7 +14,7 @@ final class NamedBatch {
 
   /**
    * An interrupted run of 0.1.0 recorded no claim, and may have paid a row but not the equal ones
-   * before it.
+   * before it. {@link OccurrenceSearch} covers longer gaps.
    */
   private static final int MAX_UNPAID_OCCURRENCE_COUNT = 16;
 

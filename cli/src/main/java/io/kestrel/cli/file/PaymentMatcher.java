@@ -50,6 +50,10 @@ final class PaymentMatcher {
         .appendTo(BankLedger.createClaim(deriveRowClaimId(instruction.transfer().id()), "row"));
   }
 
+  static boolean isRowClaim(Transfer recorded) {
+    return FileTag.findTag(recorded, BankLedger.createClaim(recorded.id(), "row")) != null;
+  }
+
   /** Returns the tag of a payment with a {@code ledger_reference}. A later claim is not its own. */
   static @Nullable FileTag findClaimedTag(
       TransferReceipt payment, @Nullable TransferReceipt rowClaim) {

@@ -168,29 +168,24 @@ final class RowSubmitter {
           if (!mayBePaymentOfRow(row, aliasReceipt)) {
             return submitWithSharedAlias(transfer, aliasId, transfer.id());
           }
-          // A loser is paid, so a row competes only with those that have its details.
-          PaymentMatcher.Match match = matcher.matchReceipt(row, aliasReceipt, null);
-          if (match.hasEqualDetails()) {
-            return claimAddedId(transfer, aliasId, aliasId);
-          }
-          return match == PaymentMatcher.Match.OTHER_PAYMENT || row.isCsvRow()
+          AddedUetrClaims claims =
+              AddedUetrClaims.findForRow(
+                  row, aliasId, matcher.matchReceipt(row, aliasReceipt, null));
+          return claims == null
               ? bank.submit(createAliasClaim(transfer.id(), aliasId))
-              : claimAddedId(
-                  transfer,
-                  aliasId,
-                  new UUID(0, FileTag.hashDetails(aliasId, row.details().text())));
+              : claimAddedId(transfer, claims);
         });
   }
 
   /**
-   * Competes for the one ID that resends may add to the payment under {@code aliasId}. A loser is a
+   * Competes for the one ID that resends may add to the payment of {@code claims}. A loser is a
    * payment of its own, unless the winner's ID belongs to another payment. Then the next claim
-   * decides, with that ID as {@code previousId}.
+   * decides.
    */
-  private CompletableFuture<Outcome> claimAddedId(
-      Transfer transfer, UUID aliasId, UUID previousId) {
+  CompletableFuture<Outcome> claimAddedId(Transfer transfer, AddedUetrClaims claims) {
+    UUID aliasId = claims.paymentId();
     return submitClaim(
-        createAliasClaim(TransferIds.deriveId("added", aliasId + "," + previousId), transfer.id()),
+        createAliasClaim(claims.deriveClaimId(), transfer.id()),
         claim -> {
           UUID winnerId = requireNonNullElse(findClaimantId(claim), transfer.id());
           Transfer winnerClaim = createAliasClaim(winnerId, aliasId);
@@ -201,7 +196,7 @@ final class RowSubmitter {
                   entry ->
                       aliasId.equals(findClaimantId(entry))
                           ? submitWithSharedAlias(transfer, aliasId, transfer.id())
-                          : claimAddedId(transfer, aliasId, winnerId));
+                          : claimAddedId(transfer, new AddedUetrClaims(aliasId, winnerId)));
         });
   }
 

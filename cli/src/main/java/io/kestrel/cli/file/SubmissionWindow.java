@@ -54,6 +54,10 @@ final class SubmissionWindow {
     isStopped = true;
   }
 
+  boolean isStopped() {
+    return isStopped;
+  }
+
   /** Waits for the next instruction's outcome. Call it once for each instruction of the spool. */
   Answer awaitNextAnswer() throws IOException, InterruptedException {
     while (!isStopped

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -77,8 +78,12 @@ final class TransferIds {
    * Returns the ID of the {@code occurrence}-th row, from 1, with this content in a named batch.
    */
   static UUID deriveFromBatch(String batchName, Transfer content, int occurrence) {
-    return deriveId(
-        "batch",
+    return createBatchIdFunction(batchName, content).apply(occurrence);
+  }
+
+  /** Returns {@link #deriveFromBatch} as a thread-safe function of the occurrence. */
+  static IntFunction<UUID> createBatchIdFunction(String batchName, Transfer content) {
+    String prefix =
         content.payerAccount()
             + ","
             + content.payeeAccount()
@@ -86,10 +91,9 @@ final class TransferIds {
             + content.amount()
             + ","
             + content.currency()
-            + ","
-            + occurrence
-            + ","
-            + normalizeName(batchName));
+            + ",";
+    String suffix = "," + normalizeName(batchName);
+    return occurrence -> deriveId("batch", prefix + occurrence + suffix);
   }
 
   static UUID deriveForClaim(String batchName, int revision) {
@@ -129,6 +133,16 @@ final class TransferIds {
 
   static boolean isUetr(UUID id) {
     return id.version() == UETR_VERSION && id.variant() == UETR_VARIANT;
+  }
+
+  /** Returns false for a counter, since only one hash in 2^48 begins with 48 zero bits. */
+  static boolean mayBeDerived(UUID id) {
+    return Long.numberOfLeadingZeros(id.getMostSignificantBits()) < 48;
+  }
+
+  /** Returns whether the ID of a pacs.008 payment shows that it had no UETR. */
+  static boolean isFromTransactionId(UUID id) {
+    return mayBeDerived(id) && !isUetr(id);
   }
 
   static UUID deriveFromTransactionId(String transactionId) {

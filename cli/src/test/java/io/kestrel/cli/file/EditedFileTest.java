@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
@@ -389,14 +391,22 @@ class EditedFileTest {
     assertThat(ledger.listPayments()).hasSize(1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The search tries 16 further occurrences.",
-      withExceptions = AssertionError.class)
-  void sendsNoEditedRowThatTheFirstReleasePaidAfterManyUnpaidOnes() {
-    recordFirstReleaseRow(5_00, 18);
+  @ParameterizedTest
+  @ValueSource(ints = {18, 1025, 16_384})
+  void sendsNoEditedRowThatTheFirstReleasePaidAfterManyUnpaidOnes(int occurrence) {
+    recordFirstReleaseRow(5_00, occurrence);
 
     assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 conflict");
+    assertThat(submitAmounts("5.00,Anna")).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  void paysBatchWhoseContentTheFirstReleasePaidUnderAnotherName() {
+    recordFirstReleaseRow(5_00, 18);
+
+    assertThat(submitFile("batch.csv", formatCsv("note", "Anna"), "--batch=bonus"))
+        .isEqualTo("0 settled");
   }
 
   @Test
@@ -622,10 +632,115 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail("The UETR is not recorded, so the message equals that of a recurring payment.")
   void sendsNoRewrittenResendWithAUetrThatTheSecondReleaseAdded() {
     recordSecondReleaseTransaction("TX-1", null, "2027-01-07");
-    submitTransaction("TX-2", UETR, "07.01.2027");
+
+    assertThat(submitTransaction("TX-2", UETR, "07.01.2027")).isEqualTo("1 pending");
+    assertThat(lastRun.resultFile()).content().contains("--skip-history");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sendsNoResendWithAnAddedUetrAndADateAfterTheUpgrade(boolean isFirstRelease) {
+    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
+    recordReleasedTransaction(isFirstRelease, "TX-1", null);
+
+    assertThat(submitFebruaryTransaction("TX-2", UETR)).isEqualTo("1 pending");
+    assertThat(submitFebruaryTransaction(null, UETR)).isEqualTo("1 pending");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void paysRecurringTransactionThatAReleasePaidUnderAnotherUetr(boolean isFirstRelease) {
+    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
+    recordReleasedTransaction(isFirstRelease, null, OTHER_UETR);
+
+    assertThat(submitFebruaryTransaction("TX-2", UETR)).isEqualTo("0 settled");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      value = {"TX-1,2027-01-07", "TX-1,07.01.2027", "none,2027-01-07"},
+      nullValues = "none")
+  void sendsNoTxIdThatTheSecondReleaseMayHaveSeenInAResend(String transactionId, String note) {
+    if (transactionId != null) {
+      UUID aliasId = TransferIds.deriveFromTransactionId(transactionId);
+      nextClient.submit(BankLedger.createClaim(aliasId, "alias/" + UETR)).join();
+    }
+    recordSecondReleaseTransaction(transactionId, UETR, "2027-01-07");
+
+    assertThat(submitTransaction("TX-2", null, note)).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-2", UETR, "2027-01-07")).isEqualTo("0 already_settled");
+    assertThat(submitTransaction("TX-2", null, "2027-01-07")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  void paysRecurringTransactionThatTheSecondReleasePaidUnderAnotherTxId() {
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("0 settled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After the upgrade claim, the entries of version 0.2.0 equal those of this version.",
+      withExceptions = AssertionError.class)
+  void sendsNoUetrThatTheSecondReleaseAddedAfterTheUpgrade() {
+    submitTransaction("TX-2", OTHER_UETR, "fee");
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+
+    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
+  }
+
+  @Test
+  void recognizesAddedUetrOfRecurringTransactionThatAReleaseAlsoPaid() {
+    recordSecondReleaseTransaction("TX-1", null, "January");
+    assertThat(submitTransaction("TX-2", null, "February")).isEqualTo("0 settled");
+
+    assertThat(submitTransaction("TX-2", UETR, "February")).isEqualTo("1 already_settled");
+  }
+
+  @Test
+  void sendsNoRewrittenResendAfterAnotherPaymentIsResentWithItsTxId() {
+    recordSecondReleaseTransaction("TX-1", null, "2027-01-07");
+    recordSecondReleaseTransaction("TX-2", OTHER_UETR, "2027-01-07");
+    submitTransaction("TX-1", OTHER_UETR, "2027-01-07");
+
+    assertThat(submitTransaction("TX-3", UETR, "07.01.2027")).isEqualTo("1 pending");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,0 settled,0", "false,1 pending,1"})
+  void readsLongFeedAgainOnlyIfAReleasePaidUnderATxId(
+      boolean hasUetr, String expected, int expectedReadCount) {
+    recordSecondReleaseTransaction("TX-1", hasUetr ? OTHER_UETR : null, "rent");
+    for (int index = 0; index < AddedUetrSearch.LONG_FEED_ENTRY_COUNT; index++) {
+      nextClient.submit(new Transfer(new UUID(0, index), 1, 3, 1, "EUR", new byte[0])).join();
+    }
+    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
+    submitFebruaryTransaction("TX-2", UUID.randomUUID());
+    SimulatedLedger.Client client = nextClient;
+
+    assertThat(submitFebruaryTransaction("TX-3", UETR)).isEqualTo(expected);
+    assertThat(client.feedReadCount).isEqualTo(expectedReadCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The entry equals that of a payment under a UETR, after which a new UETR is paid.",
+      withExceptions = AssertionError.class)
+  void sendsNoRewrittenResendOfATxIdWhoseHashIsAUetr() {
+    String transactionId =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "TX-" + index)
+            .filter(text -> TransferIds.isUetr(TransferIds.deriveFromTransactionId(text)))
+            .findFirst()
+            .orElseThrow();
+    recordSecondReleaseTransaction(transactionId, null, "2027-01-07");
+    submitTransaction(null, UETR, "07.01.2027");
 
     assertThat(ledger.listPayments()).hasSize(1);
   }
@@ -653,6 +768,15 @@ class EditedFileTest {
     assertThat(submitTransaction("TX-1", UETR, "rent")).endsWith(" already_settled");
     assertThat(submitTransaction("TX-2", OTHER_UETR, "rent")).endsWith(" already_settled");
     assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @Test
+  void paysNoResendOfTheFirstReleaseAfterAnotherPaymentReusedItsTxId() {
+    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", null);
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(1);
   }
 
   @Test
@@ -712,6 +836,34 @@ class EditedFileTest {
     assertThat(submitTransaction("TX-2", UETR, "07.01.2027")).isEqualTo("1 conflict");
     assertThat(submitTransaction("TX-3", UETR, "2027-01-07")).isEqualTo("1 already_settled");
     assertThat(submitTransaction("TX-4", OTHER_UETR, "07.01.2027")).isEqualTo("0 settled");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      value = {"TX-1", "TX-2", "none"},
+      nullValues = "none")
+  void reportsNoRejectedUetrAsThePaymentOfAnotherUetr(String transactionId) {
+    submitTransaction("TX-1", null, "rent");
+    submitTransaction("TX-1", UETR, "rent");
+    assertThat(submitTransaction("TX-1", OTHER_UETR, "fee")).isEqualTo("1 conflict");
+
+    assertThat(submitTransaction(transactionId, OTHER_UETR, "rent")).isEqualTo("1 conflict");
+    nextClient.isStale = true;
+    assertThat(submitTransaction(transactionId, OTHER_UETR, "rent")).isEqualTo("1 pending");
+    assertThat(submitTransaction(transactionId, UETR, "rent")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      value = {"TX-1", "TX-2", "none"},
+      nullValues = "none")
+  void paysSecondUetrAfterARejectedOneIsAcceptedAsResend(String transactionId) {
+    submitTransaction("TX-1", null, "rent");
+    submitTransaction("TX-1", UETR, "fee");
+    assertThat(submitTransaction(transactionId, UETR, "rent")).isEqualTo("1 already_settled");
+
+    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
   }
 
   @Test
@@ -781,6 +933,17 @@ class EditedFileTest {
     nextClient.submit(otherLedger.listPayments().getFirst().getTransfer()).join();
   }
 
+  private void recordReleasedTransaction(boolean isFirstRelease, String transactionId, UUID uetr) {
+    if (!isFirstRelease) {
+      recordSecondReleaseTransaction(transactionId, uetr, "rent");
+      return;
+    }
+    UUID id = uetr == null ? TransferIds.deriveFromTransactionId(transactionId) : uetr;
+    nextClient
+        .submit(new Transfer(id, 1, 3, 5_00, "EUR", TransferIds.deriveReference(id, "NOTPROVIDED")))
+        .join();
+  }
+
   private void killBeforePayment(int paymentNumber) {
     SimulatedLedger.Client client = nextClient;
     runBeforePayment(paymentNumber, () -> client.isDisconnected = true);
@@ -835,6 +998,12 @@ class EditedFileTest {
 
   private String submitTransaction(String transactionId, UUID uetr, String note) {
     return submitMessage(SimulatedRun.formatTransaction(transactionId, uetr, 3, 5, note));
+  }
+
+  private String submitFebruaryTransaction(String transactionId, UUID uetr) {
+    return submitMessage(
+        SimulatedRun.formatTransaction(transactionId, uetr, 3, 5, "rent")
+            .replace("<DbtrAgtAcct>", "<IntrBkSttlmDt>2025-02-08</IntrBkSttlmDt><DbtrAgtAcct>"));
   }
 
   private String submitMessage(String transaction) {

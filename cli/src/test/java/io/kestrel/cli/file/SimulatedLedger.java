@@ -64,6 +64,8 @@ final class SimulatedLedger {
     /** Makes submissions end as unknown, and holds them for {@link #deliverDelayedRequest}. */
     boolean delaysRequests;
 
+    int feedReadCount;
+
     @Override
     public Duration getTimeout() {
       return Duration.ZERO;
@@ -104,6 +106,7 @@ final class SimulatedLedger {
 
     @Override
     public void readTransfers(long positionLimit, Consumer<TransferReceipt> consumer) {
+      feedReadCount++;
       readValue(() -> entries.values().stream().limit(positionLimit).toList())
           .join()
           .value()
