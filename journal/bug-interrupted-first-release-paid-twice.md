@@ -17,5 +17,6 @@ It omits what 0.1.0 cannot have paid as a removed row: failed, tagged and claime
 | `pending` beyond a number of hashes | It stops every batch of a bank that also uses the SDK. |
 
 **Cost.** A new name takes 16,384 hashes for each distinct content that the bank has paid through the SDK, the gateway or 0.1.0. With `--skip-history` it tries gaps of up to 16.
+With 10,000 distinct amounts, a batch took 10.9 s and 38 CPU-seconds, against 2.7 s and 6 with that option: one run each, on 9 busy cores.
 
 **Tests.** `EditedFileTest.sendsNoEditedRowsOfWhichTheFirstReleasePaidOnlyTheSecond` and `sendsNoEditedRowThatTheFirstReleasePaidAfterManyUnpaidOnes`.
