@@ -1,6 +1,7 @@
 package io.kestrel.core.membership;
 
 import io.kestrel.core.ledger.ClusterState;
+import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.ledger.MemberRole;
 import io.kestrel.core.ledger.MemberState;
@@ -37,6 +38,9 @@ final class MemberReporter {
   private static final int KEY_COUNT_PER_REGISTRATION = 8;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /** Shorter than the log's retention, so members that have stopped meanwhile need no snapshot. */
+  private static final long READY_REPORT_LIFETIME_MILLIS = 15_000;
+
   private final SigningContext signing;
   private final PrivateKey identityKey;
   private final Scope.ReplicaScope scope;
@@ -48,6 +52,7 @@ final class MemberReporter {
   private @Nullable NewKeys newKeys;
   private @Nullable Command submittedCommand;
   private long retryAtNanos;
+  private long ledgerTimeMillis;
 
   /** Durable keys for the command of one sequence number, so that none is registered twice. */
   private record NewKeys(long sequence, List<PublicKey> keys) {}
@@ -67,6 +72,11 @@ final class MemberReporter {
     this.keyStore = keyStore;
     this.submitter = submitter;
     this.environment = environment;
+  }
+
+  /** Notes a time at which the coordinator orders a command, and execution does not drop it. */
+  void recordLedgerTime(long timeMillis) {
+    ledgerTimeMillis = timeMillis;
   }
 
   /** Returns whether the ledger lists keys that this process has generated. */
@@ -197,6 +207,21 @@ final class MemberReporter {
     submittedCommand = command;
     retryAtNanos = nowNanos + RETRY_NANOS;
     submitter.accept(
-        SignedCommand.createSigned(signing, command, List.of(identityKey)).toEncodedCommand());
+        SignedCommand.createSigned(signing, addExpiry(command), List.of(identityKey))
+            .toEncodedCommand());
+  }
+
+  /** A pending cluster's last report of readiness activates it, without any further proof. */
+  private Command addExpiry(Command command) {
+    return getCluster().getStatus() == ClusterStatus.PENDING
+            && ledger.getRulesVersion() > RulesVersions.V1
+            && command.operations().contains(new ReplicaOperation.ReportReady())
+        ? new Command(
+            scope,
+            command.sequence(),
+            1,
+            ledgerTimeMillis + READY_REPORT_LIFETIME_MILLIS,
+            command.operations())
+        : command;
   }
 }

@@ -19,6 +19,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class MembershipAgent implements ExecutionListener {
   private final Scope.ReplicaScope scope;
   private final Ledger ledger;
   private final ChainStore chains;
+  private final LongSupplier networkTimeMillis;
   private final BooleanSupplier isHandoverComplete;
   private final Supplier<HistoryStatus> syncStatus;
   private final BooleanSupplier isReadyToVote;
@@ -68,6 +70,7 @@ public final class MembershipAgent implements ExecutionListener {
       PrivateKey identityKey,
       Ledger ledger,
       ChainStore chains,
+      LongSupplier networkTimeMillis,
       Consumer<EncodedCommand> submitter,
       BooleanSupplier isHandoverComplete,
       Supplier<HistoryStatus> syncStatus,
@@ -82,6 +85,7 @@ public final class MembershipAgent implements ExecutionListener {
     this.ledger = ledger;
     this.isHandoverComplete = isHandoverComplete;
     this.chains = chains;
+    this.networkTimeMillis = networkTimeMillis;
     this.syncStatus = syncStatus;
     this.isReadyToVote = isReadyToVote;
     this.writeFirstVoteState = writeFirstVoteState;
@@ -118,6 +122,7 @@ public final class MembershipAgent implements ExecutionListener {
   @Override
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     prover.recordCut(cut);
+    reporter.recordLedgerTime(Math.max(cut.timestampMillis(), networkTimeMillis.getAsLong()));
     boolean wasReporting = isReporting();
     if (started) {
       reportingEndNanos = scheduler.getMonotonicNanos() + MAX_CUT_AGE_NANOS;

@@ -125,6 +125,7 @@ public final class Replica {
             identityKey,
             state.ledger,
             state.chains,
+            state.executor::getNetworkTimeMillis,
             this::submitCommand,
             sync::isHandoverComplete,
             sync::getStatus,

@@ -88,14 +88,8 @@ final class BackfillSources {
       return null;
     }
     PublicKey leader = leaderLocator.findLeader();
-    List<PublicKey> localPeers =
-        directory.getLocalPeers().stream().filter(directory::isResponsive).toList();
-    List<PublicKey> remoteVoters =
-        ledger.getTopology().clusterIds().stream()
-            .flatMap(clusterId -> directory.getVoters(clusterId).stream())
-            .filter(voter -> !directory.isLocalPeer(voter))
-            .filter(voter -> !voter.equals(directory.getIdentityKey()))
-            .toList();
+    List<PublicKey> localPeers = listResponsiveLocalPeers();
+    List<PublicKey> remoteVoters = listRemoteVoters();
     List<PublicKey> leaders =
         chains.getChains().stream().map(chain -> chain.getTip().getExpectedLeader()).toList();
     return peers.selectPeer(
@@ -104,6 +98,24 @@ final class BackfillSources {
             localPeers.stream().filter(peer -> peer.equals(leader)).toList(),
             remoteVoters.stream().filter(voter -> !leaders.contains(voter)).toList(),
             remoteVoters.stream().filter(leaders::contains).toList()));
+  }
+
+  private List<PublicKey> listResponsiveLocalPeers() {
+    return directory.getLocalPeers().stream().filter(directory::isResponsive).toList();
+  }
+
+  private List<PublicKey> listRemoteVoters() {
+    return ledger.getTopology().clusterIds().stream()
+        .flatMap(clusterId -> directory.getVoters(clusterId).stream())
+        .filter(voter -> !directory.isLocalPeer(voter))
+        .filter(voter -> !voter.equals(directory.getIdentityKey()))
+        .toList();
+  }
+
+  /** Returns whether the peers of {@link #selectPeer} keep failing, or there is none to ask. */
+  boolean needsRetiredPeer(long consecutiveFailureCount) {
+    return consecutiveFailureCount >= EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT
+        || (listResponsiveLocalPeers().isEmpty() && listRemoteVoters().isEmpty());
   }
 
   /** Returns a voter of a retired region for the next request, or null. */

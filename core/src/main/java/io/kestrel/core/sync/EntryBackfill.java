@@ -5,7 +5,6 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.merkle.MerkleFrontier;
-import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.runtime.Diagnostics;
@@ -180,7 +179,7 @@ final class EntryBackfill {
     if (assignment != null && (missingPositions.isEmpty() || assignment.hasExpired())) {
       assignment = null;
     }
-    if (consecutiveFailureCount == RETIRED_SOURCE_FAILURE_COUNT && !reloadPending) {
+    if (!reloadPending && sources.needsRetiredPeer(consecutiveFailureCount)) {
       requestFromRetiredRegion();
     }
     boolean isSent = true;
@@ -195,8 +194,8 @@ final class EntryBackfill {
 
   /**
    * A retired region's ledger has ended, so it cannot prove to {@link #trustedTree}. It is asked
-   * for the newest missing range under the root at that range's end, which the stored entries above
-   * it prove.
+   * for the newest missing range under the root at that range's end, and the stored entries above
+   * it extend that proof.
    */
   private void requestFromRetiredRegion() {
     long end = missingPositions.isEmpty() ? 0 : missingPositions.listRanges().getLast().end();
@@ -218,16 +217,23 @@ final class EntryBackfill {
     }
   }
 
-  /** Runs on a worker. */
-  private TreeHead provePrefix(TreeHead tree, long size) {
+  /**
+   * Converts a response's proof from {@code provedSize} to {@code treeSize}. It needs no node of an
+   * earlier response, since a power loss can drop those. Runs on a worker.
+   */
+  private SyncResponse extendProof(
+      SyncResponse response, long start, long provedSize, long treeSize) {
+    SyncResponse.Entries received = response.requireType(SyncResponse.Entries.class);
     try {
-      TreeHead prefix = MerkleFrontier.load(entries, size).getTreeHead();
-      MerkleProof.createConsistencyProof(entries, size, tree.size())
-          .verifyConsistency(prefix, tree);
-      return prefix;
+      return new SyncResponse.Entries(
+          received.entries(),
+          received
+              .proof()
+              .extendRangeProof(entries, start, received.entries().size(), provedSize, treeSize));
     } catch (MissingNodeException exception) {
       throw new VerificationException(
-          "no root of size=%d is stored: %s".formatted(size, exception.getMessage()));
+          "the stored nodes do not extend provedSize=%d to treeSize=%d: %s"
+              .formatted(provedSize, treeSize, exception.getMessage()));
     }
   }
 
@@ -274,7 +280,12 @@ final class EntryBackfill {
         assignment == null || sources.isLocal(peer) ? 1 : assignment.getAssigneeCount(),
         new SyncRequest.GetEntries(prefix, isRetired ? range.end() : tree.size()),
         response ->
-            storeEntries(prefix, isRetired ? provePrefix(tree, range.end()) : tree, response),
+            storeEntries(
+                prefix,
+                tree,
+                isRetired
+                    ? extendProof(response, range.start(), range.end(), tree.size())
+                    : response),
         outcome -> {
           onOutcome(range, outcome);
           updateFailureCount(range, isRetired, outcome instanceof RequestOutcome.Verified);

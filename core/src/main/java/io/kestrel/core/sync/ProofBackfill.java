@@ -64,7 +64,7 @@ final class ProofBackfill {
       scanStore();
     } else if (!gaps.isEmpty()) {
       PublicKey retiredPeer =
-          consecutiveFailureCount >= EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT
+          sources.needsRetiredPeer(consecutiveFailureCount)
               ? sources.selectRetiredPeer(peers)
               : null;
       if (retiredPeer != null) {

@@ -5,7 +5,9 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The hashes of an inclusion, range or consistency proof (RFC 9162, sections 2.1.3 and 2.1.4).
@@ -96,6 +98,27 @@ public record MerkleProof(List<Hash> hashes) implements Encodable {
   public void forEachOuterNode(
       long treeSize, long firstIndex, int entryCount, MerkleFrontier.NodeVisitor visitor) {
     new ProofVerifier(hashes).forEachOuterNode(treeSize, firstIndex, entryCount, visitor);
+  }
+
+  /**
+   * Returns this range proof of {@code oldSize} as an unverified one of {@code newSize}. {@code
+   * source} supplies the nodes that this proof does not list.
+   */
+  public MerkleProof extendRangeProof(
+      MerkleNodeSource source, long firstIndex, int entryCount, long oldSize, long newSize) {
+    record NodeId(int level, long index) {}
+    Map<NodeId, Hash> nodes = new HashMap<>();
+    forEachOuterNode(
+        oldSize,
+        firstIndex,
+        entryCount,
+        (level, index, hash) -> nodes.put(new NodeId(level, index), hash));
+    return createRangeProof(
+        (level, index) ->
+            nodes.computeIfAbsent(new NodeId(level, index), id -> source.getNode(level, index)),
+        firstIndex,
+        entryCount,
+        newSize);
   }
 
   public void verifyInclusion(TreeHead tree, long index, Hash leafHash) {

@@ -6,9 +6,12 @@ import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.ChangeProgress.State;
 import io.kestrel.core.ledger.ClusterStatus;
 import io.kestrel.core.ledger.MemberState;
+import io.kestrel.core.pool.ControlMessage;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.SyncRequest;
 import io.kestrel.core.sync.SyncResponse;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.batch.ReadinessProof;
@@ -16,6 +19,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
+import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Domain;
@@ -24,9 +28,13 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.server.ServerHooks;
+import io.kestrel.storage.disk.DiskFile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,24 +278,7 @@ class HandoverTest extends MembershipScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void backfillFetchesFromARetiredRegion(boolean restartsAll) {
-    startQuietNetwork(4, 4, 4);
-    List<SimulatedReplica> remaining = simulation.getReplicas(SAO_PAULO);
-    remaining.forEach(SimulatedReplica::kill);
-    // The gap spans several segments and a configuration proof.
-    simulation.getBanks().startTraffic(20);
-    waitUntilVoting(addMember(FRANKFURT));
-    simulation.runFor(LONG_OUTAGE);
-    blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
-    remaining.forEach(SimulatedReplica::start);
-    simulation.getOperator().allowIncompleteHistory();
-    for (int clusterId : List.of(SINGAPORE, FRANKFURT)) {
-      var _ = simulation.getOperator().retireRegion(clusterId, SAO_PAULO);
-    }
-    runUntil(
-        "the retirements",
-        () -> simulation.getNewestLedger().getTopology().clusterIds().size() == 1);
-    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::kill);
-    simulation.runFor(LONG_OUTAGE);
+    List<SimulatedReplica> remaining = retireRegionsWithTheHistory();
     SimulatedReplica retired = simulation.getReplicas(FRANKFURT).getFirst();
     if (restartsAll) {
       remaining.forEach(this::restartReplica);
@@ -299,6 +290,126 @@ class HandoverTest extends MembershipScenario {
 
     remaining.forEach(this::waitUntilComplete);
     switchOff(retired);
+  }
+
+  @Test
+  void backfillFromARetiredRegionContinuesWithoutTheNodesOfEarlierResponses() {
+    List<SimulatedReplica> remaining = retireRegionsWithTheHistory();
+    Map<SimulatedReplica, Integer> syncedSizes = new HashMap<>();
+    for (SimulatedReplica replica : remaining) {
+      syncedSizes.put(replica, replica.getDisk().getFileSize("entries/nodes"));
+    }
+    long middlePosition = getSyncStatus(remaining.getFirst()).missingEntryCount() / 2;
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncRequest.GetEntries request)
+              || request.range().end() > middlePosition) {
+            transmission.deliver();
+          }
+        });
+    blockedBackfill.cancel();
+    for (SimulatedReplica replica : remaining) {
+      runUntil("half the gap", () -> getSyncStatus(replica).missingEntryCount() <= middlePosition);
+    }
+
+    // A power loss keeps the fetched segments, and drops the nodes of their proofs.
+    for (SimulatedReplica replica : remaining) {
+      replica.kill();
+      try (DiskFile nodes =
+          replica.getDisk().getRoot().openSubdirectory("entries").openForWriting("nodes")) {
+        nodes.truncate(syncedSizes.get(replica));
+      }
+    }
+    interceptor.clearRule();
+    remaining.forEach(SimulatedReplica::start);
+
+    remaining.forEach(this::waitUntilComplete);
+  }
+
+  @Test
+  void backfillRejectsFalseEntriesOfARetiredRegion() {
+    SimulatedReplica replica = retireRegionsWithTheHistory().getFirst();
+    long expectedCount = getSyncStatus(replica).missingEntryCount();
+    interceptor.setRule(
+        transmission ->
+            transmission.deliverInstead(
+                transmission.getMessage() instanceof SyncResponse.Entries response
+                    ? new SyncResponse.Entries(
+                        Collections.nCopies(response.entries().size(), new byte[] {1}),
+                        response.proof())
+                    : transmission.getMessage()));
+
+    blockedBackfill.cancel();
+    simulation.runFor(LONG_OUTAGE);
+
+    assertThat(getEventCount("sync_response_invalid")).isPositive();
+    assertThat(getSyncStatus(replica).missingEntryCount()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void replicaWithoutAResponsivePeerFetchesFromARetiredRegion() {
+    List<SimulatedReplica> remaining = retireRegionsWithTheHistory();
+    remaining.forEach(SimulatedReplica::kill);
+    blockedBackfill.cancel();
+
+    remaining.getFirst().start();
+
+    waitUntilComplete(remaining.getFirst());
+  }
+
+  @Test
+  void delayedReportDoesNotActivateAPendingRegionThatFellBehind() {
+    startQuietNetwork(4);
+    var _ = simulation.getOperator().addRegion("nairobi", 4);
+    List<SimulatedReplica> members = simulation.getReplicas(1);
+    List<Runnable> delayedReports = new ArrayList<>();
+    members
+        .getFirst()
+        .setHooks(
+            new ServerHooks() {
+              @Override
+              public Environment decorateEnvironment(
+                  Environment environment, ReplicaStorage storage) {
+                Network network = environment.network();
+                return environment.withNetwork(
+                    new InterceptedNetwork(
+                        network,
+                        (peer, topic, message) -> {
+                          if (topic == Topic.CONTROL_RECORDS && reportsReady(message)) {
+                            delayedReports.add(() -> network.send(peer, topic, message));
+                          } else {
+                            network.send(peer, topic, message);
+                          }
+                        }));
+              }
+            });
+    restartReplica(members.getFirst());
+    runUntil("the report", () -> !delayedReports.isEmpty());
+    simulation.runFor(TIME_TO_VOTE);
+    members.subList(1, 4).forEach(SimulatedReplica::kill);
+    simulation.runFor(LONG_OUTAGE);
+
+    List.copyOf(delayedReports).forEach(Runnable::run);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(simulation.getNewestLedger().getClusters().get(1).getStatus())
+        .isEqualTo(ClusterStatus.PENDING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,2", "1,3"})
+  void pendingRegionBecomesActiveWhileRegionsHaveFastClocks(int firstClusterId, int endClusterId) {
+    startQuietNetwork(4, 4, 4);
+    simulation.getBanks().stopTraffic();
+    for (int clusterId = firstClusterId; clusterId < endClusterId; clusterId++) {
+      simulation
+          .getReplicas(clusterId)
+          .forEach(voter -> voter.setClockOffsetMillis(Duration.ofHours(1).toMillis()));
+    }
+
+    var _ = simulation.getOperator().addRegion("nairobi", 4);
+
+    simulation.getReplicas(3).forEach(this::waitUntilVoting);
   }
 
   @Test
@@ -368,6 +479,29 @@ class HandoverTest extends MembershipScenario {
     assertThat(voter.getStorage().proofs().read(FRANKFURT, 0, 2)).hasSize(2);
   }
 
+  /** Returns the replicas of the remaining region, whose backfill is blocked. */
+  private List<SimulatedReplica> retireRegionsWithTheHistory() {
+    startQuietNetwork(4, 4, 4);
+    List<SimulatedReplica> remaining = simulation.getReplicas(SAO_PAULO);
+    remaining.forEach(SimulatedReplica::kill);
+    // The gap spans several segments and a configuration proof.
+    simulation.getBanks().startTraffic(20);
+    waitUntilVoting(addMember(FRANKFURT));
+    simulation.runFor(LONG_OUTAGE);
+    blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
+    remaining.forEach(SimulatedReplica::start);
+    simulation.getOperator().allowIncompleteHistory();
+    for (int clusterId : List.of(SINGAPORE, FRANKFURT)) {
+      var _ = simulation.getOperator().retireRegion(clusterId, SAO_PAULO);
+    }
+    runUntil(
+        "the retirements",
+        () -> simulation.getNewestLedger().getTopology().clusterIds().size() == 1);
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::kill);
+    simulation.runFor(LONG_OUTAGE);
+    return remaining;
+  }
+
   private void startQuietNetwork(int... voterCounts) {
     startNetwork(voterCounts);
     simulation.getBanks().startTraffic(2);
@@ -389,6 +523,13 @@ class HandoverTest extends MembershipScenario {
     }
     Encodable undated = writer -> writer.writeList(proofs);
     return undated.toBytes();
+  }
+
+  private static boolean reportsReady(byte[] message) {
+    return ByteReader.decode(message, ControlMessage::decode).commands().stream()
+        .flatMap(
+            command -> SignedCommand.fromEncodedCommand(command).command().operations().stream())
+        .anyMatch(ReplicaOperation.ReportReady.class::isInstance);
   }
 
   private void removeVoter(SimulatedReplica voter) {
