@@ -94,6 +94,10 @@ final class ExecutedState {
     return executor.getNetworkTimeMillis();
   }
 
+  long getCertifiedHeight() {
+    return chains.getHeight(getClusterId());
+  }
+
   /** Returns the height up to which the own chain has executed. */
   long getExecutedHeight() {
     return executor.getExecutedHeight(getClusterId());

@@ -82,23 +82,52 @@ final class OperatorCommands {
       runDryRun(operator, signed, submit.getCommand().size());
       awaitRetirementCheck(
           call, command, hash, () -> checkWithdrawalsAndAcknowledge(call, command));
-    } else if (findPosition(command, hash) != Entry.NO_POSITION) {
-      awaitOutcome(call, command, hash);
-    } else {
-      checkCommand(signed, true);
-      Failure refusal = state.findWriteRefusal();
-      if (refusal != null) {
-        throw new CallException(refusal);
-      }
-      awaitRetirementCheck(
-          call,
-          command,
-          hash,
-          () -> {
-            Call.changeReplicaState(() -> pool.submitCommand(signed.toEncodedCommand()));
-            awaitOutcome(call, command, hash);
-          });
+      return;
     }
+    Runnable offer =
+        () -> {
+          Call.changeReplicaState(() -> pool.submitCommand(signed.toEncodedCommand()));
+          awaitOutcome(call, command, hash);
+        };
+    Runnable onOrdered =
+        () ->
+            admitCommand(
+                call, signed, hash, () -> awaitRetirementCheck(call, command, hash, offer));
+    admitCommand(call, signed, hash, () -> awaitOrdering(call, command, hash, onOrdered));
+  }
+
+  /** Answers a command that has an outcome or cannot be ordered now, or else runs {@code step}. */
+  private void admitCommand(Call call, SignedCommand signed, Hash hash, Runnable step) {
+    if (findPosition(signed.command(), hash) != Entry.NO_POSITION) {
+      awaitOutcome(call, signed.command(), hash);
+      return;
+    }
+    checkCommand(signed, true);
+    Failure refusal = state.findWriteRefusal();
+    if (refusal != null) {
+      throw new CallException(refusal);
+    }
+    step.run();
+  }
+
+  /**
+   * Runs {@code step} once a batch that the own chain lacks now has executed. Writes are refused
+   * only seconds into an outage, and a command that is certified during one can execute after its
+   * expiry.
+   */
+  private void awaitOrdering(Call call, Command command, Hash hash, Runnable step) {
+    long height = state.getCertifiedHeight();
+    steps.awaitCondition(
+        call,
+        () ->
+            state.getExecutedHeight() > height || findPosition(command, hash) != Entry.NO_POSITION,
+        OUTCOME_TIMEOUT_NANOS,
+        () ->
+            Failures.create(
+                ErrorCode.NOT_ORDERED,
+                "a majority of clusters has ordered no batch of clusterId=%d after height=%d"
+                    .formatted(state.getClusterId(), height)),
+        step);
   }
 
   /** Runs {@code step} at once, unless the command retires a region. */

@@ -5,28 +5,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.Signer;
+import io.kestrel.core.pool.ControlMessage;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
-import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A command's expiry is final only once no region can hold it in an earlier batch. */
 class CommandExpiryTest extends MembershipScenario {
   private SignedCommand command;
   private OperatorClient operator;
+  private final CompletableFuture<Void> commandOffer = new CompletableFuture<>();
 
   private void signCommand(int rulesVersion) {
     createNetwork(UnaryOperator.identity(), 4, 4, 4);
+    for (SimulatedReplica voter : simulation.getReplicas(FRANKFURT)) {
+      liars.put(voter, (environment, _) -> observeOffers(environment));
+    }
     simulation.start().runFor(Duration.ofSeconds(2));
     if (genesisRulesVersion < rulesVersion) {
       var activation =
@@ -52,7 +64,7 @@ class CommandExpiryTest extends MembershipScenario {
                     sequence,
                     1,
                     expiryMillis,
-                    List.of(new WithdrawCommand(Hash.ZERO))));
+                    List.of(new WithdrawCommand(simulation.getGenesis().getNetworkId()))));
     operator =
         simulation
             .openConnection("operator", FRANKFURT)
@@ -67,19 +79,42 @@ class CommandExpiryTest extends MembershipScenario {
   void commandOfAReturningRegionDoesNotExecuteAfterItsExpiry(int firstRulesVersion) {
     genesisRulesVersion = firstRulesVersion;
     signCommand(RulesVersions.V3);
-    Cancellable partition =
-        simulation
-            .getLinks()
-            .cutLinks(
-                (from, to) -> from.region().equals("frankfurt") != to.region().equals("frankfurt"));
+
+    assertNoEntryAfterOutage(submitBeforePartition(this::isolateFrankfurt));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1_500})
+  void commandThatArrivesAfterOrderingHasStoppedDoesNotExecuteAfterItsExpiry(int delayMillis) {
+    signCommand(RulesVersions.V3);
+    simulation.await("the connection", operator.getMembership(), TIMEOUT);
+    Cancellable partition = isolateAllRegions();
+    simulation.runFor(Duration.ofMillis(delayMillis));
+
     var _ = operator.submitCommand(command);
-    simulation.runFor(TIME_TO_VOTE);
-    long expectedSize = simulation.getNewestLedger().getSize();
 
-    partition.cancel();
-    simulation.runFor(TIME_TO_VOTE);
+    assertNoEntryAfterOutage(partition);
+  }
 
-    assertThat(simulation.getNewestLedger().getSize()).isEqualTo(expectedSize);
+  @Test
+  @ExpectedToFail(
+      value = "A certified cut may have committed, so no later time can change its entries.",
+      withExceptions = AssertionFailedError.class)
+  void commandThatIsCertifiedAsOrderingStopsDoesNotExecuteAfterItsExpiry() {
+    signCommand(RulesVersions.V3);
+
+    assertNoEntryAfterOutage(submitBeforePartition(this::isolateAllRegions));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Rules version 2 is released, and has no network time.",
+      withExceptions = AssertionFailedError.class)
+  void commandOfAReturningRegionExpiresUnderRulesVersion2() {
+    genesisRulesVersion = RulesVersions.V2;
+    signCommand(RulesVersions.V2);
+
+    assertNoEntryAfterOutage(submitBeforePartition(this::isolateFrankfurt));
   }
 
   @Test
@@ -127,6 +162,46 @@ class CommandExpiryTest extends MembershipScenario {
                 .value()
                 .chainTimeMillis())
         .isGreaterThan(SimulatedProcess.START_MILLIS + stepMillis);
+  }
+
+  /** Starts the partition as a voter of Frankfurt offers the command to its leader. */
+  private Cancellable submitBeforePartition(Supplier<Cancellable> startPartition) {
+    var _ = operator.submitCommand(command);
+    return simulation.await(
+        "the offer of the command", commandOffer.thenApply(_ -> startPartition.get()), TIMEOUT);
+  }
+
+  private Network observeOffers(Environment environment) {
+    return new InterceptedNetwork(
+        environment.network(),
+        (peer, topic, message) -> {
+          if (topic == Topic.CONTROL_RECORDS
+              && ByteReader.decode(message, ControlMessage::decode).commands().stream()
+                  .anyMatch(offered -> SignedCommand.fromEncodedCommand(offered).equals(command))) {
+            commandOffer.complete(null);
+          }
+          environment.network().send(peer, topic, message);
+        });
+  }
+
+  private Cancellable isolateFrankfurt() {
+    return simulation
+        .getLinks()
+        .cutLinks(
+            (from, to) -> from.region().equals("frankfurt") != to.region().equals("frankfurt"));
+  }
+
+  private Cancellable isolateAllRegions() {
+    return simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+  }
+
+  private void assertNoEntryAfterOutage(Cancellable partition) {
+    long expectedSize = simulation.getNewestLedger().getSize();
+    simulation.runFor(TIME_TO_VOTE);
+    partition.cancel();
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(simulation.getNewestLedger().getSize()).isEqualTo(expectedSize);
   }
 
   private KestrelException awaitRejection() {
