@@ -18,6 +18,12 @@ the latest time that the batches of a majority of the regions have reached, up t
 | The majority's time, without a stored maximum | An added region starts at time 0, which could revive a command that was reported as expired. |
 
 **Cost.** An upgraded network needs `kestrel rules activate 3`. Its snapshots then have format 3. An audit sees no batches, so it checks an expiry only against the entry's own time.
-A command still executes late if no majority orders anything between its batch and its expiry.
 
-**Test.** `CommandExpiryTest`.
+**If ordering stops in all regions.** Voters refuse writes only 2 s into an outage. A command from those seconds was certified, and executed when ordering resumed.
+A voter now offers a command only once a batch that its chain lacked at the call has executed, and then checks the command again. That costs each command up to one heartbeat and one round of ordering.
+
+**What remains.** The outage can begin in the round trip after the offer, or a lying voter can skip the wait. No rule can close that.
+A majority's acceptance commits the cut, and a replica that sees it before the expiry returns a receipt. A replica that gets the same messages after the expiry must reach the same result.
+A second round of acceptances only moves the outage to that round's last message.
+
+**Test.** `CommandExpiryTest`, with expected failures for what remains and for rules 2. Its returning region had ordered no command after an upgrade from rules 1, because the voters rejected the withdrawal of a zero hash. The test now requires the offer.

@@ -118,6 +118,12 @@ public final class ProposalCommand {
     @Option(names = "--of-network", description = "The network's operators approved the command.")
     private boolean ofNetwork;
 
+    @Option(
+        names = "--sequence",
+        paramLabel = "NUMBER",
+        description = "With a hash, the command's sequence number. Default: ${DEFAULT-VALUE}.")
+    private long sequence;
+
     /** The ledger accepts any hash in any scope, but voids only a command of that scope. */
     @Override
     Scope getScope(OperatorSession session) {
@@ -147,7 +153,12 @@ public final class ProposalCommand {
     @Override
     Operation createOperation(OperatorSession session) {
       if (isHash()) {
-        return new WithdrawCommand(Hash.parseHex(target));
+        WithdrawCommand withdrawal = new WithdrawCommand(Hash.parseHex(target));
+        if (sequence < 0) {
+          throw new InputException("--sequence=" + sequence + ", expected at least 0");
+        }
+        session.getAdministrator().checkWithdrawal(getScope(session), withdrawal, sequence);
+        return withdrawal;
       }
       CommandProposal proposal = CommandProposal.read(Path.of(target));
       requireExecutionIsDetectable(session.getAdministrator(), proposal);

@@ -264,6 +264,15 @@ public record RegionStatus(
         > Configuration.computeFaultTolerance(voters.size());
   }
 
+  /** Returns whether f + 1 voters have executed a later change of the set of regions. */
+  boolean confirmsNetworkEpochAfter(int networkEpoch) {
+    return voters.stream()
+            .flatMap(voter -> Stream.ofNullable(voter.details))
+            .filter(details -> details.path("network_epoch").asInt(0) > networkEpoch)
+            .count()
+        > Configuration.computeFaultTolerance(voters.size());
+  }
+
   /** Returns the voters that report a gap in their history. */
   Set<String> listBackfillingNames() {
     return voters.stream()

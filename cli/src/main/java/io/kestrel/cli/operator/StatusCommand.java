@@ -12,6 +12,7 @@ import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.config.GenesisFile;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -41,8 +42,18 @@ public final class StatusCommand implements Callable<Integer> {
    */
   private static final long FALLBACK_TIMEOUT_SECONDS = 8;
 
-  /** {@code isComplete} is false if regions may be missing from {@code statuses}. */
-  private record Poll(List<RegionStatus> statuses, boolean isComplete) {
+  /**
+   * The regions' reports at one time.
+   *
+   * @param isComplete false if regions may be missing from {@code statuses}
+   * @param newerRegion a region that has executed a later set of regions, if any
+   */
+  private record Poll(
+      List<RegionStatus> statuses, boolean isComplete, @Nullable String newerRegion) {
+    Poll(List<RegionStatus> statuses, boolean isComplete) {
+      this(statuses, isComplete, null);
+    }
+
     boolean satisfies(Predicate<RegionStatus> condition) {
       return isComplete && statuses.stream().allMatch(condition);
     }
@@ -114,7 +125,16 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
+  /** A liar and a lagging voter can agree on an old list of regions, so a newer one replaces it. */
   private Poll pollNetwork(
+      String homeRegion, List<String> genesisRegions, RegionSessions sessions) {
+    Poll poll = pollListedRegions(homeRegion, genesisRegions, sessions);
+    return poll.newerRegion() == null
+        ? poll
+        : pollListedRegions(poll.newerRegion(), genesisRegions, sessions);
+  }
+
+  private Poll pollListedRegions(
       String homeRegion, List<String> genesisRegions, RegionSessions sessions) {
     CompletableFuture<Membership> membership = sessions.getOperator(homeRegion).getMembership();
     // Most of these are still active, and their handshakes can overlap the call.
@@ -141,11 +161,17 @@ public final class StatusCommand implements Callable<Integer> {
               .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
               .map(ClusterMembership::getName)
               .toList();
-      return new Poll(
+      List<RegionStatus> statuses =
           pollRegions(sessions, regions).stream()
               .map(status -> status.requireNetworkEpoch(view.getNetworkEpoch()))
-              .toList(),
-          true);
+              .toList();
+      String newerRegion =
+          statuses.stream()
+              .filter(status -> status.confirmsNetworkEpochAfter(view.getNetworkEpoch()))
+              .map(RegionStatus::region)
+              .min(Comparator.comparing(homeRegion::equals))
+              .orElse(null);
+      return new Poll(statuses, newerRegion == null, newerRegion);
     } catch (CommandFailure exception) {
       if (exception.getCause() instanceof KestrelException cause
           && cause.getCode() == ErrorCode.UNKNOWN_KEY) {

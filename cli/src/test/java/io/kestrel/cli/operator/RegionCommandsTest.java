@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Added and retired regions, with their receipts, backups and evidence. */
 class RegionCommandsTest extends OperatorTestBase {
@@ -97,6 +98,21 @@ class RegionCommandsTest extends OperatorTestBase {
           return result.output().contains("behind: expected ledger_size=");
         });
     assertFailure(1, "nairobi", network.addProfile("status", "--region=nairobi", "--wait=1s"));
+  }
+
+  @Test
+  void statusListsARegionThatTheHomesViewLacks() throws Exception {
+    addNairobi();
+    addRegion("accra", 2);
+    restartWithEditedReplies(
+        "lagos",
+        frame -> {
+          if (frame.hasMembership() && frame.getMembership().getClustersCount() == 3) {
+            frame.getMembershipBuilder().setNetworkEpoch(1).removeClusters(2);
+          }
+        });
+
+    assertThat(runCommand(network.addProfile("status", "--wait=2m"))).contains("accra-1");
   }
 
   @Test
@@ -269,6 +285,17 @@ class RegionCommandsTest extends OperatorTestBase {
         1, "region=nairobi is cancelled", network.addProfile("move", "coordinator", "nairobi"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Neither member.toml nor the command names the ID that the replicas expect.",
+      withExceptions = AssertionError.class)
+  void refusesRegionWhoseReplicasHaveAnotherClusterId() {
+    Path file =
+        proposeNairobi("second", createNairobiReplicas("nairobi", 2), network.createKey("nairobi"));
+
+    assertFailure(1, "cluster_id", network.addProfile("proposal", "submit", file, "--no-wait"));
+  }
+
   private List<Path> createNairobiReplicas(String namePrefix, int clusterId) {
     return Stream.of(1, 2, 3, 4)
         .map(
@@ -421,14 +448,19 @@ class RegionCommandsTest extends OperatorTestBase {
   }
 
   private void addNairobi() throws IOException {
-    List<Object> arguments = new ArrayList<>(List.of("region", "add", "nairobi"));
+    addRegion("nairobi", 1);
+  }
+
+  private void addRegion(String region, int clusterId) throws IOException {
+    List<Object> arguments = new ArrayList<>(List.of("region", "add", region));
     for (int number = 1; number <= 4; number++) {
+      String name = region + "-" + number;
       arguments.add(
-          network.createReplica("nairobi", "nairobi-" + number, "--first-voter", "--cluster-id=1"));
-      network.startReplica("nairobi-" + number);
+          network.createReplica(region, name, "--first-voter", "--cluster-id", clusterId));
+      network.startReplica(name);
     }
-    arguments.addAll(List.of("--operator", network.createKey("nairobi"), "--threshold=1"));
-    assertThat(network.runApprovedCommand(arguments.toArray())).contains("nairobi is active");
+    arguments.addAll(List.of("--operator", network.createKey(region), "--threshold=1"));
+    assertThat(network.runApprovedCommand(arguments.toArray())).contains(region + " is active");
     runCommand(network.addProfile("status", "--wait=2m"));
   }
 

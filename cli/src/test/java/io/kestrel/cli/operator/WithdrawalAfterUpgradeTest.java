@@ -5,6 +5,7 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.GenesisFile;
@@ -45,6 +46,38 @@ class WithdrawalAfterUpgradeTest {
               network.runApprovedCommand(
                   "proposal", "withdraw", createProposal(network, "pending")))
           .startsWith("Recorded");
+    }
+  }
+
+  @Test
+  void withdrawalOfAHashThatTheStateCannotRuleOutFails(@TempDir Path directory) throws IOException {
+    try (EmbeddedNetwork network = new EmbeddedNetwork(directory)) {
+      startWithRulesVersion1(network);
+      Path executed = createProposal(network, "executed");
+      runCommand(network.addProfile("proposal", "submit", executed));
+      // The state lists the last 64 commands of rules version 1.
+      for (int index = 0; index < 64; index++) {
+        network.runApprovedCommand("auditor", "add", network.createKey("auditor-" + index));
+      }
+      network.runApprovedCommand("rules", "activate", 2);
+      String approval = "--sign-with=" + network.getFile("cosigner.key");
+      Hash hash = CommandProposal.read(executed).getCommand().computeHash();
+
+      assertFailure(
+          1,
+          "may have executed",
+          network.addProfile("proposal", "withdraw", hash, "--of-network", approval));
+
+      Path pending = createProposal(network, "pending");
+      Command command = CommandProposal.read(pending).getCommand();
+      network.runApprovedCommand(
+          "proposal",
+          "withdraw",
+          command.computeHash(),
+          "--of-network",
+          "--sequence",
+          command.sequence());
+      assertFailure(1, "command_withdrawn", network.addProfile("proposal", "submit", pending));
     }
   }
 

@@ -15,6 +15,7 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -104,6 +105,11 @@ public final class Administrator {
   /** Creates, signs and submits a command. The receipt holds its result. */
   public CommandReceipt executeCommand(
       Scope scope, List<Operation> operations, List<PrivateKey> keys) {
+    for (Operation operation : operations) {
+      if (operation instanceof WithdrawCommand withdrawal) {
+        checkWithdrawal(scope, withdrawal, 0);
+      }
+    }
     Command command = createCommand(scope, operations);
     checkUnsigned(command);
     return submitCommand(signCommand(command, keys));
@@ -142,13 +148,14 @@ public final class Administrator {
         .formatted(
             command.expiryMillis() == Command.NO_EXPIRY
                 ? "the next command of its scope"
-                : "%s, and later if a region that is cut off has accepted it by then. To void it, run: kestrel proposal withdraw %s%s"
+                : "%s, and later if a region that is cut off has accepted it by then. To void it, run: kestrel proposal withdraw %s%s --sequence %d"
                     .formatted(
                         Instant.ofEpochMilli(command.expiryMillis()),
                         command.computeHash(),
                         command.scope() instanceof Scope.RegionScope
                             ? " --of-region NAME"
-                            : " --of-network"));
+                            : " --of-network",
+                        command.sequence()));
   }
 
   /**
@@ -172,6 +179,17 @@ public final class Administrator {
       }
       return false;
     }
+  }
+
+  /**
+   * Fails unless the voters rule out that the command to withdraw has executed. The ledger records
+   * the withdrawal of a command that executed long ago as a success.
+   *
+   * @param sequence that command's first sequence number; 0 if it is unknown
+   */
+  public void checkWithdrawal(Scope scope, WithdrawCommand withdrawal, long sequence) {
+    Command probe = new Command(scope, sequence, List.of(withdrawal));
+    var unused = Futures.joinUnwrapped(operator.checkCommand(SignedCommand.createUnsigned(probe)));
   }
 
   /**

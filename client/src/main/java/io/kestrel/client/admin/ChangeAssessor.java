@@ -214,7 +214,7 @@ public final class ChangeAssessor {
           "Region %s has cluster_id=%d; %d of its %d replicas hold the whole ledger."
                   .formatted(name, cluster.getClusterId(), syncedCount, cluster.getMembersCount())
               + (syncedCount < cluster.getMembersCount()
-                  ? ""
+                  ? " Each needs that cluster_id in its replica.toml."
                   : " Each must now reach the peer and API addresses of the others. In a mixed"
                       + " region, at most f may run 0.2.0."));
     }

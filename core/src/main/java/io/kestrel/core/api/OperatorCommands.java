@@ -155,28 +155,38 @@ final class OperatorCommands {
   }
 
   /**
-   * Execution accepts the withdrawal of a command that executed under rules version 1, because the
-   * state has its position but not its hash. At most 64 such entries are read.
+   * Execution accepts the withdrawal of an executed command whose hash the state lacks. So a dry
+   * run passes only if it rules out an execution from its own sequence number on. It reads the at
+   * most 64 entries of rules version 1 whose positions the state has.
    */
   private void checkWithdrawalsAndAcknowledge(Call call, Command command) {
     OperatorState operators = ledger.findOperatorState(command.scope());
-    List<Long> positions =
-        operators == null
-                || command.operations().stream().noneMatch(WithdrawCommand.class::isInstance)
-            ? List.of()
-            : operators.recentCommands().stream()
-                .filter(recent -> recent.hash().equals(Hash.ZERO))
-                .map(OperatorState.RecentCommand::position)
-                .toList();
-    if (positions.isEmpty()) {
+    if (operators == null
+        || command.operations().stream().noneMatch(WithdrawCommand.class::isInstance)) {
       call.acknowledge();
       return;
     }
+    if (command.sequence() < operators.getFirstRecentSequence()) {
+      throw new CallException(
+          ErrorCode.COMMAND_REJECTED,
+          "the command to withdraw may have executed before sequence=%d, the oldest that the state lists; nothing was withdrawn. Pass its file, or its --sequence"
+              .formatted(operators.getFirstRecentSequence()));
+    }
+    long firstPosition = operators.findCommandPosition(command.sequence());
+    long minRequiredPosition = firstPosition == Entry.NO_POSITION ? Long.MAX_VALUE : firstPosition;
+    List<Long> positions =
+        operators.recentCommands().stream()
+            .filter(recent -> recent.hash().equals(Hash.ZERO))
+            .map(OperatorState.RecentCommand::position)
+            .toList();
     steps.runOnWorker(
         call,
         () ->
             positions.stream()
-                .flatMap(position -> findExecutedTarget(command, position).stream())
+                .flatMap(
+                    position ->
+                        findExecutedTarget(command, position, position >= minRequiredPosition)
+                            .stream())
                 .findFirst(),
         error -> {
           if (error.isPresent()) {
@@ -186,12 +196,16 @@ final class OperatorCommands {
         });
   }
 
-  private Optional<CommandError> findExecutedTarget(Command withdrawal, long position) {
+  private Optional<CommandError> findExecutedTarget(
+      Command withdrawal, long position, boolean isRequired) {
     byte[] entry;
     try {
       entry = ProofPage.readEntry(store, position);
-    } catch (CallException _) {
-      // A gap in the history must not block the withdrawal of a pending command.
+    } catch (CallException exception) {
+      if (isRequired) {
+        throw exception;
+      }
+      // A gap in the history must not block the withdrawal of a later command.
       return Optional.empty();
     }
     Hash hash = ((CommandEntry) Entry.fromBytes(entry)).getCommand().computeHash();

@@ -65,9 +65,13 @@ public record OperatorState(
             Command.MAX_SEQUENCE_COUNT, source -> RecentCommand.decode(source, formatVersion)));
   }
 
+  public long getFirstRecentSequence() {
+    return nextSequence - recentCommands.size();
+  }
+
   /** Returns the entry of the recent command {@code sequence}, or {@link Entry#NO_POSITION}. */
   public long findCommandPosition(long sequence) {
-    long firstSequence = nextSequence - recentCommands.size();
+    long firstSequence = getFirstRecentSequence();
     return sequence < firstSequence || sequence >= nextSequence
         ? Entry.NO_POSITION
         : recentCommands.get((int) (sequence - firstSequence)).position();
