@@ -99,11 +99,11 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   long quarantineUnverified(MerkleFrontier frontier, long trustedSize);
 
   /**
-   * Replaces the stored nodes that differ from those of {@code frontier}, and returns whether any
-   * did. The last file under each counts as damaged, so its backfill compares the nodes before it.
-   * Blocks; thread-safe.
+   * Replaces the stored nodes that differ from those that {@code nodes} visits, and returns whether
+   * any did. The last file under each counts as damaged, so its backfill compares the nodes around
+   * it. Blocks; thread-safe.
    *
-   * @param verifier proves {@code frontier} before any change. If it throws, nothing changes.
+   * @param verifier proves {@code nodes} before any change. If it throws, nothing changes.
    */
-  boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier);
+  boolean quarantineConflicts(Consumer<MerkleFrontier.NodeVisitor> nodes, Runnable verifier);
 }

@@ -11,6 +11,7 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class EntryBackfill {
   /** The retired regions are asked once this many requests in a row to the others have failed. */
   static final int RETIRED_SOURCE_FAILURE_COUNT = 8;
 
-  /** {@code hasConflict} tells that the range's proof refuted stored nodes before it. */
+  /** {@code hasConflict} tells that the range's proof refuted stored nodes around it. */
   private record StoredRange(PositionRange range, boolean hasConflict) {}
 
   private final EntryStore entries;
@@ -312,20 +313,22 @@ final class EntryBackfill {
       throw new VerificationException(
           "entries have end=%d, expected at most %d".formatted(end, range.end()));
     }
-    // A replica that diverged and then jumped has never compared the entries before its gap.
+    Consumer<MerkleFrontier.NodeVisitor> outerNodes =
+        visitor ->
+            received
+                .proof()
+                .forEachOuterNode(tree.size(), range.start(), received.entries().size(), visitor);
+    // The entries around a gap may be from a diverged execution or a backup, and not compared yet.
     boolean hasConflict =
         indexer.quarantineConflicts(
-            received.proof().extractPrefix(tree.size(), range.start(), received.entries().size()),
+            outerNodes,
             () -> received.proof().verifyRange(tree, range.start(), received.entries()));
     entries.fillMissingRange(
         range.start(),
         received.entries(),
         nodes ->
             received.proof().verifyRange(tree, range.start(), received.entries().size(), nodes));
-    received
-        .proof()
-        .forEachOuterNode(
-            tree.size(), range.start(), received.entries().size(), entries::addProvedNode);
+    outerNodes.accept(entries::addProvedNode);
     return new StoredRange(new PositionRange(range.start(), end), hasConflict);
   }
 

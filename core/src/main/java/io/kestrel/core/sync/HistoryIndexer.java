@@ -21,6 +21,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Closes the gaps of the transfer ID index from stored entries, and tells the pool which duplicate
@@ -40,6 +41,10 @@ final class HistoryIndexer implements IndexCoverage {
   private final PublicKey identityKey;
   private final Workers workers;
   private final RangeSet runningPositions = new RangeSet();
+
+  /** The positions that this process has fetched or will fetch, each with a proof. */
+  private final RangeSet backfillPositions = new RangeSet();
+
   private final SkippedIdIndex skippedIds;
   private IndexGaps gaps = new IndexGaps();
 
@@ -113,14 +118,14 @@ final class HistoryIndexer implements IndexCoverage {
    * Calls {@link EntryStore#quarantineConflicts} on a worker. A diverged execution may have indexed
    * other positions, so the coverage is durably discarded before the conflict disappears.
    */
-  boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier) {
+  boolean quarantineConflicts(Consumer<MerkleFrontier.NodeVisitor> nodes, Runnable verifier) {
     Runnable invalidateIndex =
         () -> {
           verifier.run();
           startQuarantine();
           storage.idIndex().replaceCoverage(new IndexGaps().encode(0));
         };
-    boolean hasConflict = storage.entries().quarantineConflicts(frontier, invalidateIndex);
+    boolean hasConflict = storage.entries().quarantineConflicts(nodes, invalidateIndex);
     if (hasConflict) {
       finishQuarantine();
     }
@@ -136,7 +141,7 @@ final class HistoryIndexer implements IndexCoverage {
     runningQuarantineCount--;
   }
 
-  /** Waits for the last backfill, since each can refute the entries before it. */
+  /** Waits for the last backfill, since each can refute the entries around it. */
   private synchronized void startRebuildIfReady() {
     if (runningQuarantineCount == 0
         && taskCount == 0
@@ -243,8 +248,12 @@ final class HistoryIndexer implements IndexCoverage {
     if (isInvalid && missing.isEmpty()) {
       startRebuildIfReady();
     }
+    backfillPositions.addAll(missing);
     while (!isInvalid && taskCount < MAX_TASK_COUNT) {
       RangeSet indexable = gaps.computeUnion();
+      if (!missing.isEmpty()) {
+        indexable.removeAll(computeUnverifiedPositions());
+      }
       indexable.removeAll(missing);
       indexable.removeAll(runningPositions);
       if (indexable.isEmpty()) {
@@ -254,6 +263,13 @@ final class HistoryIndexer implements IndexCoverage {
       long end = Math.min(first.end(), first.start() + MAX_TASK_ENTRY_COUNT);
       startTask(new PositionRange(first.start(), end), missing);
     }
+  }
+
+  /** The backfill may yet refute these, as entries of a backup, and the index deletes no ID. */
+  private RangeSet computeUnverifiedPositions() {
+    RangeSet positions = gaps.copyGaps(chains.getOwnClusterId());
+    positions.removeAll(backfillPositions);
+    return positions;
   }
 
   private List<Integer> listSources() {

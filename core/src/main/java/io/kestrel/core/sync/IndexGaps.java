@@ -108,6 +108,12 @@ public final class IndexGaps {
     return gapsByClusterId.keySet().stream().filter(clusterId -> !isComplete(clusterId)).toList();
   }
 
+  RangeSet copyGaps(int clusterId) {
+    RangeSet copy = new RangeSet();
+    copy.addAll(gapsByClusterId.getOrDefault(clusterId, new RangeSet()));
+    return copy;
+  }
+
   /** Returns the positions that are in a gap of any source. */
   RangeSet computeUnion() {
     RangeSet union = new RangeSet();

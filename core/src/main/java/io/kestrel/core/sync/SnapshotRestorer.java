@@ -130,7 +130,7 @@ final class SnapshotRestorer {
 
   /** Once restored, the nodes of {@code certified} would hide what a diverged execution stored. */
   private void quarantineConflicts(MerkleFrontier certified) {
-    if (indexer.quarantineConflicts(certified, () -> {})) {
+    if (indexer.quarantineConflicts(certified::forEachNode, () -> {})) {
       EntryBackfill.recordConflict(environment.diagnostics(), certified.getSize());
     }
   }

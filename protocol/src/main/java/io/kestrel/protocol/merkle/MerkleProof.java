@@ -84,14 +84,6 @@ public record MerkleProof(List<Hash> hashes) implements Encodable {
   }
 
   /**
-   * Returns the frontier of the entries before {@code firstIndex}, as this range proof claims it.
-   * It is proved once {@code verifyRange} accepts the range.
-   */
-  public MerkleFrontier extractPrefix(long treeSize, long firstIndex, int entryCount) {
-    return new ProofVerifier(hashes).extractPrefix(treeSize, firstIndex, entryCount);
-  }
-
-  /**
    * Visits the perfect subtrees outside the range, as this range proof claims them. They are proved
    * once {@code verifyRange} accepts the range.
    */

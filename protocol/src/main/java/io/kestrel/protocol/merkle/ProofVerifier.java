@@ -5,8 +5,6 @@ import static io.kestrel.protocol.merkle.MerkleHashes.hashChildren;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Hash;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 
 /** Consumes the hashes of one proof in the order in which {@link ProofBuilder} collects them. */
@@ -40,21 +38,6 @@ final class ProofVerifier {
     checkRange(tree.size(), firstIndex, entryCount);
     expectRoot(
         tree, computeRangeRoot(0, tree.size(), firstIndex, firstIndex + entryCount, rangeNodes));
-  }
-
-  /** Returns the hashes that a range proof lists for the entries before its range, unverified. */
-  MerkleFrontier extractPrefix(long treeSize, long firstIndex, int entryCount) {
-    Deque<Hash> leftHashes = new ArrayDeque<>();
-    forEachOuterNode(
-        treeSize,
-        firstIndex,
-        entryCount,
-        (level, index, hash) -> {
-          if (index << level < firstIndex) {
-            leftHashes.add(hash);
-          }
-        });
-    return MerkleFrontier.load((level, index) -> leftHashes.remove(), firstIndex);
   }
 
   /** Visits the perfect subtrees that a range proof lists, unverified. */

@@ -301,9 +301,10 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
-  public boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier) {
+  public boolean quarantineConflicts(
+      Consumer<MerkleFrontier.NodeVisitor> nodes, Runnable verifier) {
     List<Runnable> replacements = new ArrayList<>();
-    frontier.forEachNode(
+    nodes.accept(
         (level, index, expected) -> {
           Hash actual = findNode(level, index);
           if (actual != null && !actual.equals(expected)) {

@@ -105,7 +105,8 @@ public final class WriteOnceEntryStore implements EntryStore {
   }
 
   @Override
-  public boolean quarantineConflicts(MerkleFrontier certified, Runnable verifier) {
+  public boolean quarantineConflicts(
+      Consumer<MerkleFrontier.NodeVisitor> nodes, Runnable verifier) {
     throw new UnsupportedOperationException("this baseline only appends and reads");
   }
 

@@ -89,8 +89,9 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
-  public boolean quarantineConflicts(MerkleFrontier frontier, Runnable verifier) {
-    return delegate.quarantineConflicts(frontier, verifier);
+  public boolean quarantineConflicts(
+      Consumer<MerkleFrontier.NodeVisitor> nodes, Runnable verifier) {
+    return delegate.quarantineConflicts(nodes, verifier);
   }
 
   @Override

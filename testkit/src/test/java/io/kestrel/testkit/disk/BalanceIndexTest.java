@@ -70,7 +70,7 @@ class BalanceIndexTest {
     BalanceIndex index = buildIndex(entries);
 
     entries.flush(() -> {});
-    entries.quarantineConflicts(correctEntries.copyFrontier(), () -> {});
+    entries.quarantineConflicts(correctEntries.copyFrontier()::forEachNode, () -> {});
     assertThat(index.findSample(PAYER, 0)).isNull();
     // The refuted entries stay in memory until the jump.
     completeIndex(index);

@@ -241,7 +241,7 @@ class EntryStoreTest {
     harness.runAllTasks();
     int size = (int) store.getSize() + (harness.random.nextInt(300) >> harness.random.nextInt(10));
 
-    store.quarantineConflicts(FRONTIERS.get(size), () -> {});
+    store.quarantineConflicts(FRONTIERS.get(size)::forEachNode, () -> {});
     if (seed % 2 == 0) {
       store = harness.openStorage().entries();
     }
@@ -251,7 +251,9 @@ class EntryStoreTest {
       PositionRange range = ranges.get(harness.random.nextInt(ranges.size()));
       List<byte[]> entries = ENTRIES.subList((int) range.start(), (int) range.end());
       MerkleProof proof = MerkleProof.createRangeProof(source, range.start(), entries.size(), size);
-      store.quarantineConflicts(proof.extractPrefix(size, range.start(), entries.size()), () -> {});
+      store.quarantineConflicts(
+          visitor -> proof.forEachOuterNode(size, range.start(), entries.size(), visitor),
+          () -> {});
       store.fillMissingRange(range.start(), entries, _ -> {});
     }
 
@@ -267,7 +269,9 @@ class EntryStoreTest {
         };
 
     assertThatThrownBy(
-            () -> store.quarantineConflicts(MerkleFrontier.load((_, _) -> Hash.ZERO, 99), verifier))
+            () ->
+                store.quarantineConflicts(
+                    MerkleFrontier.load((_, _) -> Hash.ZERO, 99)::forEachNode, verifier))
         .hasMessage("forged");
     checkCompleteStore(store);
   }
