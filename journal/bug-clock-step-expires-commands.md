@@ -10,4 +10,6 @@
 
 **Cost.** While one region is ahead, a region with a correct chain time accepts such a command for longer than its lifetime, by the offset. No earlier expiry is valid in the region that is ahead. The CLI prints the expiry in a warning.
 
-**Test.** `ProposalCommandsTest.expiryFollowsAChainTimeThatIsAheadUnlessOneVoterClaimsIt`.
+Refusing to sign there would restore this bug for removals and cancellations, which only that region orders. Comparing an expiry with the network time alone would leave an audit nothing to check.
+
+**Tests.** `ProposalCommandsTest.expiryFollowsAChainTimeThatIsAheadUnlessOneVoterClaimsIt`. `CommandExpiryTest.commandOfARegionWithFastClocksExpiresOnTimeInOtherRegions` shows the cost, as an expected failure.

@@ -13,4 +13,4 @@ A command of these rules has no expiry field, so no check can expire it; the nex
 
 **Cost.** The operators must first start or replace the absent voter, and can queue about seven changes.
 
-**Test.** `EpochKeyExhaustionTest.clusterRecoversFromOneCrashAndOneLostDiskUnderRulesVersion1`.
+**Test.** `EpochKeyExhaustionTest.clusterRecoversFromOneCrashAndOneLostDiskUnderRulesVersion1`. The ledger's `MembershipTest` and `CommandTest` have expected failures for what remains.

@@ -11,4 +11,4 @@ Only a stop changes into a result, so the rules version stays. Storing the decis
 
 **Cost.** On an upgraded network, a replica that started from a snapshot after the activation checks a certified configuration's voters, and not its keys, before it executes it. Voters and auditors still check both.
 
-**Test.** `RulesActivationTest.finalDecisionOfVersion1TakesEffectAfterAReplacementOfKeys`. Keeping the key has no test, since the simulator runs no 0.1.0 voters.
+**Test.** `RulesActivationTest.finalDecisionOfVersion1TakesEffectAfterAReplacementOfKeys`. `EpochKeyEraserTest` covers keeping the key.

@@ -50,8 +50,10 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.genesis.RulesVersions;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommandTest {
   private static final String FIRST_OPERATOR = Scope.NETWORK + "/0";
@@ -189,6 +191,19 @@ class CommandTest {
         .isEqualTo(OK);
     assertThat(driver.ledger.isOperator(getPublicKey("next"))).isTrue();
     assertThat(driver.ledger.isOperator(getPublicKey(FRANKFURT + "/0"))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A command of rules version 1 has no field for an expiry.",
+      withExceptions = AssertionError.class)
+  void dropsACommandThatWasSignedAYearAgoUnderRules1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
+    EncodedCommand command = driver.signAsOperators(FRANKFURT, new AddMember(createMember("a")));
+
+    driver.timestampMillis += Duration.ofDays(365).toMillis();
+
+    assertThat(driver.executeCommand(command)).isNotEqualTo(OK);
   }
 
   @Test

@@ -51,6 +51,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTest {
   private LedgerDriver driver = new LedgerDriver(4);
@@ -268,6 +269,34 @@ class MembershipTest {
     driver.runReport("f3", new RegisterEpochKeys(driver.generateKeys(2)));
 
     assertThat(driver.endEpoch(0).voters()).allMatch(voter -> voter.signingKey() != null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Only the voter that takes a command counts the keys, and concurrent commands pass it.",
+      withExceptions = AssertionError.class)
+  void changesCannotUseUpTheKeysOfAVoterThatIsDownUnderRulesVersion1() {
+    driver = new LedgerDriver(4, RulesVersions.V1);
+    String voterName = "f0";
+    for (int index = driver.getMember("f3").getEpochKeys().size(); index >= 0; index--) {
+      for (String name : List.of("f1", "f2")) {
+        driver.runReport(name, new RegisterEpochKeys(driver.generateKeys(1)));
+      }
+      String learnerName = "a" + index;
+      driver.runCommand(FRANKFURT, new ReplaceMember(voterName, createMember(learnerName)));
+      driver.reportReady(learnerName);
+      driver.endEpoch(0);
+      voterName = learnerName;
+    }
+
+    assertThat(
+            driver
+                .ledger
+                .getConfiguration(0)
+                .findSigningKey(driver.getMember("f3").getIdentityKey()))
+        .as("signingKey")
+        .isNotNull();
   }
 
   @Test

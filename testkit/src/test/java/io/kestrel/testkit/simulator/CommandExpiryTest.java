@@ -32,6 +32,7 @@ import org.opentest4j.AssertionFailedError;
 class CommandExpiryTest extends MembershipScenario {
   private SignedCommand command;
   private OperatorClient operator;
+  private long clockOffsetMillis;
   private final CompletableFuture<Void> commandOffer = new CompletableFuture<>();
 
   private void signCommand(int rulesVersion) {
@@ -39,7 +40,11 @@ class CommandExpiryTest extends MembershipScenario {
     for (SimulatedReplica voter : simulation.getReplicas(FRANKFURT)) {
       liars.put(voter, (environment, _) -> observeOffers(environment));
     }
-    simulation.start().runFor(Duration.ofSeconds(2));
+    simulation.start();
+    simulation
+        .getReplicas(FRANKFURT)
+        .forEach(voter -> voter.setClockOffsetMillis(clockOffsetMillis));
+    simulation.runFor(Duration.ofSeconds(2));
     if (genesisRulesVersion < rulesVersion) {
       var activation =
           simulation
@@ -65,13 +70,16 @@ class CommandExpiryTest extends MembershipScenario {
                     1,
                     expiryMillis,
                     List.of(new WithdrawCommand(simulation.getGenesis().getNetworkId()))));
-    operator =
-        simulation
-            .openConnection("operator", FRANKFURT)
-            .openOperator(
-                Signer.create(
-                    FastSignatureScheme.INSTANCE,
-                    simulation.getKeys().getOperatorKeys(Scope.NETWORK).getFirst()));
+    operator = openOperator(FRANKFURT);
+  }
+
+  private OperatorClient openOperator(int clusterId) {
+    return simulation
+        .openConnection("operator", clusterId)
+        .openOperator(
+            Signer.create(
+                FastSignatureScheme.INSTANCE,
+                simulation.getKeys().getOperatorKeys(Scope.NETWORK).getFirst()));
   }
 
   @ParameterizedTest
@@ -115,6 +123,20 @@ class CommandExpiryTest extends MembershipScenario {
     signCommand(RulesVersions.V2);
 
     assertNoEntryAfterOutage(submitBeforePartition(this::isolateFrankfurt));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A command has one expiry, and no earlier one is valid in the region that is ahead.",
+      withExceptions = AssertionFailedError.class)
+  void commandOfARegionWithFastClocksExpiresOnTimeInOtherRegions() {
+    clockOffsetMillis = Duration.ofHours(1).toMillis();
+    signCommand(RulesVersions.V3);
+    simulation.runFor(TIME_TO_VOTE);
+
+    var _ = openOperator(SINGAPORE).submitCommand(command);
+
+    assertNoEntryAfterOutage(() -> {});
   }
 
   @Test

@@ -18,14 +18,13 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A replica is restored from a backup of another, longer history. */
+/** A replica is restored from a backup of another history, shorter or longer than the ledger. */
 class ForkedBackupTest extends MembershipScenario {
-  private static final int FORKED_ENTRY_COUNT = 1_500;
-
   @ParameterizedTest
-  @CsvSource({"10,1", "1,10"})
-  void replicaKeepsNoEntryAndNoIdOfTheBackup(int firstCallsPerSecond, int secondCallsPerSecond) {
-    List<Entry> forkedEntries = createForkedEntries();
+  @CsvSource({"100,10,1", "1500,1,10"})
+  void replicaKeepsNoEntryAndNoIdOfTheBackup(
+      int forkedEntryCount, int firstCallsPerSecond, int secondCallsPerSecond) {
+    List<Entry> forkedEntries = createForkedEntries(forkedEntryCount);
     startNetwork(4);
     SimulatedReplica replica = listFollowers(FRANKFURT).getFirst();
     replica.kill();
@@ -57,11 +56,10 @@ class ForkedBackupTest extends MembershipScenario {
         .containsOnly(TransferIdIndex.ABSENT);
   }
 
-  private static List<Entry> createForkedEntries() {
+  private static List<Entry> createForkedEntries(int entryCount) {
     Simulation fork = new Simulation(SimulationSettings.create(1_000, 4)).start();
     fork.getBanks().startTraffic(500);
-    fork.runUntil(
-        "the history", () -> fork.getNewestLedger().getSize() >= FORKED_ENTRY_COUNT, TIMEOUT);
+    fork.runUntil("the history", () -> fork.getNewestLedger().getSize() >= entryCount, TIMEOUT);
     return fork.getOrderChecker().getEntries();
   }
 
