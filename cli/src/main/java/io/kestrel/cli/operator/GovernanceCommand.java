@@ -76,7 +76,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
       List<Operation> operations = List.of(createValidOperation(session));
       Scope scope = getScope(session);
       Command command = createCommand(session, scope, operations);
-      session.getAdministrator().checkUnsigned(command);
+      session.getAdministrator().checkNewCommand(command);
       RequiredSigners signers =
           RequiredSigners.create(session.getAdministrator().getMembership(), command);
       SignedCommand signed =

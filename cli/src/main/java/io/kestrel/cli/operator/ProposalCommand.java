@@ -83,7 +83,7 @@ public final class ProposalCommand {
         new OperatorSession(options.readProfile(), options.timeout, incompleteHistory.isAllowed)) {
       proposal.requireNetwork(session.getNetworkId());
       Operators operators = session.getAdministrator().getOperators(proposal.getCommand().scope());
-      // Under rules version 1, a dry run does not recognize a command that has executed.
+      // Under rules version 1, a voter of 0.2.0 does not recognize a command that has executed.
       boolean mayExecute =
           (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
                   || operators.getNextSequence() <= proposal.getCommand().sequence())

@@ -4,9 +4,17 @@ import static io.kestrel.cli.operator.OperatorTestBase.assertFailure;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.client.ClientProfile;
+import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.client.admin.Administrator;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.GenesisFile;
 import java.io.IOException;
@@ -56,9 +64,7 @@ class WithdrawalAfterUpgradeTest {
       Path executed = createProposal(network, "executed");
       runCommand(network.addProfile("proposal", "submit", executed));
       // The state lists the last 64 commands of rules version 1.
-      for (int index = 0; index < 64; index++) {
-        network.runApprovedCommand("auditor", "add", network.createKey("auditor-" + index));
-      }
+      executeCommands(network, 64);
       network.runApprovedCommand("rules", "activate", 2);
       String approval = "--sign-with=" + network.getFile("cosigner.key");
       Hash hash = CommandProposal.read(executed).getCommand().computeHash();
@@ -78,6 +84,54 @@ class WithdrawalAfterUpgradeTest {
           "--sequence",
           command.sequence());
       assertFailure(1, "command_withdrawn", network.addProfile("proposal", "submit", pending));
+    }
+  }
+
+  /** Without an expiry, a command from an old view can equal one that has executed. */
+  @Test
+  void newCommandDoesNotGetTheReceiptOfAnEarlierOne(@TempDir Path directory) throws IOException {
+    try (EmbeddedNetwork network = new EmbeddedNetwork(directory)) {
+      startWithRulesVersion1(network);
+      String key = network.createKey("auditor");
+      network.runApprovedCommand("auditor", "add", key);
+      network.runApprovedCommand("auditor", "remove", key);
+      for (int number = 1; number <= 4; number++) {
+        network.stopReplica("lagos-" + number);
+        network.startReplica(
+            "lagos-" + number,
+            OperatorTestBase.createEditingHooks(
+                frame -> {
+                  if (frame.hasMembership()) {
+                    frame.getMembershipBuilder().getNetworkOperatorsBuilder().setNextSequence(0);
+                  }
+                }));
+      }
+      runCommand(network.addProfile("status", "--wait=2m"));
+
+      assertFailure(
+          1,
+          "sequence_used",
+          network.addProfile(
+              "auditor", "add", key, "--sign-with", network.getFile("cosigner.key")));
+    }
+  }
+
+  /** Skips the dry runs, which would triple the time. */
+  private static void executeCommands(EmbeddedNetwork network, int commandCount)
+      throws IOException {
+    try (OperatorSession session =
+        new OperatorSession(
+            ClientProfile.read(network.getFile("operator.toml")), new TimeoutOption())) {
+      Administrator administrator = session.getAdministrator();
+      List<PrivateKey> keys =
+          List.of(session.getKey(), KeyFiles.readPrivateKey(network.getFile("cosigner.key")));
+      for (int index = 0; index < commandCount; index++) {
+        PublicKey key = PublicKey.parseHex(network.createKey("auditor-" + index));
+        Command command =
+            administrator.createCommand(
+                Scope.NETWORK, List.of(new RegistryOperation.AddAuditor(key)));
+        administrator.submitCommand(administrator.signCommand(command, keys));
+      }
     }
   }
 

@@ -111,7 +111,7 @@ public final class Administrator {
       }
     }
     Command command = createCommand(scope, operations);
-    checkUnsigned(command);
+    checkNewCommand(command);
     return submitCommand(signCommand(command, keys));
   }
 
@@ -163,7 +163,8 @@ public final class Administrator {
    * rejection is final. A command that has executed passes, and so does one that is too large for
    * the check.
    *
-   * @return false if the voters report that it has executed
+   * @return false if the voters report that it has executed, or under rules version 1 another with
+   *     its sequence number
    */
   public boolean checkUnsigned(Command command) {
     SignedCommand unsigned = SignedCommand.createUnsigned(command);
@@ -178,6 +179,16 @@ public final class Administrator {
         throw exception;
       }
       return false;
+    }
+  }
+
+  /** Like {@link #checkUnsigned}, for a command that was just created and so has not executed. */
+  public void checkNewCommand(Command command) {
+    if (!checkUnsigned(command)) {
+      throw KestrelException.createRejection(
+          ResultCode.SEQUENCE_USED,
+          "an earlier command has taken sequence=%d; nothing was submitted, so run this one again"
+              .formatted(command.sequence()));
     }
   }
 

@@ -26,6 +26,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Member;
 import java.time.Instant;
 import java.util.List;
@@ -80,8 +81,9 @@ final class OperatorCommands {
     Hash hash = command.computeHash();
     if (submit.getDryRun()) {
       runDryRun(operator, signed, submit.getCommand().size());
-      awaitRetirementCheck(
-          call, command, hash, () -> checkWithdrawalsAndAcknowledge(call, command));
+      Runnable acknowledgement = () -> checkWithdrawalsAndAcknowledge(call, command);
+      awaitSequenceCheck(
+          call, command, hash, () -> awaitRetirementCheck(call, command, hash, acknowledgement));
       return;
     }
     Runnable offer =
@@ -128,6 +130,33 @@ final class OperatorCommands {
                 "a majority of clusters has ordered no batch of clusterId=%d after height=%d"
                     .formatted(state.getClusterId(), height)),
         step);
+  }
+
+  /**
+   * Under rules version 1, a command that was created from an old state can equal an executed one,
+   * and would get its receipt. So a dry run first executes all that had committed before the call.
+   */
+  private void awaitSequenceCheck(Call call, Command command, Hash hash, Runnable step) {
+    if (ledger.getRulesVersion() > RulesVersions.V1) {
+      step.run();
+      return;
+    }
+    awaitOrdering(
+        call,
+        command,
+        hash,
+        () -> {
+          OperatorState operators = ledger.findOperatorState(command.scope());
+          if (operators != null && command.sequence() < operators.nextSequence()) {
+            throw createRejection(
+                new CommandError(
+                    ResultCode.SEQUENCE_USED,
+                    0,
+                    "sequence=%d, expected %d"
+                        .formatted(command.sequence(), operators.nextSequence())));
+          }
+          step.run();
+        });
   }
 
   /** Runs {@code step} at once, unless the command retires a region. */

@@ -11,6 +11,8 @@ import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
@@ -137,6 +139,27 @@ class CommandExpiryTest extends MembershipScenario {
     var _ = openOperator(SINGAPORE).submitCommand(command);
 
     assertNoEntryAfterOutage(() -> {});
+  }
+
+  @Test
+  void regionThatIsBehindPassesNoUsedSequenceOfACommandWithoutExpiry() {
+    genesisRulesVersion = RulesVersions.V1;
+    signCommand(RulesVersions.V1);
+    List<Operation> operations = List.of(new RegistryOperation.SuspendBank(1));
+    Command repetition = new Command(Scope.NETWORK, command.command().sequence(), operations);
+    Cancellable partition = isolateFrankfurt();
+    simulation.getOperator().selectRegion(SINGAPORE);
+    simulation.await(
+        "the command", simulation.getOperator().submit(Scope.NETWORK, operations), TIMEOUT);
+
+    var dryRun = operator.checkCommand(SignedCommand.createUnsigned(repetition));
+    simulation.runFor(Duration.ofSeconds(2));
+    partition.cancel();
+
+    assertThat(
+            simulation.await(
+                "the dry run", dryRun.<Throwable>handle((_, failure) -> failure), TIMEOUT))
+        .hasMessageContaining("sequence_used");
   }
 
   @Test
