@@ -21,6 +21,7 @@ the latest time that the batches of a majority of the regions have reached, up t
 
 **If ordering stops in all regions.** Voters refuse writes only 2 s into an outage. A command from those seconds was certified, and executed when ordering resumed.
 A voter now offers a command only once a batch that its chain lacked at the call has executed, and then checks the command again. That costs each command up to one heartbeat and one round of ordering.
+The first version made every command wait. `RegionLossTest` showed that this blocks a retirement across a one-way link, so retirements do not wait. Nor do commands that are valid for over a year.
 
 **What remains.** The outage can begin in the round trip after the offer, or a lying voter can skip the wait. No rule can close that.
 A majority's acceptance commits the cut, and a replica that sees it before the expiry returns a receipt. A replica that gets the same messages after the expiry must reach the same result.

@@ -116,7 +116,7 @@ class WithdrawalAfterUpgradeTest {
     }
   }
 
-  /** Skips the dry runs, which would triple the time. */
+  /** Skips the dry runs, which each wait for a batch. */
   private static void executeCommands(EmbeddedNetwork network, int commandCount)
       throws IOException {
     try (OperatorSession session =

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class OperatorCommands {
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETIREMENT_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(365);
   private static final String INCOMPLETE_HISTORY_REFUSAL =
       "none of the remaining regions confirms that it holds the whole history. Wait for their"
           + " backfill; or add --allow-incomplete-history if the region is lost for good.";
@@ -91,11 +92,15 @@ final class OperatorCommands {
           Call.changeReplicaState(() -> pool.submitCommand(signed.toEncodedCommand()));
           awaitOutcome(call, command, hash);
         };
-    Runnable onOrdered =
-        () ->
-            admitCommand(
-                call, signed, hash, () -> awaitRetirementCheck(call, command, hash, offer));
-    admitCommand(call, signed, hash, () -> awaitOrdering(call, command, hash, onOrdered));
+    Runnable submission = () -> awaitRetirementCheck(call, command, hash, offer);
+    Runnable onOrdered = () -> admitCommand(call, signed, hash, submission);
+    boolean mayExpireInOutage =
+        command.expiryMillis() - state.getChainTimeMillis() <= MAX_OUTAGE_MILLIS;
+    admitCommand(
+        call,
+        signed,
+        hash,
+        mayExpireInOutage ? () -> awaitOrdering(call, command, hash, onOrdered) : submission);
   }
 
   /** Answers a command that has an outcome or cannot be ordered now, or else runs {@code step}. */
@@ -118,6 +123,11 @@ final class OperatorCommands {
    * expiry.
    */
   private void awaitOrdering(Call call, Command command, Hash hash, Runnable step) {
+    if (!LivenessCheck.listRetiredIds(command).isEmpty()) {
+      // A retirement may be what ends the outage, and has its own check of the remaining regions.
+      step.run();
+      return;
+    }
     long height = state.getCertifiedHeight();
     steps.awaitCondition(
         call,
