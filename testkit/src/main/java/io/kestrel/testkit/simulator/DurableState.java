@@ -12,6 +12,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.testkit.forwarding.ForwardingEntryStore;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,9 @@ final class DurableState {
   /** Flushed entries, and all that an injected disk fault took, since that counts toward f. */
   private final BitSet storedPositions = new BitSet();
 
-  private Map<Hash, Long> addressByHeaderHash = new HashMap<>();
+  /** In ascending order. The log has several copies of a stalled chain's batch. */
+  private Map<Hash, List<Long>> addressesByHeaderHash = new HashMap<>();
+
   private long syncedAddress;
   private DurabilityChecker.SnapshotPoint snapshot = DurabilityChecker.SnapshotPoint.GENESIS;
 
@@ -62,7 +65,8 @@ final class DurableState {
   DurableState copyState() {
     DurableState copy = new DurableState(checker);
     copy.storedPositions.or(storedPositions);
-    copy.addressByHeaderHash.putAll(addressByHeaderHash);
+    addressesByHeaderHash.forEach(
+        (hash, addresses) -> copy.addressesByHeaderHash.put(hash, new ArrayList<>(addresses)));
     copy.syncedAddress = syncedAddress;
     copy.snapshot = snapshot;
     copy.heldHeights.putAll(heldHeights);
@@ -96,8 +100,10 @@ final class DurableState {
       for (long height = heldHeights.getOrDefault(clusterId, 0L) + 1;
           height <= cut.header().getCoveredHeight(clusterId);
           height++) {
-        Long address = addressByHeaderHash.get(checker.findHeaderHash(clusterId, height));
-        if (address == null || address > syncedAddress) {
+        List<Long> addresses =
+            addressesByHeaderHash.getOrDefault(
+                checker.findHeaderHash(clusterId, height), List.of());
+        if (addresses.isEmpty() || addresses.getFirst() > syncedAddress) {
           return false;
         }
         heldHeights.put(clusterId, height);
@@ -202,7 +208,7 @@ final class DurableState {
     /** What the restart finds on the disk replaces what the previous process was seen to write. */
     @Override
     public boolean replay(RecordVisitor visitor) {
-      Map<Hash, Long> replayed = new HashMap<>();
+      Map<Hash, List<Long>> replayed = new HashMap<>();
       boolean intact =
           delegate.replay(
               (address, bytes) -> {
@@ -212,7 +218,7 @@ final class DurableState {
       applyChange(
           () -> {
             snapshot = snapshots.restored;
-            addressByHeaderHash = replayed;
+            addressesByHeaderHash = replayed;
             syncedAddress = lastAddress;
           });
       return intact;
@@ -226,7 +232,7 @@ final class DurableState {
     @Override
     public long append(Encodable record) {
       long address = delegate.append(record);
-      indexRecord(addressByHeaderHash, address, record);
+      indexRecord(addressesByHeaderHash, address, record);
       return address;
     }
 
@@ -248,15 +254,21 @@ final class DurableState {
     @Override
     public void prune(long address) {
       delegate.prune(address);
-      applyChange(() -> addressByHeaderHash.values().removeIf(stored -> stored < address));
+      applyChange(
+          () ->
+              addressesByHeaderHash
+                  .values()
+                  .forEach(addresses -> addresses.removeIf(stored -> stored < address)));
     }
 
-    private void indexRecord(Map<Hash, Long> addresses, long address, Encodable record) {
+    private void indexRecord(Map<Hash, List<Long>> addresses, long address, Encodable record) {
       lastAddress = address;
       if (record instanceof LogRecord.ReceivedBatch(CertifiedBatch certified)) {
-        addresses.put(certified.batch().getHeaderHash(), address);
+        addresses
+            .computeIfAbsent(certified.batch().getHeaderHash(), _ -> new ArrayList<>(1))
+            .add(address);
       } else if (record instanceof LogRecord.ProposedBatch(Batch batch)) {
-        addresses.put(batch.getHeaderHash(), address);
+        addresses.computeIfAbsent(batch.getHeaderHash(), _ -> new ArrayList<>(1)).add(address);
       }
     }
   }

@@ -34,6 +34,11 @@ class CampaignTest {
   }
 
   @Test
+  void unsyncedCopyOfASyncedBatchIsNotTakenForALoss() {
+    assertThat(Campaign.runSeeds(ScenarioKind.MIXED, 27_033, 1, _ -> {}).failureBySeed()).isEmpty();
+  }
+
+  @Test
   void clusterCommitsAgainAfterAccidentsOfMembership() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.ROTATION, 1, 24, _ -> {});
 
