@@ -102,12 +102,12 @@ public final class Backup {
     }
   }
 
-  /** A replica's first start adds the network to its label. */
+  /** A replica's first start adds the network to its label. Version 0.1.0 wrote no label. */
   private static boolean isNewFirstVoter(Path target) {
     DataLabel label = DataLabel.read(new FileSystemDirectory(target));
-    return label.identityKey() != null
-        && label.networkId() == null
-        && FileStorage.awaitsFirstSnapshot(target);
+    return label.networkId() == null
+        && FileStorage.awaitsFirstSnapshot(target)
+        && (label.identityKey() != null || !new DataOwnership(target).hasLoggedBatch());
   }
 
   public Snapshot getSnapshot() {

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,12 @@ public final class DataOwnership {
     try (var _ = FileStorage.lockDirectory(root.path())) {
       claimed.writeTo(root);
     }
+  }
+
+  boolean hasLoggedBatch() {
+    AtomicBoolean hasBatch = new AtomicBoolean();
+    scanLog((_, _) -> hasBatch.set(true));
+    return hasBatch.get();
   }
 
   /** Keeps a wrong genesis at the first start from claiming the only copy of the first keys. */

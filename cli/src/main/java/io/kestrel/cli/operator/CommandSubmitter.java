@@ -88,7 +88,15 @@ final class CommandSubmitter {
       throw new CommandFailure(
           "%s It changed nothing: result=%s.".formatted(recorded, receipt.getResult().getName()));
     }
-    ChangeProgress progress = followChange(session, receipt, options);
+    ChangeProgress progress;
+    try {
+      progress = followChange(session, receipt, options);
+    } catch (KestrelException | CommandFailure exception) {
+      throw new CommandFailure(
+          "%s The change stays requested, but its progress is unknown, so wipe no disk: %s"
+              .formatted(recorded, exception.getMessage()),
+          exception);
+    }
     boolean completed = progress.state() == ChangeProgress.State.COMPLETED;
     String text = recorded + " " + progress.description();
     if (progress.state() == ChangeProgress.State.CANCELLED) {

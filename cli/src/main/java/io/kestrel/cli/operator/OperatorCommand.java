@@ -26,7 +26,7 @@ public final class OperatorCommand {
 
   @Command(
       name = "list",
-      description = "List the operators of the network and of each region.",
+      description = "List the operators of the network and of each active or pending region.",
       footer = "%nExample:%n  kestrel operator list --profile operator.toml")
   void listOperators(@Mixin OperatorOptions options) throws IOException {
     List<OperatorsRow> rows = new ArrayList<>();
@@ -34,7 +34,10 @@ public final class OperatorCommand {
       Membership membership = session.readMembership(options.output).value();
       rows.add(createRow(null, membership.getNetworkOperators()));
       for (ClusterMembership cluster : membership.getClustersList()) {
-        rows.add(createRow(cluster.getName(), cluster.getOperators()));
+        if (cluster.getState() == ClusterMembership.State.STATE_ACTIVE
+            || cluster.getState() == ClusterMembership.State.STATE_PENDING) {
+          rows.add(createRow(cluster.getName(), cluster.getOperators()));
+        }
       }
     }
     Table table = new Table("SCOPE", "THRESHOLD", "KEY");

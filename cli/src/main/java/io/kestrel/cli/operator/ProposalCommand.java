@@ -88,6 +88,9 @@ public final class ProposalCommand {
           (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
                   || operators.getNextSequence() <= proposal.getCommand().sequence())
               && session.getAdministrator().checkUnsigned(proposal.getCommand());
+      if (mayExecute) {
+        RulesCommand.Activate.checkProposal(session, proposal, options);
+      }
       if (mayExecute && !incompleteHistory.isAllowed) {
         HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);
       }

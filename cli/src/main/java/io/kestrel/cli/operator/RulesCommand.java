@@ -2,11 +2,13 @@ package io.kestrel.cli.operator;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.ReplicaReport;
+import io.kestrel.client.admin.Administrator;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RulesReport;
+import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
@@ -39,6 +41,24 @@ public final class RulesCommand {
 
     @Override
     Operation createOperation(OperatorSession session) {
+      return createActivation(session, rulesVersion, options);
+    }
+
+    /** Repeats the check with new reports, since voters may have been rolled back meanwhile. */
+    static void checkProposal(
+        OperatorSession session, CommandProposal proposal, OperatorOptions options) {
+      Administrator administrator = session.getAdministrator();
+      for (Operation operation : proposal.getCommand().operations()) {
+        if (operation instanceof ActivateRules proposed) {
+          Operation current = createActivation(session, proposed.rulesVersion(), options);
+          administrator.checkNewCommand(
+              administrator.createCommand(Scope.NETWORK, List.of(current)));
+        }
+      }
+    }
+
+    private static Operation createActivation(
+        OperatorSession session, int rulesVersion, OperatorOptions options) {
       Membership membership = session.getAdministrator().getMembership();
       SigningContext signing = new SigningContext(Ed25519.INSTANCE, session.getNetworkId());
       List<RulesReport> reports = new ArrayList<>();
@@ -53,7 +73,9 @@ public final class RulesCommand {
         }
         polls.forEach(
             (region, poll) ->
-                reports.addAll(selectReports(signing, region, options.timeout.await(poll))));
+                reports.addAll(
+                    selectReports(
+                        signing, region, options.timeout.await(poll), rulesVersion, options)));
       }
       if (reports.isEmpty()) {
         throw new CommandFailure(
@@ -67,8 +89,12 @@ public final class RulesCommand {
      * Returns none unless a quorum has the version. The voters then refuse the command if the
      * region is live.
      */
-    private List<RulesReport> selectReports(
-        SigningContext signing, String region, List<ReplicaReport> voters) {
+    private static List<RulesReport> selectReports(
+        SigningContext signing,
+        String region,
+        List<ReplicaReport> voters,
+        int rulesVersion,
+        OperatorOptions options) {
       List<RulesReport> reports = new ArrayList<>();
       for (ReplicaReport voter : voters) {
         RulesReport report = voter.findRulesReport(signing);

@@ -177,8 +177,11 @@ class BackupCommandTest {
     assertThat(settleTransfers(1).getPosition()).isGreaterThan(lastReceipt.getPosition());
   }
 
-  @Test
-  void restoresIntoTheDirectoryOfAFirstVoterThatHasNeverRun(@TempDir Path directory) {
+  /** Version 0.1.0 wrote no label. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoresIntoTheDirectoryOfAFirstVoterThatHasNeverRun(
+      boolean hasLabel, @TempDir Path directory) throws IOException {
     Path replica = directory.resolve("lima-1");
     runCommand(
         "init",
@@ -192,6 +195,9 @@ class BackupCommandTest {
         network.getGenesisFile(),
         "--peer-address=127.0.0.1:7100",
         "--api-address=127.0.0.1:7200");
+    if (!hasLabel) {
+      Files.delete(replica.resolve("data/label"));
+    }
 
     runCommand("backup", "restore", backup, "--config", replica);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.runtime.PinnedConfiguration;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.local.PortReservations;
@@ -51,6 +52,26 @@ class MemberCommandsTest extends OperatorTestBase {
       network.stopReplica("lagos-3");
       assertThat(submitTransfer(admitBank("lagos"), "1")).contains("result ok");
     }
+  }
+
+  @Test
+  void failureToFollowAChangeSaysThatItIsRecorded() throws Exception {
+    restartWithEditedReplies(
+        "lagos",
+        frame -> {
+          if (frame.hasMembership()
+              && frame.getMembership().getClusters(0).getRequestedChangesCount() > 0) {
+            frame.getFailureBuilder().setCode(ErrorCode.MALFORMED);
+          }
+        });
+    runCommand(network.addProfile("status", "--wait=2m"));
+    Path memberFile = network.createReplica("lagos", "lagos-5");
+
+    assertFailure(
+        1,
+        "Recorded at position",
+        network.addProfile(
+            "member", "add", memberFile, "--sign-with", network.getFile("cosigner.key")));
   }
 
   @Test

@@ -281,6 +281,7 @@ class RegionCommandsTest extends OperatorTestBase {
         "region=nairobi is pending",
         network.addProfile("status", "--region=nairobi", "--wait=1s"));
     network.runApprovedCommand("region", "cancel", "nairobi");
+    assertThat(runCommand(network.addProfile("operator", "list"))).doesNotContain("nairobi");
     assertFailure(
         1, "region=nairobi is cancelled", network.addProfile("move", "coordinator", "nairobi"));
   }

@@ -8,6 +8,7 @@ import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.client.admin.Administrator;
+import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
@@ -21,6 +22,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,18 +98,13 @@ class WithdrawalAfterUpgradeTest {
       String key = network.createKey("auditor");
       network.runApprovedCommand("auditor", "add", key);
       network.runApprovedCommand("auditor", "remove", key);
-      for (int number = 1; number <= 4; number++) {
-        network.stopReplica("lagos-" + number);
-        network.startReplica(
-            "lagos-" + number,
-            OperatorTestBase.createEditingHooks(
-                frame -> {
-                  if (frame.hasMembership()) {
-                    frame.getMembershipBuilder().getNetworkOperatorsBuilder().setNextSequence(0);
-                  }
-                }));
-      }
-      runCommand(network.addProfile("status", "--wait=2m"));
+      restartWithEditedReplies(
+          network,
+          frame -> {
+            if (frame.hasMembership()) {
+              frame.getMembershipBuilder().getNetworkOperatorsBuilder().setNextSequence(0);
+            }
+          });
 
       assertFailure(
           1,
@@ -114,6 +112,37 @@ class WithdrawalAfterUpgradeTest {
           network.addProfile(
               "auditor", "add", key, "--sign-with", network.getFile("cosigner.key")));
     }
+  }
+
+  @Test
+  void proposedActivationIsRefusedAfterARollback(@TempDir Path directory) throws IOException {
+    try (EmbeddedNetwork network = new EmbeddedNetwork(directory)) {
+      startWithRulesVersion1(network);
+      Path file = network.getFile("activation.proposal");
+      network.runApprovedCommand("rules", "activate", 2, "--propose", file);
+      AtomicBoolean isRolledBack = new AtomicBoolean(true);
+      restartWithEditedReplies(
+          network,
+          frame -> {
+            if (frame.hasOperatorStatus() && isRolledBack.get()) {
+              frame.getOperatorStatusBuilder().clearRulesReport();
+            }
+          });
+
+      assertFailure(1, "upgrade", network.addProfile("proposal", "submit", file));
+
+      isRolledBack.set(false);
+      assertThat(runCommand(network.addProfile("proposal", "submit", file))).startsWith("Recorded");
+    }
+  }
+
+  private static void restartWithEditedReplies(
+      EmbeddedNetwork network, Consumer<ServerFrame.Builder> edit) throws IOException {
+    for (int index = 1; index <= 4; index++) {
+      network.stopReplica("lagos-" + index);
+      network.startReplica("lagos-" + index, OperatorTestBase.createEditingHooks(edit));
+    }
+    runCommand(network.addProfile("status", "--wait=2m"));
   }
 
   /** Skips the dry runs, which each wait for a batch. */
