@@ -202,7 +202,8 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
         return isWritten ? position : getSize();
       }
       Hash stored = files.findNode(level, position >>> level);
-      if (!block.getRoot().equals(stored) && revision == getRevision()) {
+      // The node is missing if its file is quarantined, and the entries came from memory.
+      if (stored != null && !block.getRoot().equals(stored) && revision == getRevision()) {
         LongStream.range(position, end).forEach(files::quarantinePosition);
       }
     }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 class EntryStoreTest {
   private static final int MAX_SIZE = 3000;
@@ -183,6 +184,27 @@ class EntryStoreTest {
         assertThat(readAllEntries(store)).containsExactlyElementsOf(ENTRIES.subList(0, 140));
       }
     }
+  }
+
+  @Test
+  void scrubKeepsAnIntactFileThatSharesABlockWithAQuarantinedOne() throws Exception {
+    StorageHarness harness = new StorageHarness(1);
+    EntryStore store = harness.openStorage().entries();
+    store.reset(FRONTIERS.get(21));
+    appendEntries(harness, store, 24);
+    store.flush(() -> {});
+    harness.runAllTasks();
+    fillAllRanges(harness, store);
+    Object files =
+        ReflectionSupport.tryToReadFieldValue(store.getClass().getDeclaredField("files"), store)
+            .get();
+    ReflectionSupport.invokeMethod(
+        files.getClass().getDeclaredMethod("quarantinePosition", long.class), files, 21L);
+    assertThat(store.getMissingRanges()).containsExactly(new PositionRange(21, 24));
+
+    store.scrubEntries(0, Integer.MAX_VALUE);
+
+    assertThat(store.getMissingRanges()).containsExactly(new PositionRange(21, 24));
   }
 
   @Test
