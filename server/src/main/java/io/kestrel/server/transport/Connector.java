@@ -34,6 +34,13 @@ final class Connector {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
   private static final int RECEIVE_BUFFER_BYTES = 32 << 10;
+
+  /**
+   * A new allocator permits one read per iteration of the event loop. A loop that is short of CPU
+   * would then receive less than a peer sends, and fall ever further behind.
+   */
+  private static final int MAX_READS_PER_ITERATION = 16;
+
   private static final WriteBufferWaterMark WRITE_WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 192 << 10);
 
@@ -195,7 +202,9 @@ final class Connector {
         channel.config().setWriteBufferWaterMark(WRITE_WATER_MARK);
         channel
             .config()
-            .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES));
+            .setRecvByteBufAllocator(
+                new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_ITERATION));
         addHandlers.accept(channel);
       }
     };

@@ -85,6 +85,41 @@ class NettyNetworkTest {
   }
 
   @Test
+  void readsSeveralBuffersOfABacklogInOneIterationOfTheEventLoop() throws Exception {
+    TestPeer sender = startPeer();
+    TestPeer receiver = startConnectedPeer(sender);
+    int messageCount = 56;
+
+    // An attempt fails if the kernel delays a part of the backlog.
+    waitUntil(() -> countMessagesOfFirstIteration(sender, receiver, messageCount) == messageCount);
+  }
+
+  /** Sends messages of 1 KiB while the receiver's event loop is blocked, and waits for all. */
+  private static int countMessagesOfFirstIteration(
+      TestPeer sender, TestPeer receiver, int messageCount) {
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    CompletableFuture<Integer> firstCount = new CompletableFuture<>();
+    receiver.received.clear();
+    receiver.messageListener =
+        () -> receiver.thread.execute(() -> firstCount.complete(receiver.received.size()));
+    receiver.thread.execute(
+        () -> {
+          blocked.complete(null);
+          sent.join();
+        });
+    blocked.join();
+    for (int count = 0; count < messageCount; count++) {
+      sender.send(receiver, Topic.AGREEMENT, new byte[1 << 10]);
+    }
+    // The flush follows the last send.
+    sender.thread.execute(() -> sender.thread.execute(() -> sent.complete(null)));
+    waitUntil(() -> receiver.received.size() == messageCount);
+    receiver.thread.submitQuery(() -> true).join();
+    return firstCount.join();
+  }
+
+  @Test
   void losesNoMessageWhenBothEndsDialAtOnce() throws Exception {
     TestPeer first = startPeer();
     TestPeer second = startPeerKnownTo(first);

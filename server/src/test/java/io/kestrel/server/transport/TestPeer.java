@@ -35,6 +35,7 @@ final class TestPeer implements NetworkListener, AutoCloseable {
   final BlockingQueue<PublicKey> disconnected = new LinkedBlockingQueue<>();
 
   volatile DeliveryMode exchangeMode = DeliveryMode.ORDERED;
+  volatile Runnable messageListener = () -> {};
 
   TestPeer(SigningContext signing, PrivateKey privateKey, int port, TransportLimits limits)
       throws IOException {
@@ -61,6 +62,7 @@ final class TestPeer implements NetworkListener, AutoCloseable {
   @Override
   public void onMessage(PublicKey peer, Topic topic, byte[] message) {
     received.add(new Received(peer, topic, message));
+    messageListener.run();
   }
 
   @Override
