@@ -26,7 +26,9 @@ final class FailureDetector {
   private static final int ANNOUNCEMENT_DIVISOR = 5;
   private static final int DISCONNECTED_ANNOUNCEMENT_DIVISOR = 25;
   private static final int LAGS_PER_ANSWER = 2;
-  private static final int LAGS_PER_ROUND = 3;
+
+  /** The message delays from a proposal to its commit certificate. */
+  private static final int LAGS_PER_ROUND = 5;
 
   private static final int SLOW_ROUND_DIVISOR = 6;
   private static final int SLOW_TIMEOUT_COUNT = 2;
@@ -66,7 +68,8 @@ final class FailureDetector {
 
   long getTimeoutNanos() {
     return baseTimeoutNanos
-        + Math.max(getBackoffLevel() * (baseTimeoutNanos / 2), computeLagNanos(LAGS_PER_ROUND));
+        + getBackoffLevel() * (baseTimeoutNanos / 2)
+        + computeLagNanos(LAGS_PER_ROUND);
   }
 
   long getTickNanos() {

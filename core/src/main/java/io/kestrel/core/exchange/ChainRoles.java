@@ -54,6 +54,10 @@ final class ChainRoles {
     this.scheduler = scheduler;
   }
 
+  boolean isWarmingUp() {
+    return warmUp.isAwaitingReports() || warmUp.isCold(directory.getIdentityKey());
+  }
+
   boolean isOwnChain() {
     return clusterId == ownClusterId;
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GapRepairer {
   private static final int MAX_URGENT_BATCH_COUNT = 64;
+  private static final int MAX_SMALL_BATCH_COUNT = 16;
 
   /** A fetch whose batches keep arriving may take this many timeouts in all. */
   private static final int MAX_TIMEOUT_COUNT = 8;
@@ -390,12 +391,18 @@ final class GapRepairer {
     if (directory.isLocalPeer(source)) {
       // The answers to a lagging replica wait for its CPU, so repeating a fetch would only add
       // work.
-      return isCatchingUp()
-          ? timing.getPolicy().leaseNanos()
+      return isCatchingUp() || isAnswerSlowToProcess(source)
+          ? timing.getPolicy().leaseNanos() + 2 * directory.getEventLoopLagNanos()
           : RoundTripEstimator.MIN_TIMEOUT_NANOS;
     }
     // The request or a part of the answer may need a retransmission.
     return 2 * roundTrips.getEstimator(source).getTimeoutNanos();
+  }
+
+  /** Batches are large and rare while CPU is short, so {@link #isCatchingUp} misses such a gap. */
+  private boolean isAnswerSlowToProcess(PublicKey source) {
+    return claims.getClaimedHeight(source) - verifier.getReceivedHeight() > MAX_SMALL_BATCH_COUNT
+        && (directory.getEventLoopLagNanos() > 0 || roles.isWarmingUp());
   }
 
   private void finishFetch(OpenFetch finished, boolean answered) {

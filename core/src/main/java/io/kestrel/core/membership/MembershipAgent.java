@@ -134,6 +134,11 @@ public final class MembershipAgent implements ExecutionListener {
 
   @Override
   public void onRestored() {
+    // A voter's report of lost keys is then ordered while the voter catches up.
+    MemberState member = findOwnState();
+    if (started && member != null && member.getRole() == MemberRole.VOTER) {
+      reportingEndNanos = scheduler.getMonotonicNanos() + MAX_CUT_AGE_NANOS;
+    }
     onStateChanged();
   }
 

@@ -115,7 +115,7 @@ final class CatchUp {
         isReconnected && !isFetchingSnapshot() && earlyRoundCount < MAX_EARLY_ROUND_COUNT;
     earlyRoundCount += expectsDownload ? 1 : 0;
     if (expectsDownload
-        || searchTickCount < FAST_SEARCH_TICK_COUNT
+        || (searchTickCount < FAST_SEARCH_TICK_COUNT && !isStallExplainedByCpuShortage())
         || searchTickCount % SLOW_ROUND_TICK_COUNT == 0) {
       locator.runRound(!mayUseOtherClusters(), expectsDownload);
     }
@@ -161,6 +161,13 @@ final class CatchUp {
   private boolean mayUseOtherClusters() {
     return isMember.getAsBoolean()
         && searchTickCount > (schedule.getSequence() == 0 ? EMPTY_DISK_LOCAL_TICK_COUNT : 0);
+  }
+
+  /** All replicas then search at once, and their polls would prolong the stall. */
+  private boolean isStallExplainedByCpuShortage() {
+    return directory.getEventLoopLagNanos() > 0
+        && isMember.getAsBoolean()
+        && !isBehindPrunedLog.getAsBoolean();
   }
 
   private boolean isSnapshotNeeded() {
