@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 
 /** Tells which duplicate checks this replica's {@link TransferIdIndex} can answer. */
@@ -9,6 +10,15 @@ public interface IndexCoverage {
 
   /** Returns whether the index holds every executed transfer ID of the bank. */
   boolean isComplete(int bankId);
+
+  /** Returns whether {@link #isComplete} holds for the banks that moved here too. */
+  boolean areAllBanksComplete();
+
+  /**
+   * Returns a range that contains every gap since this replica started, so that it also holds for
+   * earlier look-ups.
+   */
+  PositionRange getGapBounds();
 
   /**
    * Returns whether the chain lists this voter as incomplete, so that it votes without the check.

@@ -417,11 +417,12 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     if (refusal == null) {
       refusal = admission.findRefusal(header, chains.getChainTimeMillis());
     }
-    if (refusal == null && !coverage.isComplete(header.bankId())) {
+    if (refusal == null && !availability.canCheckBank(header.bankId())) {
       refusal =
           Refusal.create(
               RefusalCode.NOT_READY,
-              "this replica is still indexing the transfer IDs of bankId=%d; use another replica",
+              "this replica or its peers are still indexing the transfer IDs of bankId=%d; use"
+                  + " another replica",
               header.bankId());
     }
     return refusal == null ? capacity.findRefusal(request) : refusal;

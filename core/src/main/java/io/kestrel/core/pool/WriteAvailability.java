@@ -3,10 +3,13 @@ package io.kestrel.core.pool;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.core.verification.ClusterCoverage;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +32,7 @@ public final class WriteAvailability {
   private final CutExecutor executor;
   private final PeerDirectory directory;
   private final IndexCoverage coverage;
+  private final ClusterCoverage clusterCoverage;
   private final Scheduler scheduler;
 
   public WriteAvailability(
@@ -37,6 +41,7 @@ public final class WriteAvailability {
       CutExecutor executor,
       PeerDirectory directory,
       IndexCoverage coverage,
+      ClusterCoverage clusterCoverage,
       ReplicaSettings settings,
       Scheduler scheduler) {
     this.quorumTimeoutNanos = settings.leaderTimeoutNanos() + LEADER_CHANGE_NANOS;
@@ -46,11 +51,16 @@ public final class WriteAvailability {
     this.executor = executor;
     this.directory = directory;
     this.coverage = coverage;
+    this.clusterCoverage = clusterCoverage;
     this.scheduler = scheduler;
   }
 
   /** Returns why a write cannot commit now, or null if it can. */
   public @Nullable Refusal findRefusal() {
+    return findRefusal(coverage.isOwnClusterComplete());
+  }
+
+  private @Nullable Refusal findRefusal(boolean canCheckIds) {
     Chain chain = chains.findOwnChain();
     if (chain == null
         || !directory.getVoters(chain.getClusterId()).contains(directory.getIdentityKey())) {
@@ -59,7 +69,7 @@ public final class WriteAvailability {
           "this replica is not a voter of clusterId=%d",
           chains.getOwnClusterId());
     }
-    if (!coverage.isOwnClusterComplete()) {
+    if (!canCheckIds) {
       return Refusal.create(
           RefusalCode.NOT_READY,
           "this replica is still indexing the transfer IDs of clusterId=%d; use another replica",
@@ -87,6 +97,25 @@ public final class WriteAvailability {
           executor.getExecutedHeight(chain.getClusterId()));
     }
     return null;
+  }
+
+  /** Returns why a write cannot commit now even if the client sends it to another voter. */
+  public @Nullable Refusal findAnnouncedRefusal() {
+    return findRefusal(coverage.isOwnClusterComplete() || isRedirectingWrites());
+  }
+
+  /** Returns whether the cluster takes writes only because this voter checks them in part. */
+  public boolean isRedirectingWrites() {
+    return !coverage.isOwnClusterComplete() && clusterCoverage.canVoteByPartialCheck();
+  }
+
+  /** A moved bank's request that too few voters can check would stall the batches of all banks. */
+  boolean canCheckBank(int bankId) {
+    Bank bank = ledger.findBank(bankId);
+    return coverage.isComplete(bankId)
+        && (bank == null
+            || bank.movedPosition() == Entry.NO_POSITION
+            || clusterCoverage.hasEnoughCompletePeers());
   }
 
   /** Returns the age of the cluster's oldest certified batch that has not executed, or 0. */

@@ -37,6 +37,7 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.CheckerSelection;
+import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestChecker;
 import io.kestrel.core.verification.SharedVerification;
@@ -64,6 +65,7 @@ final class Ordering {
   private final Environment environment;
   private final ReplicatedState state;
   private final BatchPacer pacer;
+  private final ClusterCoverage clusterCoverage;
   private final CheckerSelection checkers;
   private final AcceptanceGate acceptanceGate;
   private final AcceptanceCollector acceptanceCollector;
@@ -87,14 +89,22 @@ final class Ordering {
     PeerDirectory directory = state.directory;
 
     epochKeys = new EpochKeys(directory.getIdentityKey(), storage.epochKeys());
+    clusterCoverage = new ClusterCoverage(chains, directory, coverage, environment);
     availability =
         new WriteAvailability(
-            ledger, chains, state.executor, directory, coverage, settings, environment.scheduler());
+            ledger,
+            chains,
+            state.executor,
+            directory,
+            coverage,
+            clusterCoverage,
+            settings,
+            environment.scheduler());
     evidence =
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
     pacer = new BatchPacer(settings, directory, environment.workers());
     checkers = new CheckerSelection(chains, directory, settings, environment.workers());
-    attestations = new RequestAttestations(checkers, directory, environment);
+    attestations = new RequestAttestations(checkers, clusterCoverage, directory, environment);
     sharedVerification =
         new SharedVerification<>(
             new RequestChecker<>(signing, storage.idIndex(), environment),
@@ -165,6 +175,7 @@ final class Ordering {
       acceptanceGate.start();
     }
     agreement.start();
+    clusterCoverage.start();
     if (hasCoordinator) {
       coordinatorMonitor.start();
       state.chains.addListener(acceptanceVoter);

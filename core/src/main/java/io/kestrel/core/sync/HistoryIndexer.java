@@ -89,7 +89,18 @@ final class HistoryIndexer implements IndexCoverage {
     Bank bank = ledger.findBank(bankId);
     return (bank == null || bank.movedPosition() == Entry.NO_POSITION)
         ? isOwnClusterComplete()
-        : !isInvalid && listSources().stream().allMatch(this::holdsAllIds);
+        : areAllBanksComplete();
+  }
+
+  @Override
+  public boolean areAllBanksComplete() {
+    return !isInvalid && listSources().stream().allMatch(this::holdsAllIds);
+  }
+
+  /** A rebuild starts with a gap of the whole ledger, which contains the earlier ones. */
+  @Override
+  public PositionRange getGapBounds() {
+    return isInvalid ? IndexGaps.ALL_POSITIONS : gaps.computeBounds(listSources());
   }
 
   private boolean holdsAllIds(int sourceClusterId) {

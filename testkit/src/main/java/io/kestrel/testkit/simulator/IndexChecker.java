@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.replica.Replica;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -12,21 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P4 before any ID is repeated: a replica that checks a bank's duplicates finds each of that bank's
- * IDs in the canonical ledger, up to its own size.
+ * IDs in the canonical ledger, up to its own size. One with a gap finds those outside it.
  */
 final class IndexChecker {
   private IndexChecker() {}
 
   static void checkIndex(String name, Replica replica, int clusterId, List<Entry> canonical) {
     IndexCoverage coverage = replica.getStateSync().getIndexCoverage();
-    if (!coverage.isOwnClusterComplete()) {
-      return;
-    }
+    PositionRange gap = coverage.getGapBounds();
     long size = Math.min(canonical.size(), replica.getLedger().getSize());
     for (int position = 0; position < size; position++) {
       if (canonical.get(position) instanceof TransferEntry entry
           && isHome(replica.getLedger().findBank(entry.bankId()), clusterId)
-          && coverage.isComplete(entry.bankId())) {
+          && (position < gap.start()
+              || position >= gap.end()
+              || coverage.isComplete(entry.bankId()))) {
         TransferKey key = TransferKey.create(entry.bankId(), entry.transfer().id());
         long actual = replica.getStateSync().getIdIndex().findPositions(List.of(key))[0];
         SimulationFailure.check(

@@ -19,9 +19,11 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.BundleAttestation;
 import io.kestrel.core.verification.CheckerSelection;
+import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestChecker;
 import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.batch.ChainHeights;
@@ -554,6 +556,7 @@ class RequestPoolTest {
                 harness.executor,
                 directory,
                 coverage,
+                new ClusterCoverage(harness.chains, directory, coverage, environment),
                 settings,
                 scheduler),
             harness.storage.idIndex(),
@@ -596,6 +599,16 @@ class RequestPoolTest {
     @Override
     public boolean isComplete(int bankId) {
       return isIndexComplete;
+    }
+
+    @Override
+    public boolean areAllBanksComplete() {
+      return isOwnClusterComplete();
+    }
+
+    @Override
+    public PositionRange getGapBounds() {
+      return new PositionRange(0, Long.MAX_VALUE);
     }
 
     @Override
