@@ -38,7 +38,7 @@ A model-run review read the new tests that use threads, sockets, processes or wa
 | `conformance.test.ts` | A new JVM connects within 15 s. | 1 of 3, on 4 cores beside other networks | It repeats only that refusal, up to three times, and not where it tests paying at once. |
 | `conformance.test.ts` | A saved transfer takes under 7 s; the test failed on its null `detail`. | 1 of 1, on 2 cores | It accepts null. |
 | `conformance.test.ts` | The SDK starts a read within 1 s. | 1 of 1, on 2 cores | [The command was wrong](bug-read-timeout-hides-cause.md). |
-| `conformance.test.ts` | A region certifies a batch every 2 s, and a new JVM reaches three voters within 2.5 s. | on shared cores | A stale read, or the refusal of an unsent ID, is repeated if a replica has logged a stall of 250 ms. So is a stale read of over 2.5 s. The refusal of a sent ID never is. |
+| `conformance.test.ts` | A region certifies a batch every 2 s, and a new JVM reaches three voters within 2.5 s. | on shared cores | None. Repeating slow stale reads, and refusals after a logged stall, was undone by a model-run review: every read that misses its quorum is slow, and a bug can cause the stall. |
 | both conformance files | No concurrent Java test takes a stopped replica's port. | no | They hold the locks of `PortReservations`. |
 | every test with `dev up` | Its ports stay free while the replicas start. | no | [The command was wrong](bug-concurrent-sandboxes-share-a-port.md). |
 | `TcpForwarderTest` | The test answers within 750 ms. | no | It answers the attempt that has no timeout. |
@@ -48,4 +48,4 @@ A model-run review read the new tests that use threads, sockets, processes or wa
 The server's changed socket tests passed 21 runs, and the main ones 4 more with pauses of up to 1.5 s. Those of the operator's commands, the gateway and backups passed 3 runs on 4 shared cores.
 The expected failures use virtual time or a simulated ledger.
 
-**What remains.** The conformance scenarios with injected faults, and that of paying at once, also fail if a region certifies nothing for 2 s. The guides hold no lock on the ports of the replicas that they stop.
+**What remains.** The conformance scenarios also fail if a region certifies nothing for 2 s.

@@ -14,7 +14,6 @@ import {
   HOME_REGION,
   type Client,
   type Outcome,
-  type Read,
 } from "./conformance/clients.js";
 import { killProcess, LAUNCHER, Sandbox } from "./conformance/sandbox.js";
 import { assertStatus, findByName, killProcesses, runForClients } from "./conformance/scenario.js";
@@ -49,40 +48,19 @@ function listFirstClients(): Client[] {
 
 /**
  * Repeats only the refusal of an ID that the client has not sent, and only if its first connections
- * took over the promised 7 s, or the machine stalled a replica.
+ * took over the promised 7 s.
  */
 async function assertSaved(client: Client, id: string, euros: number): Promise<Outcome> {
   const isSent = sentKeys.has(`${client.name}/${id}`) || openIds.get(client) === id;
   sentKeys.add(`${client.name}/${id}`);
   for (let attemptCount = 1; ; attemptCount++) {
-    const startMillis = Date.now();
+    const startMillis = performance.now();
     const outcome = client.submitTransfer(id, euros);
     const { status, detail } = await outcome;
     const isSlowStart =
-      Date.now() - startMillis > 7_000 && detail?.includes("no quorum has confirmed");
-    const isRepeatable =
-      attemptCount < MAX_ATTEMPT_COUNT &&
-      status === "refused" &&
-      !isSent &&
-      !/suspended/i.test(detail ?? "") &&
-      (isSlowStart || (await sandbox.hasStalledSince(startMillis)));
-    if (!isRepeatable) {
+      performance.now() - startMillis > 7_000 && detail?.includes("no quorum has confirmed");
+    if (attemptCount === MAX_ATTEMPT_COUNT || status !== "refused" || isSent || !isSlowStart) {
       return assertStatus(outcome, "saved");
-    }
-  }
-}
-
-/** Repeats a stale read if it outlasted the 2.5 s for a handshake, or the machine stalled a replica. */
-async function readBalanceWithoutStall(client: Client): Promise<Read> {
-  for (let attemptCount = 1; ; attemptCount++) {
-    const startMillis = Date.now();
-    const read = await client.readBalance!();
-    const isRepeatable =
-      attemptCount < MAX_ATTEMPT_COUNT &&
-      read.stale === true &&
-      (Date.now() - startMillis > 2_500 || (await sandbox.hasStalledSince(startMillis)));
-    if (!isRepeatable) {
-      return read;
     }
   }
 }
@@ -213,11 +191,11 @@ test("a refusal also holds for an earlier submission that is still waiting", asy
 
 test("a read is current with one voter down, and has another client's receipt", async (context) => {
   await sandbox.stopReplicas(HOME_REGION, [4]);
-  const { transfer } = await assertSaved(clients[1]!, randomUUID(), 1);
+  const { transfer } = await assertStatus(clients[1]!.submitTransfer(randomUUID(), 1), "saved");
   await runForEach(
     context,
     async (client) => {
-      const read = await readBalanceWithoutStall(client);
+      const read = await client.readBalance!();
       assert.equal(read.stale, false);
       assert.ok(read.ledger_size! > transfer!.position);
     },

@@ -3,18 +3,16 @@ import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 export const CHECKOUT = fileURLToPath(new URL("../../../../../", import.meta.url));
 export const LAUNCHER = join(CHECKOUT, "bin/kestrel");
-const SLOW_SECOND = /^time=(\S+) .*event_loop_lag_ms=(\d+) sync_ms=(\d+)/gm;
 
 /** The directory of a `kestrel dev up`, and the processes that a test has started in it. */
 export class Sandbox {
@@ -100,24 +98,6 @@ export class Sandbox {
     });
     this.processes.push(child);
     return child;
-  }
-
-  /**
-   * Returns whether a replica's thread or disk stalled for 250 ms, from 3 s before `startMillis` on.
-   * Such stalls end the leader's timeout, and a region refuses writes after 2 s without a batch.
-   */
-  async hasStalledSince(startMillis: number): Promise<boolean> {
-    // A replica logs a slow second after its end.
-    await sleep(2_000);
-    return readdirSync(this.directory)
-      .map((name) => `${name}/server.log`)
-      .filter((path) => existsSync(join(this.directory, path)))
-      .flatMap((path) => [...this.readFile(path).matchAll(SLOW_SECOND)])
-      .some(
-        ([, time, lagMillis, syncMillis]) =>
-          Date.parse(time!) >= startMillis - 3_000 &&
-          Math.max(Number(lagMillis), Number(syncMillis)) >= 250,
-      );
   }
 
   readFile(path: string): string {
