@@ -7,6 +7,7 @@
 **Cause.** The end of a response was written when the exchange closed. The JDK's server ignores an error there, and counts the connection until its response timeout.
 
 **Fix.** The handler flushes the response, so that the error reaches the server, which releases the connection.
+A further independent test found the same leak for a truncated request body on the metrics port, so the handler reads that too.
 
 **Cost.** None.
 

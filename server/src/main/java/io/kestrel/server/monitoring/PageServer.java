@@ -62,6 +62,8 @@ public final class PageServer implements AutoCloseable {
           exchange.getRequestMethod().equals("GET")
               ? source.createPage(exchange)
               : Page.createText(HTTP_BAD_METHOD, "expected method GET");
+      // As in writeInSlices, an error must occur before the exchange closes.
+      exchange.getRequestBody().close();
       byte[] body = page.body().getBytes(UTF_8);
       Headers headers = exchange.getResponseHeaders();
       headers.set("Content-Type", page.contentType());

@@ -38,8 +38,11 @@ class PageServerTest {
     }
   }
 
-  @Test
-  void releasesTheConnectionsOfCallersThatLeaveBeforeTheResponse() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesTheConnectionsOfCallersThatLeaveBeforeTheResponse(boolean hasTruncatedBody)
+      throws Exception {
+    String requestEnd = hasTruncatedBody ? "Content-Length: 4\r\n\r\nab" : "\r\n";
     Semaphore requests = new Semaphore(0);
     Semaphore resets = new Semaphore(0);
     try (PageServer server =
@@ -51,11 +54,17 @@ class PageServerTest {
               return PageServer.Page.createText(200, "ok");
             })) {
       for (int index = 0; index < 2 * OpenFileLimit.computePageConnectionLimit(); index++) {
-        try (Socket socket = sendText(server, "GET /livez HTTP/1.1\r\nHost: a\r\n\r\n")) {
+        try (Socket socket = sendText(server, "GET /livez HTTP/1.1\r\nHost: a\r\n" + requestEnd)) {
           socket.setSoLinger(true, 0);
           assertThat(requests.tryAcquire(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
               .as("request at index=%d is handled", index)
               .isTrue();
+          if (hasTruncatedBody) {
+            socket.shutdownOutput();
+            resets.release();
+            socket.getInputStream().readAllBytes();
+            continue;
+          }
         }
         resets.release();
       }
