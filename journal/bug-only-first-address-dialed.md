@@ -10,8 +10,8 @@
 A replica still listens on one address of its name, which its peers now find.
 
 `kestrel bootstrap` had the same fault, and now dials a target's addresses in turn. The SDK's gRPC went on to the next address only after a refusal or 30 s, and the SDK starts again after 8 s.
-For a host name, each address now gets 1.5 s. Node.js tries all addresses by itself.
+After an unanswered dial of a host name, the next one gives each address 1.5 s. The first fix did so in every dial, and an independent test showed that it cut off a bank with a round trip of 1.6 s. Node.js tries all addresses by itself.
 
-**Cost.** After an outage of a peer, a dial may try an address that drops packets, and lose 3 s. The SDK dials again after two lost SYN packets to a host name.
+**Cost.** After an outage of a peer, a dial may try an address that drops packets, and lose 3 s. The SDK needs 10 s to pass a first address that drops packets, and refuses writes meanwhile if a quorum has such names.
 
-**Tests.** `ConnectorTest.reachesAPeerAtTheSecondAddressOfItsName`, `TcpForwarderTest.reachesATargetAtTheSecondAddressOfItsName` and `GrpcConnectionTest.abandonsAnAddressOfANameThatDropsPackets`.
+**Tests.** `ConnectorTest.reachesAPeerAtTheSecondAddressOfItsName`, `TcpForwarderTest.reachesATargetAtTheSecondAddressOfItsName` and `GrpcConnectionTest.abandonsAnAddressOfANameEarlyOnlyAfterAnUnansweredDial`.

@@ -133,7 +133,7 @@ class GrpcConnectionTest {
   /** gRPC dials the next address of a name only after that. */
   @Test
   @EnabledOnOs(OS.LINUX)
-  void abandonsAnAddressOfANameThatDropsPackets() throws Exception {
+  void abandonsAnAddressOfANameEarlyOnlyAfterAnUnansweredDial() throws Exception {
     CompletableFuture<String> closeReason = new CompletableFuture<>();
     try (ServerSocket replica = new ServerSocket(0, 1);
         Socket first = new Socket("localhost", replica.getLocalPort());
@@ -144,11 +144,19 @@ class GrpcConnectionTest {
       assertThat(List.of(first, second)).allMatch(Socket::isConnected);
       String address = "localhost:" + replica.getLocalPort();
 
+      CompletableFuture<String> firstCloseReason = new CompletableFuture<>();
       transport
           .getExecutor()
-          .execute(() -> transport.connect(address, null, createListener(closeReason)));
+          .execute(
+              () -> {
+                transport.connect(address, null, createListener(firstCloseReason));
+                transport.connect(address, null, createListener(new CompletableFuture<>())).close();
+                transport.connect(address, null, createListener(closeReason));
+              });
 
       assertThat(closeReason.get(2, TimeUnit.MINUTES)).contains("timed out after 1500 ms");
+      assertThat(firstCloseReason.completeOnTimeout("", 500, TimeUnit.MILLISECONDS).get())
+          .doesNotContain("1500 ms");
     }
   }
 

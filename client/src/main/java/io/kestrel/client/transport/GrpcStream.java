@@ -38,21 +38,35 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   private final Executor eventLoop;
   private final SigningContext signing;
   private final FrameListener listener;
+
+  /** Runs if the caller closes the stream before any frame or error. */
+  private final Runnable unansweredListener;
+
+  private boolean hasReceivedFrame;
   private long bufferedBytes;
   private boolean isClosed;
 
   private GrpcStream(
-      ManagedChannel channel, Executor eventLoop, SigningContext signing, FrameListener listener) {
+      ManagedChannel channel,
+      Executor eventLoop,
+      SigningContext signing,
+      FrameListener listener,
+      Runnable unansweredListener) {
     this.channel = channel;
     this.call = channel.newCall(SessionMethod.DESCRIPTOR, CallOptions.DEFAULT);
     this.eventLoop = eventLoop;
     this.signing = signing;
     this.listener = listener;
+    this.unansweredListener = unansweredListener;
   }
 
   static GrpcStream open(
-      ManagedChannel channel, Executor eventLoop, SigningContext signing, FrameListener listener) {
-    GrpcStream stream = new GrpcStream(channel, eventLoop, signing, listener);
+      ManagedChannel channel,
+      Executor eventLoop,
+      SigningContext signing,
+      FrameListener listener,
+      Runnable unansweredListener) {
+    GrpcStream stream = new GrpcStream(channel, eventLoop, signing, listener, unansweredListener);
     stream.call.start(stream, new Metadata());
     stream.call.request(Integer.MAX_VALUE);
     return stream;
@@ -83,13 +97,24 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
 
   @Override
   public void close() {
+    if (!isClosed && !hasReceivedFrame) {
+      unansweredListener.run();
+    }
+    closeChannel();
+  }
+
+  private void closeChannel() {
     isClosed = true;
     channel.shutdownNow();
   }
 
   @Override
   public void onMessage(ServerFrame frame) {
-    dispatch(() -> listener.onFrame(frame));
+    dispatch(
+        () -> {
+          hasReceivedFrame = true;
+          listener.onFrame(frame);
+        });
   }
 
   @Override
@@ -108,7 +133,7 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   private void reportClosed(String reason) {
     dispatch(
         () -> {
-          close();
+          closeChannel();
           listener.onClosed(reason);
         });
   }

@@ -24,7 +24,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -38,6 +40,7 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   private static final int MAX_FRAME_BYTES = 16 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final int MAX_SSL_CONTEXT_COUNT = 256;
+  private static final int MAX_UNANSWERED_ADDRESS_COUNT = 4_096;
 
   /** gRPC then dials the next address of a host name. It allows for one lost SYN packet. */
   private static final int NAME_CONNECT_TIMEOUT_MILLIS = 1_500;
@@ -53,6 +56,9 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
 
   /** By the expected identity key. Creating a context costs more than a handshake. */
   private final Map<@Nullable PublicKey, SslContext> sslContexts = new HashMap<>();
+
+  /** Only their next dial has the short timeout, which a slow link would never meet. */
+  private final Set<String> unansweredAddresses = new HashSet<>();
 
   public GrpcTransport(SigningContext signing) {
     this.signing = signing;
@@ -90,7 +96,8 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
       // A certified configuration may list such a voter, which then counts as one that is down.
       return FailedStream.open(eventLoop, listener, "address=" + address + " has an invalid host");
     }
-    if (NetUtil.createByteArrayFromIpAddressString(hostPort.host()) == null) {
+    if (unansweredAddresses.remove(address)
+        && NetUtil.createByteArrayFromIpAddressString(hostPort.host()) == null) {
       builder.withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, NAME_CONNECT_TIMEOUT_MILLIS);
     }
     ManagedChannel channel =
@@ -107,7 +114,14 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
             .decompressorRegistry(SessionMethod.DECOMPRESSORS)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .build();
-    return GrpcStream.open(channel, eventLoop, signing, listener);
+    return GrpcStream.open(channel, eventLoop, signing, listener, () -> markUnanswered(address));
+  }
+
+  private void markUnanswered(String address) {
+    if (unansweredAddresses.size() == MAX_UNANSWERED_ADDRESS_COUNT) {
+      unansweredAddresses.clear();
+    }
+    unansweredAddresses.add(address);
   }
 
   private SslContext getSslContext(@Nullable PublicKey identityKey) {
