@@ -62,8 +62,6 @@ public final class PageServer implements AutoCloseable {
           exchange.getRequestMethod().equals("GET")
               ? source.createPage(exchange)
               : Page.createText(HTTP_BAD_METHOD, "expected method GET");
-      // As in writeInSlices, an error must occur before the exchange closes.
-      exchange.getRequestBody().close();
       byte[] body = page.body().getBytes(UTF_8);
       Headers headers = exchange.getResponseHeaders();
       headers.set("Content-Type", page.contentType());
@@ -72,6 +70,8 @@ public final class PageServer implements AutoCloseable {
       headers.set("Cache-Control", "no-store");
       exchange.sendResponseHeaders(page.statusCode(), body.length);
       writeInSlices(body, exchange.getResponseBody());
+      // As in writeInSlices, an error must occur before the exchange closes.
+      exchange.getRequestBody().close();
     }
   }
 
