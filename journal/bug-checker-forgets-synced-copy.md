@@ -9,4 +9,4 @@ unsynced until the copy was synced too. A trace showed that three more voters ha
 
 **Fix.** The checker keeps every address that has not been pruned. The seed then passed on that commit.
 
-**Test.** `CampaignTest.unsyncedCopyOfASyncedBatchIsNotTakenForALoss`.
+**Tests.** `CampaignTest.unsyncedCopyOfASyncedBatchIsNotTakenForALoss`. `DurableStateTest` needs no particular seed, and also shows that pruning the original before the copy's sync is still reported.
