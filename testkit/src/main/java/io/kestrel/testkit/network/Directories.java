@@ -1,7 +1,9 @@
 package io.kestrel.testkit.network;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -21,8 +23,26 @@ public final class Directories {
 
   /**
    * Replaces {@code target}. A file that is hard-linked already is immutable, and is linked again.
+   * Starts again if a file disappears, since a process finishes its system calls after SIGSTOP.
    */
   static void copyTree(Path source, Path target) throws IOException {
+    while (true) {
+      try {
+        copyTreeOnce(source, target);
+        return;
+      } catch (NoSuchFileException | UncheckedIOException exception) {
+        Throwable cause =
+            exception instanceof UncheckedIOException ? exception.getCause() : exception;
+        if (!(cause instanceof NoSuchFileException missing
+            && Path.of(String.valueOf(missing.getFile())).startsWith(source)
+            && Files.exists(source))) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  private static void copyTreeOnce(Path source, Path target) throws IOException {
     deleteTree(target);
     for (Path path : listTree(source)) {
       Path copy = target.resolve(source.relativize(path));

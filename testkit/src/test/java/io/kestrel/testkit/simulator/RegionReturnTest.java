@@ -12,9 +12,12 @@ import io.kestrel.core.sync.SyncResponse;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.testkit.byzantine.Liar;
+import io.kestrel.testkit.workload.Action.Behavior;
 import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region returns after an absence, over links with loss, handshakes and congestion control. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -81,6 +85,42 @@ class RegionReturnTest extends MembershipScenario {
 
     assertReturnWithin(Duration.ofSeconds(10));
     simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Catching up takes the voters' CPU.",
+      withExceptions = AssertionError.class)
+  void regionOf40VotersThatIsShortOfCpuHasReceiptsWithin10Seconds() {
+    startLoadedNetwork(1, 4, 4, 40);
+    runAbsence(SHORT_ABSENCE, isolateRegion());
+    setTaskDuration(Duration.ofNanos(220_000));
+
+    assertOwnReceiptWithin(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Repairs meet liars, and take CPU.",
+      withExceptions = AssertionError.class)
+  void regionHasReceiptsWithin5SecondsWithoutUdpAndWithWithholdingVoters() {
+    simulation =
+        new Simulation(
+            SimulationSettings.create(1, 4, 4, 4).withSnapshotInterval(SNAPSHOT_INTERVAL));
+    simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE.withUdpBlocked(true));
+    for (int clusterId : simulation.getGenesis().getTopology().clusterIds()) {
+      Liar liar = new Liar(simulation.getGenesis(), clusterId);
+      liar.setBehaviors(Set.of(Behavior.WITHHOLD));
+      simulation.getReplicas(clusterId).get(1).setHooks(liar);
+    }
+    simulation.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    Cancellable fault = isolateRegion();
+    submitTransfers(Duration.ofSeconds(14));
+    fault.cancel();
+    setTaskDuration(Duration.ofNanos(700_000));
+
+    assertOwnReceiptWithin(Duration.ofSeconds(5));
   }
 
   @Test
@@ -234,6 +274,10 @@ class RegionReturnTest extends MembershipScenario {
     submitTransfers(Duration.ofSeconds(1));
   }
 
+  private void setTaskDuration(Duration duration) {
+    simulation.getReplicas(SAO_PAULO).forEach(replica -> replica.setTaskDuration(duration));
+  }
+
   private Cancellable isolateRegion() {
     return simulation
         .getLinks()
@@ -269,6 +313,12 @@ class RegionReturnTest extends MembershipScenario {
   }
 
   private void assertReturnWithin(Duration deadline) {
+    assertOwnReceiptWithin(deadline);
+    assertThat(maxHealthyLatencyMillis).isLessThan(400);
+    assertThat(getEventCount("term_changed")).isZero();
+  }
+
+  private void assertOwnReceiptWithin(Duration deadline) {
     long returnNanos = simulation.getEvents().getNowNanos();
     maxHealthyLatencyMillis = 0;
     firstReceiptNanos = Long.MAX_VALUE;
@@ -280,8 +330,6 @@ class RegionReturnTest extends MembershipScenario {
     submitTransfers(Duration.ofSeconds(1));
 
     assertThat(Duration.ofNanos(firstReceiptNanos - returnNanos)).isLessThan(deadline);
-    assertThat(maxHealthyLatencyMillis).isLessThan(400);
-    assertThat(getEventCount("term_changed")).isZero();
   }
 
   private void recordOwnOutcome(Outcome outcome) {
