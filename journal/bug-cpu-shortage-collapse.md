@@ -44,12 +44,43 @@ We did not bisect by runs: the profile and the history of the options named the 
 Of four runs on 3 cores, two at a time on a busy machine, one passed, one exceeded f, and two had stalls of 10.8 to 15.5 s. One of those stalls was the cold start. The others came while a restarted voter needed longer than the 15 s that the checkers allow.
 Three further runs, one at a time and with the regression fixed, saved 633 to 790 transfers/s. **Two passed, and one had a stall of 12.2 s.**
 
+## The remaining stalls
+
+On 3 cores of a busy machine, eight further runs passed, some with stalls of over 9 s. We added five busy loops on those cores, and logged each fetch and each socket's queues.
+The stalls then came at the cold start, or while a quorum waited for a restarted voter.
+
+| cause | evidence | fix |
+| --- | --- | --- |
+| A peer's socket was read once per iteration of the event loop, 32 KiB. Netty's default of 16 reads is lost with a new allocator. | Restarted voters read about 100 KB/s from each peer, whose send queues held 2 MB. | 16 reads. |
+| Local fetches timed out while their answers were queued. Only a gap of 200 batches got the long timeout, and a slow cluster makes three a second. | One range was requested five times. The copies delayed votes and statuses. | A gap of over 16 batches gets it in a cold or lagging replica. |
+| The leader timeout added the larger of its backoff and 3 L, so the first leader changes did not lengthen it. | Rounds took 1.5 to 2.7 s, and one height took four views. | It adds both, with 5 L. In 30 simulated seeds that saves 15 to 26% of the leader changes, at equal throughput. |
+| A stall of 2 s made all replicas poll for snapshots five times a second. | 350 rounds in the 8 s of a warm-up. | Once a second while the event loop lags. |
+| A voter reported its lost keys only after its first cut. | That was 2 to 4 s after its snapshot. | It reports after the snapshot. |
+
+Runs with the busy loops:
+
+| build | passed | saved a second | longest stall in a failed run, s |
+| --- | --- | --- | --- |
+| before | 3 of 7 | 573 to 806 | 15.4 |
+| 16 reads alone | 1 of 2 | 630, 683 | 11.4 |
+| the same with the last two fixes | 0 of 1 | 699 | 10.3 |
+| all five | 3 of 3 | 747 to 815 | |
+
+The last three ran at the same time as three of the first row, of which one passed. Without the loops, three consecutive runs with all fixes passed, and saved 818 to 868 transfers/s.
+One other run [failed in its set-up](bug-old-disk-copy-races.md).
+
+**Still open.** One of the passing runs had its first receipt in Lagos after 9.9 s. The compilers take a third of the cores in the first half minute, and a restarted JVM needs 5 to 15 s to serve. With less CPU, the limit is missed again.
+In the simulator, with waits of up to 600 ms for a core, a hung leader stalls its region for over 10 s in at least 3 of 30 seeds, before and after.
+
 ## Cost
 
 - Methods that run once per batch are optimized up to a minute or two later, and many replicas may again compile them in the same second. Background work competes more with ordering. Neither was measured at peak load.
-- A replica that lags by 0.5 s replaces a silent leader after about 2 s, and a lost coordinator after 4 s. It has no parity against packet loss.
+- A replica that lags by 0.5 s replaces a silent leader after about 2 s, one that answers but certifies nothing after 3.3 s, and a lost coordinator after 4 s. It has no parity against packet loss.
+- A cold or lagging replica loses 1.5 s or more, instead of 0.25 s, to a local peer that withholds a large answer. One peer can occupy an iteration of the event loop with 512 KiB.
 
 ## Tests
+
+`NettyNetworkTest`, `FailureDetectorTest` and `SlowRecoveryTest` show the five later causes.
 
 `ThreadPriorityTest` reads the nice values of a JVM with a replica's options. `CpuShortageTest` gives every task of every simulated replica a cost, or makes it wait for a core. Its three seeds, a minute each:
 

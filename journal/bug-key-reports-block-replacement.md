@@ -10,4 +10,7 @@
 
 **Cost.** None.
 
+**Repetitions.** The original case failed three times in its set-up, which moves the leader until the liar leads. We got the same failure by pausing the liar for 0.4 s:
+it then drains and passes its view on, so the fourth move asks a voter to hand over twice in 30 s. Both rules are documented. Twelve runs without that pause passed.
+
 **Test.** `RateLimitedReportTest`.

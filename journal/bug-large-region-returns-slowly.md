@@ -8,4 +8,5 @@
 
 **No change** beyond the [timeouts that grow with a shortage of CPU](bug-cpu-shortage-collapse.md). The restart of all 40, and the run on separate machines, were not repeated.
 
-**Test.** `RegionReturnTest.regionOf40VotersHasReceiptsWithin10Seconds` covers the protocol. None shows the missed deadline.
+**Test.** `RegionReturnTest.regionOf40VotersHasReceiptsWithin10Seconds` covers the protocol. Its variant with a cost for each task is expected to fail. The return takes 2.2 s without a cost,
+3.8 s at 130 µs a task and 11.7 s at 200 µs. At 300 µs there was no receipt in 30 s.

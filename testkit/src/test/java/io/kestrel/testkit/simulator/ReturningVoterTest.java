@@ -11,6 +11,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.server.ServerHooks;
+import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The quorum needs voters that have jumped to a snapshot, and whose backfill does not end. */
 class ReturningVoterTest extends MembershipScenario {
@@ -75,6 +77,29 @@ class ReturningVoterTest extends MembershipScenario {
     simulation.runFor(Duration.ofSeconds(10));
 
     Outcome outcome = simulation.await("an outcome", simulation.getBanks().submitNew(0), TIMEOUT);
+
+    assertThat(outcome).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only f running voters have the IDs of the shared gap.",
+      withExceptions = AssertionError.class)
+  void quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveOverlappingGaps() {
+    startNetwork(4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    List<SimulatedDisk> oldDisks = followers.stream().map(voter -> voter.getDisk().copy()).toList();
+    simulation.runFor(LONG_OUTAGE);
+    interceptor.blockBackfill();
+    for (int index = 0; index < 2; index++) {
+      followers.get(index).restartOnDisk(oldDisks.get(index));
+      waitUntilVoting(followers.get(index));
+    }
+    followers.getLast().kill();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    Outcome outcome =
+        simulation.await("an outcome", simulation.getBanks().submitNew(BANK_ID), TIMEOUT);
 
     assertThat(outcome).isInstanceOf(Outcome.Saved.class);
   }
