@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 final class StatementScan {
   private final BalanceStatement closing;
   private final int maxCount;
+  private final PageSizer pageSizer = new PageSizer();
   private final List<TransferReceipt> entries = new ArrayList<>();
   private long nextPosition;
   private long entryBytes;
@@ -42,19 +43,24 @@ final class StatementScan {
         core.getScheduler(),
         0,
         () ->
-            core.getReads()
-                .readUnderHead(callContext, head, createCall(), this::verifyPage)
+            pageSizer
+                .readPage(
+                    core.getScheduler(),
+                    pageSize ->
+                        core.getReads()
+                            .readUnderHead(
+                                callContext, head, createCall(pageSize), this::verifyPage))
                 .thenApply(page -> addPage(page.value())));
   }
 
-  private ClientFrame.Builder createCall() {
+  private ClientFrame.Builder createCall(int pageSize) {
     return ClientFrame.newBuilder()
         .setScanStatement(
             ScanStatement.newBuilder()
                 .setAccountId(closing.accountId())
                 .setFirstPosition(nextPosition)
                 .setEndPosition(closing.lastPosition() + 1)
-                .setMaxCount(maxCount - entries.size()));
+                .setMaxCount(Math.min(pageSize, maxCount - entries.size())));
   }
 
   private List<EntryReceipt> verifyPage(List<EntryReceipt> answer) {

@@ -22,6 +22,7 @@ final class StatementWalk {
   private final String currency;
   private final long endPosition;
   private final int maxCount;
+  private final PageSizer pageSizer = new PageSizer();
 
   /** Newest first. */
   private final List<TransferReceipt> entries = new ArrayList<>();
@@ -69,14 +70,19 @@ final class StatementWalk {
     if (isComplete()) {
       return CompletableFuture.completedFuture(new Verified<>(createStatement(), checkpoint));
     }
-    return callContext.repeatUntilPresent(scheduler, 0, () -> readPage(checkpoint));
+    return callContext.repeatUntilPresent(scheduler, 0, () -> readPage(scheduler, checkpoint));
   }
 
-  private CompletableFuture<Optional<Verified<AccountStatement>>> readPage(Checkpoint checkpoint) {
+  private CompletableFuture<Optional<Verified<AccountStatement>>> readPage(
+      Scheduler scheduler, Checkpoint checkpoint) {
     EntryList.Account list = new EntryList.Account(accountId);
-    int pageSize = position >= endPosition ? 0 : maxCount - entries.size();
-    return reads
-        .readLinkedPage(callContext, checkpoint, list, position, pageSize)
+    int remainingCount = position >= endPosition ? Integer.MAX_VALUE : maxCount - entries.size();
+    return pageSizer
+        .readPage(
+            scheduler,
+            pageSize ->
+                reads.readLinkedPage(
+                    callContext, checkpoint, list, position, Math.min(pageSize, remainingCount)))
         .thenApply(
             page -> {
               int previousCount = entries.size();

@@ -3,11 +3,16 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +35,38 @@ class PagedReadTest extends ScriptedTestBase {
     long bitCount = 8 * entries.stream().mapToLong(entry -> entry.getEntryBytes().length).sum();
     assertThat(Duration.ofNanos(scheduler.getMonotonicNanos() - startNanos))
         .isLessThan(Duration.ofSeconds(3 * bitCount / bitsPerSecond));
+  }
+
+  @Test
+  void readsALongStatementOnASlowLink() {
+    recordTransfers(10_000);
+    network.limitDownlink(1_000_000);
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(call -> call.hasGetLinkedEntries() ? createMergedPage(call) : null);
+    }
+    BankClient bank = openBank(createBuilder()).withTimeout(Duration.ofSeconds(15));
+
+    AccountStatement statement = await(bank.getStatement(PAYER, Long.MAX_VALUE, 10_000)).value();
+
+    assertThat(statement.entries()).hasSize(10_000);
+  }
+
+  @Test
+  void readsAcrossAGapOfAFeedForAsLongAsItAdvances() {
+    for (int index = 0; index < 60_000; index++) {
+      network.recordTransfer(2, new Transfer(new UUID(0, index), 200, 300, 1, "EUR", new byte[0]));
+    }
+    List<Long> expectedPositions = recordTransfers(10_000);
+    network.limitDownlink(250_000);
+    Feed feed = openBank(createBuilder()).withTimeout(Duration.ofSeconds(3)).openFeed(0);
+    assertFails(feed.readAvailable(), ErrorCode.DEADLINE_EXCEEDED);
+
+    List<TransferReceipt> entries = await(feed.readAcrossGaps(), Duration.ofMinutes(10)).value();
+
+    assertThat(entries.get(0).getPosition()).isEqualTo(expectedPositions.get(0));
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    network.getCluster(1).getVoters().forEach(ScriptedReplica::crash);
+    assertFails(feed.readAcrossGaps(), ErrorCode.DEADLINE_EXCEEDED);
   }
 
   @ParameterizedTest
@@ -55,6 +92,19 @@ class PagedReadTest extends ScriptedTestBase {
     int firstPageSize = await(bank.getEntries(0, 50)).value().size();
 
     assertThat(await(bank.getEntries(firstPageSize, 50)).value()).hasSize(50);
+  }
+
+  /** Like a real replica, it puts up to 256 KiB of adjacent entries in one range. */
+  private ServerFrame createMergedPage(ClientFrame call) {
+    long endPosition = call.getGetLinkedEntries().getNewestPosition() + 1;
+    int entryCount = Math.min(call.getGetLinkedEntries().getMaxCount(), 3_500);
+    List<Long> positions =
+        LongStream.range(Math.max(0, endPosition - entryCount), endPosition).boxed().toList();
+    return ServerFrame.newBuilder()
+        .setEntries(
+            network.proveEntries(
+                getHome(), network.getLedger().getSize(), 0, call.getConsistencySize(), positions))
+        .build();
   }
 
   private List<Long> recordTransfers(int count) {
