@@ -75,8 +75,9 @@ final class FileSubmission {
                 ? searchAddedUetrs(history)
                 : new BatchClaim(ledger, history, batch, spool).claimName();
         submitter.findRecordedRows(ledger, spool);
-        droppedUetrs = history.findDroppedUetrs(ledger, spool);
+        droppedUetrs = new HashMap<>(history.findDroppedUetrs(ledger, spool));
         resentPaymentIds = new ResendSearch(bank, matcher).findPaymentIds(spool);
+        droppedUetrs.keySet().removeAll(resentPaymentIds.keySet());
       }
     } catch (CompletionException exception) {
       throw new CommandFailure(

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -55,15 +56,21 @@ final class HistorySearch {
     if (isSkipped) {
       return Map.of();
     }
-    // The IDs and the content keys of the unrecorded transactions.
+    PaymentMatcher matcher = new PaymentMatcher(spool.getFileHash());
+    // The IDs and the content keys of the transactions whose TxId is unused or another payment's.
     TransferIdMap openKeys = new TransferIdMap();
     boolean hasOpenRow = false;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
       List<Instruction> rows = spool.readPage().stream().filter(Instruction::lacksUetr).toList();
-      Map<UUID, TransferReceipt> recorded = ledger.findRows(rows);
+      PaymentLookup lookup = new PaymentLookup(ids -> Optional.of(ledger.findTransfers(ids)));
+      lookup.readPayments(rows);
       for (Instruction row : rows) {
-        if (!recorded.containsKey(row.transfer().id())) {
+        TransferReceipt payment = lookup.findEntry(lookup.findPaymentId(row));
+        if (lookup.isAbsent(row.transfer().id())
+            || (payment != null
+                && matcher.matchReceipt(row, payment, null)
+                    == PaymentMatcher.Match.OTHER_PAYMENT)) {
           openKeys.putValue(row.transfer().id(), row.line());
           openKeys.putValue(computeContentKey(row.transfer()), row.line());
           hasOpenRow = true;

@@ -202,6 +202,27 @@ class EditedFileTest {
         .isEqualTo("1 conflict");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void namesPaymentOfTheFirstReleaseWhoseTxIdAnotherPaymentUsed(boolean hasOtherUetr) {
+    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UETR);
+    submitMessage(
+        SimulatedRun.formatTransaction("TX-1", hasOtherUetr ? OTHER_UETR : null, 3, 6, "fee"));
+
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 conflict");
+    assertThat(lastRun.resultFile()).content().contains(UETR.toString());
+  }
+
+  @Test
+  void recognizesResendWithSharedTxIdDespiteAnEqualPaymentOfTheFirstRelease() {
+    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UUID.randomUUID());
+    submitTransaction("TX-1", UETR, "rent");
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 already_settled");
+  }
+
   @Test
   void recognizesResendWithAnotherTxId() {
     submitTransaction("TX-1", UETR, "rent");
