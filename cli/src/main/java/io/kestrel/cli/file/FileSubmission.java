@@ -85,7 +85,9 @@ final class FileSubmission {
           exception);
     }
     spool.startReading();
-    window = new SubmissionWindow(spool, this::submitRow, bank.getTimeout());
+    window =
+        new SubmissionWindow(
+            spool, this::submitRow, bank.getTimeout(), new WindowLimit(System::nanoTime));
     if (restriction != null) {
       window.stopSending();
     }

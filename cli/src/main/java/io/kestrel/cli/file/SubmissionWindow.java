@@ -33,6 +33,7 @@ final class SubmissionWindow {
   private final InstructionSpool spool;
   private final Function<Instruction, CompletableFuture<Outcome>> submitter;
   private final Duration retryTimeout;
+  private final WindowLimit limit;
   private final Deque<Submission> openSubmissions = new ArrayDeque<>();
   private int sentCount;
   private boolean isStopped;
@@ -44,7 +45,9 @@ final class SubmissionWindow {
   SubmissionWindow(
       InstructionSpool spool,
       Function<Instruction, CompletableFuture<Outcome>> submitter,
-      Duration retryTimeout) {
+      Duration retryTimeout,
+      WindowLimit limit) {
+    this.limit = limit;
     this.spool = spool;
     this.submitter = submitter;
     this.retryTimeout = retryTimeout;
@@ -62,7 +65,7 @@ final class SubmissionWindow {
   Answer awaitNextAnswer() throws IOException, InterruptedException {
     while (!isStopped
         && sentCount < spool.getInstructionCount()
-        && openSubmissions.size() < MAX_OPEN_COUNT) {
+        && openSubmissions.size() < limit.getMaxOpenCount()) {
       openSubmissions.add(submitInstruction(spool.readInstruction().withoutDetailsText()));
       sentCount++;
     }
@@ -92,7 +95,7 @@ final class SubmissionWindow {
   }
 
   private Submission submitInstruction(Instruction instruction) {
-    return new Submission(instruction, submitter.apply(instruction));
+    return new Submission(instruction, limit.measureLatency(() -> submitter.apply(instruction)));
   }
 
   static boolean isTransientRefusal(Outcome outcome) {

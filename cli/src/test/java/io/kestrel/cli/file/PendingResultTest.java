@@ -32,7 +32,8 @@ class PendingResultTest {
                 sent.add(instruction);
                 return CompletableFuture.completedFuture(UNKNOWN);
               },
-              RETRY_TIMEOUT);
+              RETRY_TIMEOUT,
+              new WindowLimit(() -> 0));
 
       for (int line = 1; line <= SubmissionWindow.MAX_OPEN_COUNT; line++) {
         assertThat(window.awaitNextAnswer())
@@ -44,6 +45,27 @@ class PendingResultTest {
   }
 
   @Test
+  void opensFewRowsWhileOutcomesAreSlow() throws IOException, InterruptedException {
+    List<Instruction> sent = new ArrayList<>();
+    try (InstructionSpool spool = createSpool(SubmissionWindow.MAX_OPEN_COUNT)) {
+      SubmissionWindow window =
+          new SubmissionWindow(
+              spool,
+              instruction -> {
+                sent.add(instruction);
+                return CompletableFuture.completedFuture(UNKNOWN);
+              },
+              RETRY_TIMEOUT,
+              // The first 100 outcomes take no time, and each later one takes 2 s.
+              new WindowLimit(
+                  () -> Duration.ofSeconds(2L * Math.max(0, sent.size() - 100)).toNanos()));
+
+      assertThat(window.awaitNextAnswer().outcome()).isEqualTo(UNKNOWN);
+      assertThat(sent.size()).isEqualTo(WindowLimit.MIN_OPEN_COUNT);
+    }
+  }
+
+  @Test
   void repeatsOnlyTransientRefusals() throws IOException, InterruptedException {
     Outcome permanent = new Outcome.Refused(ErrorCode.KEY_REVOKED, "");
     Deque<Outcome> outcomes =
@@ -51,7 +73,10 @@ class PendingResultTest {
     try (InstructionSpool spool = createSpool(1)) {
       SubmissionWindow window =
           new SubmissionWindow(
-              spool, _ -> CompletableFuture.completedFuture(outcomes.remove()), RETRY_TIMEOUT);
+              spool,
+              _ -> CompletableFuture.completedFuture(outcomes.remove()),
+              RETRY_TIMEOUT,
+              new WindowLimit(() -> 0));
 
       assertThat(window.awaitNextAnswer().outcome()).isEqualTo(permanent);
     }
