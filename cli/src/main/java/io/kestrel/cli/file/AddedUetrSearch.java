@@ -1,5 +1,7 @@
 package io.kestrel.cli.file;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +38,8 @@ final class AddedUetrSearch {
   private static final Transfer UETRS_CLAIM =
       BankLedger.createClaim(TransferIds.deriveId("upgrade", "uetrs"), "upgrade/uetrs");
 
+  private static final Pattern PACS_REFERENCE =
+      Pattern.compile("[0-9a-f]{%d}(/file:.*)?".formatted(2 * TransferIds.REFERENCE_HASH_BYTES));
   private static final long MAX_COMPARISON_COUNT = 100_000_000;
 
   private final LedgerClient bank;
@@ -48,6 +53,9 @@ final class AddedUetrSearch {
 
   /** The UETRs whose claim of a TxId has been read, and whose payment has not. */
   private final Set<UUID> claimantIds = new HashSet<>();
+
+  /** The claims of CSV rows whose payment has not been read. */
+  private final Set<UUID> rowClaimIds = new HashSet<>();
 
   private final Map<UUID, List<TransferReceipt>> candidatesByContent = new HashMap<>();
 
@@ -63,7 +71,7 @@ final class AddedUetrSearch {
     this.ledger = new BankLedger(bank);
   }
 
-  /** Returns, by a transaction's UETR, a payment that the transaction may be a resend of. */
+  /** Returns, by a transaction's ID, a payment that the transaction may be a resend of. */
   Map<UUID, TransferReceipt> findPayments(InstructionSpool spool)
       throws IOException, InterruptedException {
     boolean hasOpenRow = false;
@@ -111,9 +119,14 @@ final class AddedUetrSearch {
       claimantIds.add(claimantId);
       return;
     }
+    if (PaymentMatcher.isRowClaim(transfer)) {
+      rowClaimIds.add(transfer.id());
+      return;
+    }
     boolean isUnderUetr = claimantIds.remove(transfer.id()) && TransferIds.isUetr(transfer.id());
-    if (entry.getResult() != ResultCode.OK
-        || transfer.reference().length < 2 * TransferIds.REFERENCE_HASH_BYTES) {
+    if (rowClaimIds.remove(PaymentMatcher.deriveRowClaimId(transfer.id()))
+        || entry.getResult() != ResultCode.OK
+        || !PACS_REFERENCE.matcher(new String(transfer.reference(), US_ASCII)).matches()) {
       return;
     }
     boolean isUnderTxId = TransferIds.isFromTransactionId(transfer.id());

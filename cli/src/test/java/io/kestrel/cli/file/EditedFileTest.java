@@ -716,6 +716,27 @@ class EditedFileTest {
     assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true,3f2b8c1e5d4a4b6f9a7c0e1d2c3b4a59",
+    "false,3f2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59"
+  })
+  void takesNoOtherPaymentWithALongReferenceForATransaction(boolean isCsv, String reference) {
+    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
+    if (isCsv) {
+      submitRows("1," + reference + ",");
+    } else {
+      UUID id = TransferIds.deriveFromColumn("1");
+      nextClient.submit(new Transfer(id, 1, 3, 5_00, "EUR", reference.getBytes(US_ASCII))).join();
+    }
+    recordLongFeed();
+    submitFebruaryTransaction("TX-1", OTHER_UETR);
+    SimulatedLedger.Client client = nextClient;
+
+    assertThat(submitFebruaryTransaction("TX-2", UETR)).isEqualTo("0 settled");
+    assertThat(client.feedReadCount).isZero();
+  }
+
   @Test
   void recognizesAddedUetrOfRecurringTransactionThatAReleaseAlsoPaid() {
     recordSecondReleaseTransaction("TX-1", null, "January");
@@ -738,9 +759,7 @@ class EditedFileTest {
   void readsLongFeedAgainOnlyIfAReleasePaidUnderATxId(
       boolean hasUetr, String expected, int expectedReadCount) {
     recordSecondReleaseTransaction("TX-1", hasUetr ? OTHER_UETR : null, "rent");
-    for (int index = 0; index < AddedUetrSearch.LONG_FEED_ENTRY_COUNT; index++) {
-      nextClient.submit(new Transfer(new UUID(0, index), 1, 3, 1, "EUR", new byte[0])).join();
-    }
+    recordLongFeed();
     ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
     submitFebruaryTransaction("TX-2", UUID.randomUUID());
     SimulatedLedger.Client client = nextClient;
@@ -963,6 +982,12 @@ class EditedFileTest {
     nextClient
         .submit(new Transfer(id, 1, 3, 5_00, "EUR", TransferIds.deriveReference(id, "NOTPROVIDED")))
         .join();
+  }
+
+  private void recordLongFeed() {
+    for (int index = 0; index < AddedUetrSearch.LONG_FEED_ENTRY_COUNT; index++) {
+      nextClient.submit(new Transfer(new UUID(0, index), 1, 3, 1, "EUR", new byte[0])).join();
+    }
   }
 
   private void killBeforePayment(int paymentNumber) {
