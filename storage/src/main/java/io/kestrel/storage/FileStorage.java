@@ -25,12 +25,16 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A data directory of the real file system, locked against other processes, with its writers. */
 public final class FileStorage implements AutoCloseable {
   private static final String LOCK_FILE_NAME = "lock";
+  private static final long LOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_LOCK_ATTEMPT_COUNT = 600;
 
   private final List<ExecutorService> writers = new ArrayList<>();
   private final FileChannel lockFile;
@@ -192,8 +196,15 @@ public final class FileStorage implements AutoCloseable {
         () -> {
           FileChannel channel =
               FileChannel.open(dataDirectory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
-          if (tryLock(channel, /* isShared= */ false)) {
-            return channel;
+          for (int attempt = 0; attempt < MAX_LOCK_ATTEMPT_COUNT; attempt++) {
+            if (tryLock(channel, /* isShared= */ false)) {
+              return channel;
+            }
+            if (isInUse(dataDirectory)) {
+              break;
+            }
+            // The lock is shared, so another process is only calling isInUse.
+            LockSupport.parkNanos(LOCK_RETRY_NANOS);
           }
           channel.close();
           String message =

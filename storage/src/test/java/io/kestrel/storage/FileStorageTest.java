@@ -2,6 +2,7 @@ package io.kestrel.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.store.EntryStore;
@@ -13,6 +14,7 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,40 @@ class FileStorageTest {
       assertThatThrownBy(() -> openStorage("replica")).hasMessageContaining("is in use");
     }
     openStorage("replica").close();
+  }
+
+  @Test
+  void opensDirectoryWhileAnotherProcessChecksWhetherItIsInUse() throws Exception {
+    openStorage("replica").close();
+    Process checker =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                FileStorageTest.class.getName(),
+                directory.resolve("replica/lock").toString())
+            .start();
+    FutureTask<FileStorage> opening = new FutureTask<>(() -> openStorage("replica"));
+    try {
+      assertThat(checker.inputReader().readLine()).isEqualTo("locked");
+      Thread thread = Thread.ofPlatform().start(opening);
+      while (!opening.isDone() && thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+    } finally {
+      checker.destroyForcibly();
+    }
+
+    assertThatCode(() -> opening.get().close()).doesNotThrowAnyException();
+  }
+
+  /** Holds the shared lock that {@link FileStorage#isInUse} takes, until the input ends. */
+  public static void main(String[] arguments) throws IOException {
+    try (FileChannel channel = FileChannel.open(Path.of(arguments[0]));
+        var _ = channel.lock(0, Long.MAX_VALUE, /* shared= */ true)) {
+      System.out.println("locked");
+      System.in.readAllBytes();
+    }
   }
 
   @Test
