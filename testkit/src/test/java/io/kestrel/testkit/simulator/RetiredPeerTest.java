@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 final class RetiredPeerTest extends MembershipScenario {
   private static final long REQUEST_ID = 1L << 40;
@@ -59,6 +61,36 @@ final class RetiredPeerTest extends MembershipScenario {
     runUntil("all answers", () -> answers.size() == 4);
 
     assertThat(answers).hasOnlyElementsOfType(SyncResponse.Unavailable.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a joiner follows the chains of the genesis until it prunes its log",
+      withExceptions = AssertionFailedError.class)
+  void joinerDoesNotServeARegionThatWasRetiredBeforeItsSnapshot() {
+    SimulatedReplica retired = startNetworkWithRetiredVoter();
+    long expectedSize = retired.getReplica().getLedger().getSize();
+
+    replaceAllVoters(FRANKFURT);
+    restartReplica(retired);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(retired.getReplica().getLedger().getSize()).isEqualTo(expectedSize);
+  }
+
+  private SimulatedReplica startNetworkWithRetiredVoter() {
+    startNetwork(4, 4, 4);
+    simulation.await(
+        "retirement", simulation.getOperator().retireRegion(SAO_PAULO, FRANKFURT), TIMEOUT);
+    simulation.runFor(LONG_OUTAGE);
+    return simulation.getReplicas(SAO_PAULO).getFirst();
+  }
+
+  private void replaceAllVoters(int clusterId) {
+    for (SimulatedReplica voter : simulation.getVoters(clusterId)) {
+      waitUntilVoting(replaceMember(voter));
+      switchOff(voter);
+    }
   }
 
   @Test
