@@ -311,7 +311,7 @@ class RepeatedFileTest {
       LedgerClient bank =
           new SdkLedgerClient(
               connection.openBank(bankId, 0, profile.readSigner()), new OutputOptions());
-      return new HistorySearch(bank, /* isSkipped= */ false, _ -> {})
+      return new HistorySearch(bank, /* isSkipped= */ false)
           .findDroppedUetrs(new BankLedger(bank), spool);
     }
   }
