@@ -61,6 +61,9 @@ public final class PeerDirectory implements ChainListener {
   /** Falls when a retired cluster's chain is pruned, which ends its voters' access. */
   private int chainCount;
 
+  /** The other clusters that were retired before the last restored snapshot. */
+  private List<Integer> excludedClusterIds = List.of();
+
   private static final class Contact {
     Peer peer;
     long responsiveUntilNanos;
@@ -87,6 +90,17 @@ public final class PeerDirectory implements ChainListener {
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     stale |= payload.nextConfiguration() != null;
+  }
+
+  /** A jump leaves the chains of clusters that may have lost their access long ago. */
+  public void excludeRetiredClusters() {
+    excludedClusterIds =
+        ledger.getClusters().stream()
+            .filter(cluster -> cluster.getStatus() == ClusterStatus.RETIRED)
+            .map(ClusterState::getClusterId)
+            .filter(clusterId -> clusterId != chains.getOwnClusterId())
+            .toList();
+    stale = true;
   }
 
   /** Adds the voters of a configuration that was proved ahead of this replica's chains. */
@@ -258,7 +272,9 @@ public final class PeerDirectory implements ChainListener {
       addVoters(peers, clusterId, ledger.listMembers(clusterId));
     }
     for (Chain chain : chains.getChains()) {
-      addVoters(peers, chain.getConfiguration());
+      if (!excludedClusterIds.contains(chain.getClusterId())) {
+        addVoters(peers, chain.getConfiguration());
+      }
     }
     discovered.values().removeIf(this::isSuperseded);
     for (Configuration configuration : discovered.values()) {
@@ -323,7 +339,7 @@ public final class PeerDirectory implements ChainListener {
 
   private boolean isSuperseded(Configuration configuration) {
     Chain chain = chains.findChain(configuration.clusterId());
-    if (chain != null) {
+    if (chain != null && !excludedClusterIds.contains(chain.getClusterId())) {
       return chain.getConfiguration().epoch() >= configuration.epoch();
     }
     ClusterState cluster = ledger.findCluster(configuration.clusterId());

@@ -7,6 +7,7 @@ import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.ReplicaStorage;
@@ -50,6 +51,13 @@ final class ReplicatedState {
     clock = new ClusterClock(directory, scheduler);
     chains.addListener(directory);
     chains.addListener(executor);
+    executor.addListener(
+        new ExecutionListener() {
+          @Override
+          public void onRestored() {
+            directory.excludeRetiredClusters();
+          }
+        });
   }
 
   void replayLog(Diagnostics diagnostics) {

@@ -64,9 +64,6 @@ final class RetiredPeerTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a joiner follows the chains of the genesis until it prunes its log",
-      withExceptions = AssertionFailedError.class)
   void joinerDoesNotServeARegionThatWasRetiredBeforeItsSnapshot() {
     SimulatedReplica retired = startNetworkWithRetiredVoter();
     long expectedSize = retired.getReplica().getLedger().getSize();
@@ -76,6 +73,20 @@ final class RetiredPeerTest extends MembershipScenario {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(retired.getReplica().getLedger().getSize()).isEqualTo(expectedSize);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a retired replica asks only the voters in its own ledger",
+      withExceptions = AssertionFailedError.class)
+  void retiredVoterRepeatsItsHandoverAfterItsSuccessorsAreReplaced() {
+    SimulatedReplica retired = startNetworkWithRetiredVoter();
+
+    replaceAllVoters(FRANKFURT);
+    restartReplica(retired);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(retired.getReplica().getStatus().membership().canBeSwitchedOff()).isTrue();
   }
 
   private SimulatedReplica startNetworkWithRetiredVoter() {

@@ -1,0 +1,11 @@
+# A retired replica cannot repeat its handover to new voters (open)
+
+**Found by** an independent, model-run test of the promises, by reading.
+
+**Symptom.** A replica of a retired region restarts after its successor's voters were replaced. It never reports `can_be_switched_off` again. Nothing is lost.
+
+**Cause.** It asks the voters in its own ledger, which ends soon after the retirement.
+
+**Fix.** Not tried: follow the successors' configuration proofs, which are public.
+
+**Tests.** `RetiredPeerTest.retiredVoterRepeatsItsHandoverAfterItsSuccessorsAreReplaced`, expected to fail.
