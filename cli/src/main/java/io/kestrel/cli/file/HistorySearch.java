@@ -11,16 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** Searches the bank's feed for payments of version 0.1.0, which recorded no claims. */
 final class HistorySearch {
 
   private final LedgerClient bank;
   private final boolean isSkipped;
+  private final Consumer<String> progressListener;
 
-  HistorySearch(LedgerClient bank, boolean isSkipped) {
+  HistorySearch(LedgerClient bank, boolean isSkipped, Consumer<String> progressListener) {
     this.bank = bank;
     this.isSkipped = isSkipped;
+    this.progressListener = progressListener;
   }
 
   /**
@@ -30,7 +33,7 @@ final class HistorySearch {
    */
   List<Transfer> findRemovedRows(NamedBatch batch, InstructionSpool spool, boolean hasClaim) {
     Map<UUID, Transfer> rowsByContent = new LinkedHashMap<>();
-    OccurrenceSearch occurrences = new OccurrenceSearch(batch, spool);
+    OccurrenceSearch occurrences = new OccurrenceSearch(batch, spool, progressListener);
     bank.readTransfers(
         receipt -> {
           if (batch.isRemovedRow(receipt.getTransfer())) {

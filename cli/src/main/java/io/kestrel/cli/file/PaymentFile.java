@@ -164,7 +164,11 @@ public final class PaymentFile implements Closeable {
     Path writtenFile;
     try (ResultFile result = new ResultFile(resultFile)) {
       FileSubmission submission =
-          new FileSubmission(bank, spool, batch, new HistorySearch(bank, options.skipsHistory));
+          new FileSubmission(
+              bank,
+              spool,
+              batch,
+              new HistorySearch(bank, options.skipsHistory, output::printProgress));
       summary = new SubmissionSummary(submission.getInitialLedgerSize());
       try (ProgressBar progress = output.startProgressBar("Submitting")) {
         writeResults(

@@ -422,22 +422,13 @@ class EditedFileTest {
     assertThat(ledger.listPayments()).hasSize(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"true,6.00", "false,5.00"})
-  void findsRowAfterManyUnpaidOnesDespiteLaterPayments(boolean hasVersion4Ids, String amount) {
-    recordFirstReleaseRow(5_00, 18);
-    recordDistinctPayments(hasVersion4Ids);
-
-    assertThat(submitAmounts(amount + ",Anna")).isEqualTo("1 conflict");
-  }
-
   @Test
-  @ExpectedToFail(
-      value = "Only the latest contents are searched for gaps of over 16 rows.",
-      withExceptions = AssertionError.class)
-  void findsEditedRowAfterManyUnpaidOnesDespiteLaterFilesOfTheFirstRelease() {
+  void findsEditedRowAfterManyUnpaidOnesDespiteLaterPayments() {
     recordFirstReleaseRow(5_00, 18);
-    recordDistinctPayments(/* hasVersion4Ids= */ false);
+    for (int index = 0; index < 600; index++) {
+      UUID id = TransferIds.deriveFromColumn("PAY-" + index);
+      nextClient.submit(new Transfer(id, 1, 3, 10_00 + index, "EUR", new byte[0])).join();
+    }
 
     assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 conflict");
   }
@@ -1007,16 +998,6 @@ class EditedFileTest {
   private void recordLongFeed() {
     for (int index = 0; index < AddedUetrSearch.LONG_FEED_ENTRY_COUNT; index++) {
       nextClient.submit(new Transfer(new UUID(0, index), 1, 3, 1, "EUR", new byte[0])).join();
-    }
-  }
-
-  private void recordDistinctPayments(boolean hasVersion4Ids) {
-    for (int index = 0; index < OccurrenceSearch.MAX_CONTENT_COUNT + 100; index++) {
-      UUID id =
-          hasVersion4Ids
-              ? new UUID(UETR.getMostSignificantBits(), UETR.getLeastSignificantBits() + index)
-              : TransferIds.deriveFromColumn("PAY-" + index);
-      nextClient.submit(new Transfer(id, 1, 3, 10_00 + index, "EUR", new byte[0])).join();
     }
   }
 

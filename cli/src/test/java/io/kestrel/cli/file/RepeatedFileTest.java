@@ -311,7 +311,7 @@ class RepeatedFileTest {
       LedgerClient bank =
           new SdkLedgerClient(
               connection.openBank(bankId, 0, profile.readSigner()), new OutputOptions());
-      return new HistorySearch(bank, /* isSkipped= */ false)
+      return new HistorySearch(bank, /* isSkipped= */ false, _ -> {})
           .findDroppedUetrs(new BankLedger(bank), spool);
     }
   }
