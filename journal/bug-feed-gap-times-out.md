@@ -1,13 +1,13 @@
-# A feed failed on a slow link where other banks had many entries
+# A feed failed on a slow link where other banks had many entries (open)
 
 **Found by** an independent, model-run test of the clients on real processes.
 
 **Symptom.** At 2 Mbit/s, with 1,200,000 entries of another bank before the bank's own 100,000, `feed` failed at its deadline, and a new `--batch` file sent nothing.
 
-**Cause.** No entry can be returned until the reader has crossed such a gap. The commands gave up at the first timeout, although the reader advanced, and a new process started again.
+**Cause.** No entry can be returned until the reader has crossed such a gap. Each empty scan waits for a backward page, and both share one step size, which those pages keep small.
 
-**Fix.** They use `Feed.readAcrossGaps`, which repeats the call if a verified step was completed within the timeout. Faster scans would only have moved the limit.
+**Failed attempt.** The commands repeated the call for as long as the reader advanced. On real processes, `feed` had then received over 149 MB and had not ended after 12 minutes, against 78 s without the gap. That was undone.
 
-**Cost.** An outage that begins in a gap is reported after up to two timeouts.
+**Left to try.** Give scans their own step size, and as much time as the backward pages.
 
-**Test.** `PagedReadTest.readsAcrossAGapOfAFeedForAsLongAsItAdvances`.
+**Test.** `PagedReadTest.crossesAGapOfAFeedOnASlowLink` is expected to fail.

@@ -8,7 +8,6 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,6 @@ final class FeedGapReader {
   private final EntryList.Bank list;
   private final FeedBuffer buffer;
   private final Runnable onEntriesAdded;
-  private final AtomicInteger completedStepCount = new AtomicInteger();
 
   private @Nullable CallContext stepContext;
   private int stepCount;
@@ -74,10 +72,6 @@ final class FeedGapReader {
     this.onEntriesAdded = onEntriesAdded;
   }
 
-  int getCompletedStepCount() {
-    return completedStepCount.get();
-  }
-
   boolean isStepActive() {
     return stepContext != null && !stepContext.isFinished();
   }
@@ -97,7 +91,6 @@ final class FeedGapReader {
             ? scanForward(callContext, startPosition, missingPosition)
             : readBackward(callContext, missingPosition);
     return step.thenRun(() -> resizeSteps(scheduler.getMonotonicNanos() - startNanos))
-        .thenRun(completedStepCount::incrementAndGet)
         .whenComplete((ignored, failure) -> callContext.finish());
   }
 
