@@ -129,7 +129,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Bugs of release 0.2.0
 
 - [A TypeScript call with a cancelled and a saved ID waited for its timeout](bug-partly-cancelled-call-waits.md)
+- [A backup can fail a replica's start](bug-backup-check-fails-start.md)
 - [A backup lacked every configuration proof after a torn one](bug-backup-omits-proofs.md)
+- [A backup of another history left entries and IDs in the restored replica](bug-refuted-backup-leaves-data.md)
 - [A backup on a SquashFS image could not be read](bug-backup-on-read-only-image.md)
 - [A batch could be paid by version 0.1.0 and again in an edited form](bug-first-release-pays-again.md)
 - [A batch row for 2027.10 took the entry of the row for 2027.1](bug-batch-period-row-misassigned.md)
@@ -149,9 +151,11 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A damaged configuration proof was never fetched again](bug-damaged-configuration-proof.md)
 - [A day was reported as open after other voters had closed it](bug-lagging-day-not-closed.md)
 - [A decided learner that lost its disk under rules version 1 was never promoted](bug-reopened-decision-lost-key.md)
+- [A delayed report activated a pending region that had fallen behind](bug-delayed-ready-report.md)
 - [A disk error at the start exited with the code of a usage error](bug-read-only-volume-exit-code.md)
 - [A diverged replica excluded all its correct peers](bug-diverged-replica-excludes-peers.md)
 - [A failed transaction was a duplicate when resent without its UETR](bug-failed-resend-reported-duplicate.md)
+- [A feed failed on a slow link where other banks had many entries (open)](bug-feed-gap-times-out.md)
 - [A feed never arrived over a slow link](bug-slow-link-feed-never-completes.md)
 - [A feed skipped entries after a cancelled call](bug-cancelled-feed-read.md)
 - [A file saved as Windows-1252 had false conflicts](bug-windows-1252-false-conflict.md)
@@ -159,40 +163,52 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A follower's padded bundles exhausted its peers' heaps](bug-padded-bundles-exhaust-heap.md)
 - [A gateway served retained feed entries after its key was revoked](bug-feed-cache-after-revocation.md)
 - [A gateway signed an expired submission again after another had refused its ID](bug-expired-request-resent.md)
+- [A joiner serves the ledger to a retired region](bug-joiner-serves-retired-region.md)
+- [A large file stayed pending on a slow link](bug-slow-link-file-stays-pending.md)
 - [A liar can get a correct peer penalized (open)](bug-liar-gets-correct-peer-penalized.md)
 - [A log can hold a genuine batch that no peer can prove](bug-unprovable-logged-batch.md)
+- [A long statement timed out on a link that could carry it](bug-slow-link-statement-times-out.md)
 - [A look-up of many IDs never completed on a slow link](bug-slow-link-lookup-never-completes.md)
 - [A lost region's DNS timeouts delayed the dials between healthy regions](bug-dns-timeouts-block-dials.md)
 - [A lying leader blocked its own replacement while another region's clocks were ahead](bug-key-reports-block-replacement.md)
 - [A lying leader can ignore the back-pressure windows (open)](bug-leader-ignores-windows.md)
+- [A lying leader has correct voters charge each other](bug-late-leader-vote-unverified.md)
 - [A lying voter can replay the command of an ended process (open)](bug-replayed-command-of-ended-process.md)
 - [A member that floods its peers slows them](bug-flooding-member-slows-peers.md)
 - [A member's identity key was accepted for a bank or an auditor](bug-member-key-as-bank-key.md)
 - [A mistyped currency was recorded if the limit was 0](bug-unknown-currency-accepted-with-zero-limit.md)
+- [A moved bank's requests stalled its successor's other banks](bug-moved-bank-stalls-successor.md)
 - [A network that was short of CPU gave no receipts](bug-cpu-shortage-collapse.md)
 - [A new connection missed its home's successor while one other region was down](bug-successor-never-found.md)
 - [A new connection's first stale read could have an age of 57 years](bug-overtaken-read-age-since-1970.md)
 - [A newer configuration proof made a returning region ignore every snapshot](bug-newer-proof-blocks-snapshot.md)
+- [A paused process paid an ID that another had refused meanwhile](bug-inbox-submission-paid-after-refusal.md)
 - [A process missed a generation of sent IDs that began like the previous one](bug-sent-log-generations-confused.md)
 - [A process read behind a receipt of another process of its state file](bug-shared-state-read-behind.md)
 - [A profile that had listed a retirement still trusted the retired keys](bug-retirement-not-kept.md)
-- [A quorum with two backfilling voters refuses writes (open)](bug-two-returning-voters-stall.md)
+- [A proposed activation of rules stopped a region that had been rolled back](bug-activation-after-rollback.md)
+- [A quorum with two backfilling voters refused writes](bug-two-returning-voters-stall.md)
 - [A read through another region was current without the bank's own payment](bug-other-region-read-current.md)
 - [A read with a valid key failed after another key was revoked](bug-rotated-key-read.md)
+- [A recorded change ended with the error of a command that was never sent](bug-recorded-change-plain-error.md)
 - [A region of 40 voters returns slowly on a machine that is short of CPU](bug-large-region-returns-slowly.md)
 - [A region on a thin link did not recover from an outage of 3 s](bug-thin-link-never-recovers.md)
 - [A region whose 13 voters all restarted had no receipt for 13 s](bug-slow-restart-of-a-region.md)
 - [A region with an unknown engine name halted the network](bug-unknown-engine.md)
+- [A rejected UETR was later reported as another UETR's payment](bug-rejected-uetr-reported-settled.md)
 - [A removed auditor read a balance from after its removal](bug-read-after-removal.md)
 - [A repeat during an outage rejected paid rows, and replaced their result](bug-outage-rerun-rejects-paid-rows.md)
 - [A replaced voter that was killed just after its release never reported `can_be_switched_off` again](bug-killed-former-voter-never-released.md)
 - [A replacement that had taken effect was reported as cancelled](bug-resubmitted-proposal-reported-cancelled.md)
 - [A replica dialed only the first address of a peer's name](bug-only-first-address-dialed.md)
 - [A replica of 0.2.0 that missed the activation of rules 3 exits with a decoding error (open)](bug-late-replica-fails-on-snapshot.md)
+- [A replica without a responsive peer never asked a retired region](bug-lone-replica-skips-retired-region.md)
+- [A resend is paid again if 0.2.0 added its UETR after the upgrade (open)](bug-second-release-runs-after-upgrade.md)
+- [A resend of a payment of 0.1.0 was paid again after another transaction reused its TxId](bug-added-uetr-claim-ignores-details.md)
 - [A resend that added a UETR paid a rejected transaction](bug-failed-payment-paid-by-resend.md)
 - [A resend that kept only an added UETR was paid again](bug-added-uetr-paid-twice.md)
 - [A resend with its UETR and a new TxId was rejected, and then paid again](bug-resend-with-other-txid-rejected.md)
-- [A resend with only the UETR that 0.2.0 had accepted was paid again](bug-released-added-uetr-paid-twice.md)
+- [A resend with only the ID that 0.2.0 had seen in a resend was paid again](bug-released-added-uetr-paid-twice.md)
 - [A resent request that was already recorded waited 220 ms for its receipt](bug-resent-request-waits.md)
 - [A restart loop filled the disk](bug-failed-starts-grow-log.md)
 - [A restarted TypeScript client refused an ID that it had settled](bug-typescript-restart-refuses.md)
@@ -202,6 +218,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A retired region that ran again kept its banks from the successor](bug-retired-region-holds-banks.md)
 - [A retired region's replicas kept reading the ledger](bug-retired-region-still-served.md)
 - [A retired region's successor answered and acted in its name](bug-status-of-retired-region.md)
+- [A retired replica cannot repeat its handover to new voters (open)](bug-retired-replica-never-released.md)
 - [A retirement counted a region that had just failed as live](bug-retirement-counts-dead-region.md)
 - [A returning region could not join a region that was added during its outage](bug-returning-region-stranded.md)
 - [A rolling restart made a returned region refuse writes until its backfill ended](bug-restart-after-return-refuses-writes.md)
@@ -224,6 +241,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A zero-padded UUID was paid again without its hyphens](bug-numeric-uuid-paid-twice.md)
 - [After a conflict of its TxId, a resend that added a UETR was paid again](bug-conflict-then-resend-paid-twice.md)
 - [After a crash, a resend without UETRs rejected unpaid transactions](bug-interrupted-resend-rejected-unpaid.md)
+- [After a power loss, a backfill from a retired region never continued](bug-lost-nodes-block-backfill.md)
 - [After a power loss, a client refused an ID that it had sent](bug-power-loss-forgets-sent-id.md)
 - [After a region's clocks had been ahead, new commands were rejected as expired](bug-clock-step-expires-commands.md)
 - [After an outage over midnight, new transfers were booked to the previous day](bug-morning-transfers-booked-yesterday.md)
@@ -241,29 +259,35 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [An entry that changed between its hash and its checksum stayed on disk](bug-entry-changed-before-checksum.md)
 - [An epoch end that version 0.1.0 certified could stop every replica](bug-withdrawn-final-decision.md)
 - [An impaired region stalled the healthy ones, and made them replace their coordinator](bug-impaired-region-moves-coordinator.md)
+- [An old view of the membership hid a new region from `status`](bug-old-view-hides-region.md)
 - [An outage during a resend rejected paid transactions](bug-failed-lookup-rejects-paid-rows.md)
 - [An unquoted 1,250.00 EUR was paid as 1.00](bug-unquoted-amount-misread.md)
+- [An unreadable file of older sent IDs stopped every payment](bug-unreadable-archive-stops-payments.md)
 - [Banks rejected a joiner's signatures in a run that overlapped the previous one](bug-overlapping-runs-share-keys.md)
 - [Batch rows had wrong statuses after an outage, a kill or a delayed request](bug-batch-statuses-under-faults.md)
+- [Callers that left early used up the connections of a gateway or a metrics port](bug-reset-connections-block-http.md)
 - [Chain time fell behind while one voter was down and another reported a wrong clock](bug-chain-time-falls-behind.md)
 - [Concurrent statements of large entries exhaust a gateway's heap](bug-statements-exhaust-gateway-heap.md)
 - [Damage to the log's last sector went unreported](bug-last-log-sector-damage.md)
 - [During a slow sync, one gateway refused an ID that another then paid](bug-stalled-sync-hides-queued-id.md)
+- [Earlier CSV payments made a new pacs.008 message pending](bug-csv-history-blocks-message.md)
 - [Eight banks within their read quotas exhausted a replica's heap](bug-queued-reads-exhaust-heap.md)
 - [Fault runs on a slow machine stopped regions for good, and did not say why](bug-lost-disks-before-key-renewal.md)
 - [For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal (open)](bug-released-period-compares-equal.md)
-- [Hosts without a key share the handshake limit with banks (open)](bug-shared-handshake-limit.md)
+- [Four memory limits had no test](bug-untested-memory-limits.md)
+- [Hosts without a key share the handshake limit with banks](bug-shared-handshake-limit.md)
 - [IDs with a French month were paid in two spellings](bug-month-name-ids-paid-twice.md)
 - [Idle connections exhausted a gateway's heap](bug-idle-connections-exhaust-heap.md)
 - [Incomplete requests without the token exhaust a gateway's heap](bug-incomplete-requests-exhaust-gateway-heap.md)
 - [Large entries stopped every replica at each start](bug-oversized-segment.md)
 - [Learners that had once been complete were all promoted while they backfilled](bug-stale-complete-learners.md)
-- [Liars can use up a correct voter's budget at the leader (open)](bug-liars-use-up-voter-budget.md)
+- [Liars can use up a correct voter's budget at the leader (not reproduced)](bug-liars-use-up-voter-budget.md)
 - [Native memory grows by 4 to 45 MiB in ten minutes under load](bug-native-memory-grows.md)
 - [Nested JSON arrays exhaust a gateway's heap](bug-json-bodies-exhaust-gateway-heap.md)
-- [Nothing limits the disk space of an index compaction (open)](bug-compaction-space-unbounded.md)
+- [Nothing limits the disk space of an index compaction](bug-compaction-space-unbounded.md)
 - [Of two gateways that started without a token file, one exited](bug-token-file-race.md)
 - [Old damage in the log erased the vote state at every start](bug-repaired-log-damage.md)
+- [On a busy machine, a failed read did not name its cause](bug-read-timeout-hides-cause.md)
 - [One bank's delayed receipts stall its region for a second](bug-delayed-receipts-stall-region.md)
 - [One bank's large entries blocked another bank's feed](bug-oversized-feed-scan.md)
 - [One faulty voter gave a stale read an age of 57 years](bug-stale-age-since-1970.md)
@@ -305,17 +329,22 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
 - [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
 - [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
+- [The durability checker forgot a batch's synced copy](bug-checker-forgets-synced-copy.md)
 - [The durability checker took an older snapshot for the restored one](bug-checker-takes-older-snapshot.md)
 - [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
 - [The gateway could not create its token on a file system without hard links](bug-token-file-needs-hard-links.md)
 - [The independent checker crashed on a workload without a name](bug-checker-needs-optional-keys.md)
 - [The ledger of an empty feed page was not saved](bug-feed-end-not-saved.md)
 - [The limit on all send queues disconnects healthy peers](bug-queue-limit-drops-healthy-peers.md)
+- [The memory limits do not shrink with the heap (open)](bug-limits-exceed-small-heap.md)
 - [The memory limits together exceed the default heap](bug-limits-exceed-default-heap.md)
+- [The rejection of a resend did not name its payment by 0.1.0](bug-conflict-hides-first-release-payment.md)
 - [The resend of a corrected payment was rejected](bug-corrected-payment-resend-rejected.md)
 - [The resend of a payment that 0.2.0 made with a reused TxId was rejected](bug-released-shared-txid-resend-rejected.md)
 - [The result of payments.002 replaced that of payments.001](bug-result-file-overwritten.md)
+- [The scrub quarantines an intact file](bug-scrub-quarantines-intact-file.md)
 - [The survivors of a region without a quorum never pruned their logs](bug-lost-quorum-pins-log.md)
+- [Two additions that are submitted in the other order leave both regions pending (open)](bug-swapped-region-ids.md)
 - [Two concurrent `kestrel dev up` could choose the same port](bug-concurrent-sandboxes-share-a-port.md)
 - [Two concurrent commands bypassed the checks before ordering](bug-concurrent-commands-bypass-checks.md)
 - [Two concurrent runs both reported a row as settled](bug-concurrent-runs-both-settled.md)
@@ -323,6 +352,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Two invalid frames on one stream stopped a replica](bug-stream-close-race.md)
 - [Two runs of a file corrupted its result](bug-concurrent-runs-corrupt-result.md)
 - [Two submissions of one new ID kept each other from being refused](bug-concurrent-duplicates-not-refused.md)
+- [Under rules version 1, a new command got the receipt of an earlier one](bug-new-command-gets-old-receipt.md)
 - [Under rules version 1, a voter that was down lost its vote](bug-voter-without-epoch-key.md)
 - [Unfinished calls in small HTTP/2 frames exhausted a replica's heap](bug-small-data-frames.md)
 - [Voters of a returning region rejected a correct leader's imports](bug-returning-voter-rejects-imports.md)
@@ -335,15 +365,19 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`audit` passed a segment with a wrong Merkle node, or without its trailer](bug-audit-ignores-stored-nodes.md)
 - [`audit` reported a finding after a replica was killed](bug-audit-after-crash.md)
 - [`backup create` succeeded with an outdated ledger](bug-backup-of-stale-replica.md)
+- [`backup restore` refused a first voter's directory of 0.1.0](bug-unlabelled-first-voter-refuses-restore.md)
 - [`backup verify` accepted a forged configuration proof](bug-backup-with-false-proof.md)
 - [`backup verify` cannot check a snapshot's chain positions](bug-forged-chain-positions.md)
 - [`bank accounts --json` printed large account numbers as numbers](bug-account-list-number-not-string.md)
 - [`evidence export` exited with 0 when it could ask no voter](bug-evidence-export-without-answers.md)
 - [`genesis` accepted four voters with one address](bug-genesis-accepts-shared-address.md)
+- [`kestrel bench` failed while it copied a disk](bug-old-disk-copy-races.md)
 - [`kestrel bench` passed a run in which regions gave no receipts](bug-bench-passes-stalled-run.md)
 - [`kestrel bootstrap` stopped following the membership without a word](bug-bootstrap-stale-after-key-rotation.md)
+- [`kestrel dev up` succeeded although a replica could not start](bug-dev-up-ignores-failed-start.md)
 - [`ledger export` wrote a part of a ledger and succeeded](bug-export-of-incomplete-backup.md)
 - [`member history` printed a stale answer as if it were current](bug-stale-member-history.md)
+- [`operator list` showed the operators of retired and cancelled regions](bug-former-operators-listed.md)
 - [`operator rotate --of-region` and `status --region` timed out for a pending region](bug-pending-region-times-out.md)
 - [`proposal submit` through another region skipped the handover](bug-proposal-skips-handover.md)
 - [`proposal withdraw HASH` succeeded without voiding a region's proposal](bug-withdraw-voids-nothing.md)
