@@ -138,7 +138,7 @@ final class ExecutedState {
             .setNetworkTimeMillis(
                 getNetworkTimeMillis() > getChainTimeMillis() ? getNetworkTimeMillis() : 0)
             .setEpoch(getEpoch())
-            .setDraining(draining || availability.isRedirectingWrites())
+            .setDraining(draining)
             .setLedgerSize(getSize())
             .setExecutedTimeMillis(getExecutedTimeMillis(getClusterId()))
             .setNetworkEpoch(ledger.getTopology().networkEpoch());
@@ -146,8 +146,7 @@ final class ExecutedState {
       Configuration configuration = cluster.findConfiguration();
       state.addClusterEpochs(configuration == null ? 0 : configuration.epoch());
     }
-    Refusal refusal = availability.findAnnouncedRefusal();
-    return (refusal == null ? state : state.setWriteRefusal(Failures.convertRefusal(refusal)))
-        .build();
+    Failure refusal = findWriteRefusal();
+    return (refusal == null ? state : state.setWriteRefusal(refusal)).build();
   }
 }

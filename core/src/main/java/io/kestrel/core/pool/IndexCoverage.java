@@ -1,6 +1,5 @@
 package io.kestrel.core.pool;
 
-import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 
 /** Tells which duplicate checks this replica's {@link TransferIdIndex} can answer. */
@@ -13,12 +12,6 @@ public interface IndexCoverage {
 
   /** Returns whether {@link #isComplete} holds for the banks that moved here too. */
   boolean areAllBanksComplete();
-
-  /**
-   * Returns a range that contains every gap since this replica started, so that it also holds for
-   * earlier look-ups.
-   */
-  PositionRange getGapBounds();
 
   /**
    * Returns whether the chain lists this voter as incomplete, so that it votes without the check.

@@ -57,10 +57,6 @@ public final class WriteAvailability {
 
   /** Returns why a write cannot commit now, or null if it can. */
   public @Nullable Refusal findRefusal() {
-    return findRefusal(coverage.isOwnClusterComplete());
-  }
-
-  private @Nullable Refusal findRefusal(boolean canCheckIds) {
     Chain chain = chains.findOwnChain();
     if (chain == null
         || !directory.getVoters(chain.getClusterId()).contains(directory.getIdentityKey())) {
@@ -69,7 +65,7 @@ public final class WriteAvailability {
           "this replica is not a voter of clusterId=%d",
           chains.getOwnClusterId());
     }
-    if (!canCheckIds) {
+    if (!coverage.isOwnClusterComplete()) {
       return Refusal.create(
           RefusalCode.NOT_READY,
           "this replica is still indexing the transfer IDs of clusterId=%d; use another replica",
@@ -97,16 +93,6 @@ public final class WriteAvailability {
           executor.getExecutedHeight(chain.getClusterId()));
     }
     return null;
-  }
-
-  /** Returns why a write cannot commit now even if the client sends it to another voter. */
-  public @Nullable Refusal findAnnouncedRefusal() {
-    return findRefusal(coverage.isOwnClusterComplete() || isRedirectingWrites());
-  }
-
-  /** Returns whether the cluster takes writes only because this voter checks them in part. */
-  public boolean isRedirectingWrites() {
-    return !coverage.isOwnClusterComplete() && clusterCoverage.canVoteByPartialCheck();
   }
 
   /** A moved bank's request that too few voters can check would stall the batches of all banks. */

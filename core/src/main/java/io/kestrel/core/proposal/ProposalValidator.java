@@ -118,8 +118,7 @@ public final class ProposalValidator {
       require(request.expiryMillis() >= header.timestampMillis(), "%s has expired", request);
     }
     RequestValidation ownCheck =
-        new RequestValidation(
-            requests, coverage, attestations.getClusterCoverage(), payload.requests(), leader);
+        new RequestValidation(requests, coverage, payload.requests(), leader);
     // The requests come first, so that an attestation waits for no import.
     return checkInOrder(
         attestations.createCheck(

@@ -4,7 +4,6 @@ import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.verification.CheckCost;
-import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;
@@ -23,27 +22,19 @@ import org.jspecify.annotations.Nullable;
 final class RequestValidation implements RequestAttestations.OwnCheck {
   private final RequestPool pool;
   private final IndexCoverage coverage;
-  private final ClusterCoverage clusterCoverage;
   private final List<MarkedRequest> marked;
   private final PublicKey leader;
   private final @Nullable PendingRequest[] pending;
   private boolean complete = true;
   private boolean abstaining;
-  private boolean partiallyValid;
-  private boolean allMarksConfirmed;
 
   /** Until this request is checked, another pass over a large proposal would be wasted. */
   private @Nullable PendingRequest lastUnchecked;
 
   RequestValidation(
-      RequestPool pool,
-      IndexCoverage coverage,
-      ClusterCoverage clusterCoverage,
-      List<MarkedRequest> marked,
-      PublicKey leader) {
+      RequestPool pool, IndexCoverage coverage, List<MarkedRequest> marked, PublicKey leader) {
     this.pool = pool;
     this.coverage = coverage;
-    this.clusterCoverage = clusterCoverage;
     this.marked = marked;
     this.leader = leader;
     this.pending = new @Nullable PendingRequest[marked.size()];
@@ -51,7 +42,6 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
 
   @Override
   public boolean resume() {
-    partiallyValid = false;
     return areSignaturesValid() && areDuplicateMarksValid();
   }
 
@@ -63,16 +53,6 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   @Override
   public boolean isAbstaining() {
     return abstaining;
-  }
-
-  @Override
-  public boolean isPartiallyValid() {
-    return partiallyValid;
-  }
-
-  @Override
-  public boolean confirmsAllMarks() {
-    return allMarksConfirmed;
   }
 
   @Override
@@ -111,19 +91,16 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   /** An incomplete voter cannot know every duplicate, so it only requires the ones it does know. */
   private boolean areDuplicateMarksValid() {
     Set<TransferKey> batchKeys = new HashSet<>();
-    complete = true;
-    allMarksConfirmed = true;
     for (int index = 0; index < pending.length; index++) {
       PendingRequest entry = Objects.requireNonNull(pending[index]);
       BitSet actual = marked.get(index).duplicates();
       BitSet expected = pool.markDuplicates(entry, batchKeys);
       if (!entry.isLookupComplete()) {
-        abstaining |= !coverage.maySkipDuplicateCheck();
-        if (!checksDespiteGap()) {
+        if (!coverage.maySkipDuplicateCheck()) {
+          abstaining = true;
           return false;
         }
         complete = false;
-        allMarksConfirmed &= actual.equals(expected);
         expected.or(actual);
       }
       if (!actual.equals(expected)) {
@@ -131,12 +108,7 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
             "request=%d has duplicate marks %s, expected %s".formatted(index, actual, expected));
       }
     }
-    partiallyValid = !complete;
-    return complete || coverage.maySkipDuplicateCheck();
-  }
-
-  private boolean checksDespiteGap() {
-    return coverage.maySkipDuplicateCheck() || clusterCoverage.needsPartialChecks();
+    return true;
   }
 
   private @Nullable PendingRequest findEntry(Request request) {
@@ -144,6 +116,6 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       return pool.findOrAdd(request, leader);
     }
     abstaining = true;
-    return checksDespiteGap() ? pool.findOrAdd(request, leader) : null;
+    return null;
   }
 }

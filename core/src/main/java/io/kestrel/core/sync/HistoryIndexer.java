@@ -97,12 +97,6 @@ final class HistoryIndexer implements IndexCoverage {
     return !isInvalid && listSources().stream().allMatch(this::holdsAllIds);
   }
 
-  /** A rebuild starts with a gap of the whole ledger, which contains the earlier ones. */
-  @Override
-  public PositionRange getGapBounds() {
-    return isInvalid ? IndexGaps.ALL_POSITIONS : gaps.computeBounds(listSources());
-  }
-
   private boolean holdsAllIds(int sourceClusterId) {
     return gaps.isComplete(sourceClusterId) || coveredSourceIds.contains(sourceClusterId);
   }

@@ -15,19 +15,12 @@ import java.util.TreeMap;
  * one whose banks moved here, it lists the positions whose transfers may not be indexed.
  */
 public final class IndexGaps {
-  static final PositionRange ALL_POSITIONS = new PositionRange(0, Long.MAX_VALUE);
-
   private static final int VERSION = 1;
 
   private final NavigableMap<Integer, RangeSet> gapsByClusterId = new TreeMap<>();
 
   /** The ledger size up to which the gaps were known when they were stored. */
   private long storedSize;
-
-  /** The bounds of the positions that have left a gap since this object's creation. */
-  private long minIndexedPosition = Long.MAX_VALUE;
-
-  private long indexedEndPosition;
 
   IndexGaps() {}
 
@@ -100,8 +93,6 @@ public final class IndexGaps {
   }
 
   void recordIndexed(Collection<Integer> clusterIds, PositionRange range) {
-    minIndexedPosition = Math.min(minIndexedPosition, range.start());
-    indexedEndPosition = Math.max(indexedEndPosition, range.end());
     for (int clusterId : clusterIds) {
       requireNonNull(gapsByClusterId.get(clusterId)).remove(range);
     }
@@ -121,20 +112,6 @@ public final class IndexGaps {
     RangeSet copy = new RangeSet();
     copy.addAll(gapsByClusterId.getOrDefault(clusterId, new RangeSet()));
     return copy;
-  }
-
-  /** Returns a range that contains the current and the closed gaps of {@code sourceIds}. */
-  PositionRange computeBounds(Collection<Integer> sourceIds) {
-    if (!gapsByClusterId.keySet().containsAll(sourceIds)) {
-      return ALL_POSITIONS;
-    }
-    long start = minIndexedPosition;
-    long end = indexedEndPosition;
-    for (PositionRange gap : computeUnion().listRanges()) {
-      start = Math.min(start, gap.start());
-      end = Math.max(end, gap.end());
-    }
-    return new PositionRange(Math.min(start, end), end);
   }
 
   /** Returns the positions that are in a gap of any source. */

@@ -2,7 +2,6 @@ package io.kestrel.core.verification;
 
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
@@ -51,21 +50,17 @@ final class AttestationQueries {
   /** Reports a proposal whose signatures and duplicate marks this replica has all verified. */
   void onProposalChecked(Hash headerHash) {
     lastAttestation = new Attestation(headerHash);
-    sendToQueryingPeers(lastAttestation);
+    leaseEndNanosByPeer.values().removeIf(endNanos -> endNanos <= getNowNanos());
+    for (PublicKey peer : leaseEndNanosByPeer.keySet()) {
+      sendAttestation(peer, lastAttestation);
+    }
   }
 
   boolean isQuerying(PublicKey peer) {
     return leaseEndNanosByPeer.getOrDefault(peer, Long.MIN_VALUE) > getNowNanos();
   }
 
-  void sendToQueryingPeers(Encodable attestation) {
-    leaseEndNanosByPeer.values().removeIf(endNanos -> endNanos <= getNowNanos());
-    for (PublicKey peer : leaseEndNanosByPeer.keySet()) {
-      sendAttestation(peer, attestation);
-    }
-  }
-
-  private void sendAttestation(PublicKey receiver, Encodable attestation) {
+  private void sendAttestation(PublicKey receiver, Attestation attestation) {
     if (!receiver.equals(identityKey)) {
       environment.network().send(receiver, Topic.ATTESTATIONS, attestation.toBytes());
     }

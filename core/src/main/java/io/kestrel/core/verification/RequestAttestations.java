@@ -43,7 +43,6 @@ public final class RequestAttestations {
   private static final long SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final CheckerSelection selection;
-  private final ClusterCoverage clusterCoverage;
   private final AttestationQueries queries;
   private final PeerDirectory directory;
   private final Network network;
@@ -71,12 +70,6 @@ public final class RequestAttestations {
     /** Returns whether {@link #resume} has met a gap in the ID index. */
     boolean isAbstaining();
 
-    /** Returns whether the last {@link #resume} passed every check that a gap allows. */
-    boolean isPartiallyValid();
-
-    /** Returns whether the last {@link #resume} found every marked ID to be a duplicate. */
-    boolean confirmsAllMarks();
-
     /** Returns the cost of the requests whose checks {@link #resume} would have to start. */
     long estimateUnstartedMicros();
   }
@@ -87,7 +80,6 @@ public final class RequestAttestations {
       PeerDirectory directory,
       Environment environment) {
     this.selection = selection;
-    this.clusterCoverage = clusterCoverage;
     this.queries = clusterCoverage.getQueries();
     this.directory = directory;
     this.network = environment.network();
@@ -95,16 +87,7 @@ public final class RequestAttestations {
     this.diagnostics = environment.diagnostics();
   }
 
-  public ClusterCoverage getClusterCoverage() {
-    return clusterCoverage;
-  }
-
   public void onMessage(PublicKey sender, byte[] message) {
-    if (PartialAttestation.hasVersion(message)) {
-      clusterCoverage.onAttestation(sender, ByteReader.decode(message, PartialAttestation::decode));
-      changeListener.run();
-      return;
-    }
     Attestation attestation = ByteReader.decode(message, Attestation::decode);
     if (attestation.equals(Attestation.QUERY)) {
       queries.onQuery(sender);
@@ -211,8 +194,6 @@ public final class RequestAttestations {
     boolean isValid = ownCheck.resume();
     if (isValid && ownCheck.isComplete()) {
       queries.onProposalChecked(headerHash);
-    } else if (ownCheck.isPartiallyValid()) {
-      clusterCoverage.onPartialCheck(headerHash, ownCheck.confirmsAllMarks());
     }
     return isValid;
   }
@@ -240,9 +221,7 @@ public final class RequestAttestations {
     int attesterCount = 0;
     for (Voter voter : configuration.voters()) {
       PublicKey key = voter.getIdentityKey();
-      if (key.equals(leader)
-          || headerHash.equals(latestByPeer.get(key))
-          || clusterCoverage.completesOwnCheck(key, headerHash)) {
+      if (key.equals(leader) || headerHash.equals(latestByPeer.get(key))) {
         attesterCount++;
       }
     }

@@ -3,7 +3,6 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.replica.Replica;
-import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -13,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P4 before any ID is repeated: a replica that checks a bank's duplicates finds each of that bank's
- * IDs in the canonical ledger, up to its own size. One with a gap finds those outside it.
+ * IDs in the canonical ledger, up to its own size.
  */
 final class IndexChecker {
   private IndexChecker() {}
 
   static void checkIndex(String name, Replica replica, int clusterId, List<Entry> canonical) {
     IndexCoverage coverage = replica.getStateSync().getIndexCoverage();
-    PositionRange gap = coverage.getGapBounds();
+    if (!coverage.isOwnClusterComplete()) {
+      return;
+    }
     long size = Math.min(canonical.size(), replica.getLedger().getSize());
     for (int position = 0; position < size; position++) {
       if (canonical.get(position) instanceof TransferEntry entry
           && isHome(replica.getLedger().findBank(entry.bankId()), clusterId)
-          && (position < gap.start()
-              || position >= gap.end()
-              || coverage.isComplete(entry.bankId()))) {
+          && coverage.isComplete(entry.bankId())) {
         TransferKey key = TransferKey.create(entry.bankId(), entry.transfer().id());
         long actual = replica.getStateSync().getIdIndex().findPositions(List.of(key))[0];
         SimulationFailure.check(

@@ -19,7 +19,6 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
-import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.BundleAttestation;
 import io.kestrel.core.verification.CheckerSelection;
@@ -604,11 +603,6 @@ class RequestPoolTest {
     @Override
     public boolean areAllBanksComplete() {
       return isOwnClusterComplete();
-    }
-
-    @Override
-    public PositionRange getGapBounds() {
-      return new PositionRange(0, Long.MAX_VALUE);
     }
 
     @Override

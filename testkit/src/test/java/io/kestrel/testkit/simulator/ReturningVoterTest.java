@@ -3,32 +3,20 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
-import io.kestrel.client.TransferReceipt;
-import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.sync.SyncResponse;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.protocol.transfer.TransferKey;
-import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The quorum needs voters that have jumped to a snapshot, and whose backfill does not end. */
 class ReturningVoterTest extends MembershipScenario {
   private static final int BANK_ID = SimulatedBanks.getFirstBankId(FRANKFURT);
-
-  private final Map<TransferKey, Long> falsePositions = new HashMap<>();
 
   @ParameterizedTest
   @CsvSource({"4, 1", "4, 100", "7, 1", "7, 100"})
@@ -62,6 +50,9 @@ class ReturningVoterTest extends MembershipScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only f running voters have every ID.",
+      withExceptions = AssertionError.class)
   void quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveAnIndexGap() {
     startNetwork(4);
     List<SimulatedReplica> followers = listFollowers(FRANKFURT);
@@ -104,51 +95,41 @@ class ReturningVoterTest extends MembershipScenario {
     assertThat(outcome).isInstanceOf(Outcome.Saved.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 7})
-  void votersWithDisjointGapsSaveNewTransfersBesideARetryFromEitherGap(int voterCount) {
-    startNetwork(voterCount);
-    List<TransferReceipt> missed = createDisjointGaps();
+  @Test
+  void gapThatOverlapsTwoDisjointGapsDelaysNoOtherRegion() {
+    startNetwork(7, 4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    followers.get(2).kill();
+    createIndexGap(followers.get(0));
+    createIndexGap(followers.get(1));
+    startWithIndexGap(followers.get(2));
+    killAfterTraffic(followers.subList(3, 5));
 
-    for (TransferReceipt original : missed) {
-      var retry = simulation.getBanks().submit(original.getBankId(), original.getTransfer());
-      assertThat(measureTimeToReceipt(FRANKFURT)).isLessThan(Duration.ofSeconds(2));
-      assertThat(simulation.await("the retry's outcome", retry, TIMEOUT))
-          .isInstanceOfSatisfying(
-              Outcome.Saved.class,
-              saved -> assertThat(saved.receipt().getPosition()).isEqualTo(original.getPosition()));
-    }
-  }
+    var _ = simulation.getBanks().submitNew(BANK_ID);
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void onlyCompleteVoterCannotRecordAnIdOfEitherGapAgain(int gapIndex) {
-    startNetworkWithFaultyIndex();
-    TransferReceipt original = createDisjointGaps().get(gapIndex);
-    long ledgerSize = simulation.getNewestLedger().getSize();
-    falsePositions.put(createKey(original.getTransfer()), TransferIdIndex.ABSENT);
-
-    var _ = simulation.getBanks().submit(original.getBankId(), original.getTransfer());
-    simulation.runFor(Duration.ofSeconds(10));
-
-    assertThat(getEventCount("agreement_proposal_rejected")).isPositive();
-    assertThat(simulation.getNewestLedger().getSize()).isEqualTo(ledgerSize);
+    assertOtherRegionCommits();
   }
 
   @Test
-  void onlyCompleteVoterCannotMarkANewIdAsADuplicate() {
-    startNetworkWithFaultyIndex();
-    createDisjointGaps();
-    long ledgerSize = simulation.getNewestLedger().getSize();
-    long viewChangeCount = getEventCount("view_changed");
-    Transfer marked = simulation.getBanks().createTransfer(BANK_ID);
-    falsePositions.put(createKey(marked), TransferIdIndex.UNKNOWN_POSITION);
+  void retriesFromTwoDisjointGapsDelayNoOtherRegion() {
+    startNetwork(4, 4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    List<Transfer> transfers =
+        List.of(
+            createIndexGap(followers.get(0)),
+            createIndexGap(followers.get(1)),
+            simulation.getBanks().createTransfer(BANK_ID));
+    killAfterTraffic(followers.subList(2, 3));
 
-    var _ = simulation.getBanks().submit(BANK_ID, marked);
-    var _ = simulation.getBanks().submitNew(BANK_ID);
-    runUntil("the leader is replaced", () -> getEventCount("view_changed") > viewChangeCount);
+    // The client packs transfers into one request only while earlier requests are in flight.
+    for (int count = 0; count < 20; count++) {
+      var _ = simulation.getBanks().submitNew(BANK_ID);
+    }
+    for (Transfer transfer : transfers) {
+      var _ = simulation.getBanks().submit(BANK_ID, transfer);
+    }
 
-    assertThat(simulation.getNewestLedger().getSize()).isEqualTo(ledgerSize);
+    assertOtherRegionCommits();
   }
 
   @Test
@@ -183,49 +164,36 @@ class ReturningVoterTest extends MembershipScenario {
     assertThat(measureTimeToReceipt(SAO_PAULO)).isLessThan(Duration.ofSeconds(60));
   }
 
-  /** Starts a network whose first leader answers look-ups from {@link #falsePositions}. */
-  private void startNetworkWithFaultyIndex() {
-    createNetwork(UnaryOperator.identity(), 4);
-    simulation
-        .getReplicas()
-        .getFirst()
-        .setHooks(
-            new ServerHooks() {
-              @Override
-              public ReplicaStorage decorateStorage(ReplicaStorage storage) {
-                return storage.withIdIndex(new FaultyIdIndex(storage.idIndex(), falsePositions));
-              }
-            });
-    simulation.start();
-    simulation.getBanks().startTraffic(5);
-  }
-
-  /**
-   * Leaves a quorum of one complete voter and two groups of f with a gap each, and returns a
-   * transfer of each gap.
-   */
-  private List<TransferReceipt> createDisjointGaps() {
-    List<SimulatedReplica> voters = simulation.getReplicas();
-    int groupSize = voters.size() / 3;
-    List<TransferReceipt> missed = new ArrayList<>();
-    simulation.getBackfillFaults().dropResponses(_ -> true);
-    for (int firstIndex : List.of(1, 1 + groupSize)) {
-      List<SimulatedReplica> group = voters.subList(firstIndex, firstIndex + groupSize);
-      group.forEach(SimulatedReplica::kill);
-      missed.add(saveTransfer(FRANKFURT));
-      simulation.runFor(LONG_OUTAGE);
-      group.forEach(SimulatedReplica::start);
-      group.forEach(this::waitUntilVoting);
-      assertThat(group).allMatch(voter -> getSyncStatus(voter).unindexedEntryCount() > 0);
-    }
-    simulation.getBanks().stopTraffic();
-    voters.subList(1 + 2 * groupSize, voters.size()).forEach(SimulatedReplica::kill);
-    simulation.runFor(Duration.ofSeconds(5));
-    saveTransfer(FRANKFURT);
+  /** Returns a transfer whose ID is in the new gap of {@code voter}. */
+  private Transfer createIndexGap(SimulatedReplica voter) {
+    interceptor.blockBackfill();
+    voter.kill();
+    Transfer missed = saveTransfer(FRANKFURT).getTransfer();
+    simulation.runFor(LONG_OUTAGE);
+    startWithIndexGap(voter);
     return missed;
   }
 
-  private static TransferKey createKey(Transfer transfer) {
-    return TransferKey.create(BANK_ID, transfer.id());
+  private void startWithIndexGap(SimulatedReplica voter) {
+    voter.start();
+    waitUntilVoting(voter);
+    assertThat(getSyncStatus(voter).unindexedEntryCount()).isPositive();
+  }
+
+  private void killAfterTraffic(List<SimulatedReplica> voters) {
+    simulation.getBanks().stopTraffic();
+    runUntil("no open submission", () -> simulation.getBanks().getOpenSubmissionCount() == 0);
+    voters.forEach(SimulatedReplica::kill);
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  /** With two regions, each receipt needs batches of both. */
+  private void assertOtherRegionCommits() {
+    long viewChangeCount = getEventCount("view_changed");
+    for (int count = 0; count < 20; count++) {
+      simulation.runFor(Duration.ofMillis(200));
+      assertThat(measureTimeToReceipt(SINGAPORE)).isLessThan(Duration.ofSeconds(1));
+    }
+    assertThat(getEventCount("view_changed")).isEqualTo(viewChangeCount);
   }
 }

@@ -116,11 +116,8 @@ class StateTransferSimulationTest extends MembershipScenario {
     List<SimulatedReplica> followers = listFollowers(SINGAPORE);
     SimulatedReplica returning = followers.getFirst();
     interceptor.blockBackfill();
-    SimulatedDisk oldDisk = followers.get(1).getDisk().copy();
     TransferReceipt missed = createIndexGap(returning);
-    followers.get(1).restartOnDisk(oldDisk);
-    waitUntilVoting(followers.get(1));
-    assertThat(getSyncStatus(followers.get(1)).unindexedEntryCount()).isPositive();
+    createIndexGap(followers.get(1));
 
     followers.getLast().kill();
     var outcome = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(SINGAPORE));
