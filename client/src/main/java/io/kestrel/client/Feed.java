@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.protocol.api.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,22 @@ public final class Feed implements AutoCloseable {
         client.getTimeout(),
         reader::readAvailable,
         Optional::empty);
+  }
+
+  /**
+   * Repeats {@link #readAvailable} after each timeout in which the feed has advanced through other
+   * banks' entries. To end it early, close the feed.
+   */
+  public CompletableFuture<Verified<List<TransferReceipt>>> readAcrossGaps() {
+    int stepCount = reader.getCompletedStepCount();
+    return readAvailable()
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof KestrelException exception
+                        && exception.getCode() == ErrorCode.DEADLINE_EXCEEDED
+                        && reader.getCompletedStepCount() != stepCount
+                    ? readAcrossGaps()
+                    : CompletableFuture.failedFuture(failure));
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A forward scan costs in proportion to the ledger's entries, but its calls are concurrent and
  * its results can be delivered at once. A backward page costs in proportion to the bank's entries,
  * but each needs the previous one. So scans continue while they find more entries than a backward
- * page would, and otherwise the two alternate. An entry that a scan omits shows as a broken link,
- * and is read backward, where an omission fails verification. Positions are scanned again only with
- * shorter scans, after large entries have filled an answer.
+ * page would, and otherwise the two get equal time. An entry that a scan omits shows as a broken
+ * link, and is read backward, where an omission fails verification. Positions are scanned again
+ * only with shorter scans, after large entries have filled an answer.
  *
  * <p>A step's size follows the link, since a call that takes longer than the failover timeout is
  * answered more than once.
@@ -49,11 +50,16 @@ final class FeedGapReader {
   private final EntryList.Bank list;
   private final FeedBuffer buffer;
   private final Runnable onEntriesAdded;
+  private final AtomicInteger completedStepCount = new AtomicInteger();
 
   private @Nullable CallContext stepContext;
   private int stepCount;
   private long scanEndPosition;
   private boolean isScanPreferred;
+
+  /** The last backward page's duration, less that of the scans since. */
+  private long scanBudgetNanos;
+
   private int stepPositionCount = FIRST_STEP_POSITION_COUNT;
   private int positionsPerScan = FeedScan.MAX_POSITION_COUNT;
 
@@ -72,6 +78,10 @@ final class FeedGapReader {
     this.onEntriesAdded = onEntriesAdded;
   }
 
+  int getCompletedStepCount() {
+    return completedStepCount.get();
+  }
+
   boolean isStepActive() {
     return stepContext != null && !stepContext.isFinished();
   }
@@ -86,12 +96,22 @@ final class FeedGapReader {
     stepContext = callContext;
     long startPosition = Math.max(scanEndPosition, buffer.getNextPosition());
     long startNanos = scheduler.getMonotonicNanos();
+    boolean isScan = (isScanPreferred || scanBudgetNanos > 0) && startPosition <= missingPosition;
     CompletableFuture<Void> step =
-        isScanPreferred && startPosition <= missingPosition
+        isScan
             ? scanForward(callContext, startPosition, missingPosition)
             : readBackward(callContext, missingPosition);
-    return step.thenRun(() -> resizeSteps(scheduler.getMonotonicNanos() - startNanos))
+    return step.thenRun(() -> recordStep(isScan, scheduler.getMonotonicNanos() - startNanos))
+        .thenRun(completedStepCount::incrementAndGet)
         .whenComplete((ignored, failure) -> callContext.finish());
+  }
+
+  private void recordStep(boolean isScan, long durationNanos) {
+    scanBudgetNanos = isScan ? scanBudgetNanos - durationNanos : durationNanos;
+    // A sparse scan is fast on any link, and the next one may find dense entries.
+    if (isScanPreferred || durationNanos >= FailoverCall.READ_TIMEOUT_NANOS) {
+      resizeSteps(durationNanos);
+    }
   }
 
   /** All entries of a step must fit the buffer. */

@@ -90,6 +90,11 @@ final class FeedReader {
     this.probe = new CallContext(principal);
   }
 
+  /** Runs on any thread. */
+  int getCompletedStepCount() {
+    return gapReader.getCompletedStepCount();
+  }
+
   /** Returns whether the open call has found the end of the feed in a current ledger. */
   boolean isUpToDate() {
     return end != null

@@ -4,18 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of many pages advance on a slow link, and beside a voter that sends short pages. */
 class PagedReadTest extends ScriptedTestBase {
@@ -53,20 +52,27 @@ class PagedReadTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each empty scan of a gap waits for a backward page",
-      withExceptions = CompletionException.class)
   void crossesAGapOfAFeedOnASlowLink() {
-    for (int index = 0; index < 60_000; index++) {
-      network.recordTransfer(2, new Transfer(new UUID(0, index), 200, 300, 1, "EUR", new byte[0]));
-    }
-    List<Long> expectedPositions = recordTransfers(10_000);
-    network.limitDownlink(250_000);
+    List<Long> expectedPositions = recordGapAndLimitDownlink();
     Feed feed = openBank(createBuilder()).openFeed(0);
 
     List<TransferReceipt> entries = await(feed.readAvailable()).value();
 
     assertThat(entries.get(0).getPosition()).isEqualTo(expectedPositions.get(0));
+  }
+
+  @Test
+  void readsAcrossAGapOfAFeedForAsLongAsItAdvances() {
+    List<Long> expectedPositions = recordGapAndLimitDownlink();
+    Feed feed = openBank(createBuilder()).withTimeout(Duration.ofSeconds(3)).openFeed(0);
+    assertFails(feed.readAvailable(), ErrorCode.DEADLINE_EXCEEDED);
+
+    List<TransferReceipt> entries = await(feed.readAcrossGaps(), Duration.ofMinutes(10)).value();
+
+    assertThat(entries.get(0).getPosition()).isEqualTo(expectedPositions.get(0));
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    network.getCluster(1).getVoters().forEach(ScriptedReplica::crash);
+    assertFails(feed.readAcrossGaps(), ErrorCode.DEADLINE_EXCEEDED);
   }
 
   @ParameterizedTest
@@ -92,6 +98,15 @@ class PagedReadTest extends ScriptedTestBase {
     int firstPageSize = await(bank.getEntries(0, 50)).value().size();
 
     assertThat(await(bank.getEntries(firstPageSize, 50)).value()).hasSize(50);
+  }
+
+  private List<Long> recordGapAndLimitDownlink() {
+    for (int index = 0; index < 60_000; index++) {
+      network.recordTransfer(2, new Transfer(new UUID(0, index), 200, 300, 1, "EUR", new byte[0]));
+    }
+    List<Long> positions = recordTransfers(10_000);
+    network.limitDownlink(250_000);
+    return positions;
   }
 
   /** Like a real replica, it puts up to 256 KiB of adjacent entries in one range. */

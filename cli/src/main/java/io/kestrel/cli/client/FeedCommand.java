@@ -13,6 +13,7 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -53,10 +54,7 @@ public final class FeedCommand implements Callable<Integer> {
       try (Feed feed = openFeed(connection.getReader(), selectedBankId)) {
         List<TransferReceipt> entries;
         do {
-          entries =
-              follows
-                  ? waitForEntries(connection, feed)
-                  : connection.await(feed.readAvailable()).value();
+          entries = follows ? waitForEntries(connection, feed) : readPage(connection, feed).value();
           entries.stream()
               .map(TransferView::create)
               .forEach(view -> output.print(view, view.formatLine()));
@@ -74,12 +72,19 @@ public final class FeedCommand implements Callable<Integer> {
     try {
       return connection.await(feed.readNext());
     } catch (CommandFailure _) {
-      Verified<List<TransferReceipt>> page = connection.await(feed.readAvailable());
+      Verified<List<TransferReceipt>> page = readPage(connection, feed);
       if (page.freshness().isStale()) {
         output.printProgress("warning: " + Staleness.describeStaleAnswer(page));
       }
       return page.value();
     }
+  }
+
+  private static Verified<List<TransferReceipt>> readPage(ProfileConnection connection, Feed feed) {
+    CompletableFuture<Verified<List<TransferReceipt>>> page = feed.readAcrossGaps();
+    // It may outlast any number of timeouts, so await only converts its failure.
+    page.handle((_, _) -> true).join();
+    return connection.await(page);
   }
 
   private Feed openFeed(AccountReader reader, int selectedBankId) {

@@ -53,7 +53,7 @@ final class SdkLedgerClient implements LedgerClient {
     long entryCount = 0;
     try (Feed feed = bank.openFeed(0)) {
       while (true) {
-        List<TransferReceipt> entries = feed.readAvailable().join().value();
+        List<TransferReceipt> entries = feed.readAcrossGaps().join().value();
         for (TransferReceipt entry : entries) {
           if (entry.getBankId() == bank.getBankId() && entry.getPosition() < positionLimit) {
             consumer.accept(entry);
