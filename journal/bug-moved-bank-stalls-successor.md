@@ -8,6 +8,6 @@
 
 **Fix.** A voter with a gap announces that at all times. A moved bank's request is admitted only while f + 1 responsive voters announce none. The same run then had no leader change, and latencies of up to 0.2 s.
 
-**Cost.** Until then, the complete voter does not answer a moved bank's retry either. A liar that hides its gap, or a crash just after an admission, still causes leader changes.
+**Cost.** Until then, the complete voter does not answer a moved bank's retry either. A [liar](bug-withheld-attestations-delay-regions.md) that hides its gap still causes leader changes.
 
 **Test.** `ReturningVoterTest.movedBankDelaysNoOtherBankWhileOneVoterHasItsIds`.

@@ -22,6 +22,7 @@ import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
@@ -55,6 +56,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private final ReplicaLog log;
   private final BatchFetcher fetcher;
   private final RequestPool requests;
+  private final ClusterCoverage clusterCoverage;
   private final ControlRecordPool controlRecords;
   private final BatchBuilder builder;
   private final ProposalValidator validator;
@@ -95,6 +97,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       ReplicaLog log,
       BatchFetcher fetcher,
       RequestPool requests,
+      ClusterCoverage clusterCoverage,
       ControlRecordPool controlRecords,
       BatchBuilder builder,
       ProposalValidator validator,
@@ -110,6 +113,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     this.log = log;
     this.fetcher = fetcher;
     this.requests = requests;
+    this.clusterCoverage = clusterCoverage;
     this.controlRecords = controlRecords;
     this.builder = builder;
     this.validator = validator;
@@ -163,10 +167,12 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   }
 
   /**
-   * A leader hands over if a gap in its ID index keeps it from proposing one of {@code checked}.
+   * A leader hands over if a gap in its ID index keeps it from proposing one of {@code checked},
+   * unless no quorum could vote for it. Its batches without requests then keep the chain advancing.
    */
   public void onRequestsChecked(List<PendingRequest> checked) {
-    if (!checked.stream().allMatch(PendingRequest::isLookupComplete)) {
+    if (!checked.stream().allMatch(PendingRequest::isLookupComplete)
+        && clusterCoverage.canPeersAttest()) {
       requestUnproposable = true;
       scheduleStep();
     }

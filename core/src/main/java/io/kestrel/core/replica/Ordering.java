@@ -243,6 +243,7 @@ final class Ordering {
         state.log,
         fetcher,
         requests,
+        clusterCoverage,
         controlRecords,
         builder,
         validator,

@@ -41,6 +41,13 @@ public final class ClusterCoverage {
         && countCompletePeers(configuration) >= configuration.getFaultTolerance();
   }
 
+  /** Returns whether f + 1 running voters other than this replica have every ID. */
+  public boolean canPeersAttest() {
+    Configuration configuration = findConfiguration();
+    return configuration != null
+        && countCompletePeers(configuration) >= configuration.getWeakQuorumSize();
+  }
+
   AttestationQueries getQueries() {
     return queries;
   }

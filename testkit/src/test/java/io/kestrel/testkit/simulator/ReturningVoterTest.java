@@ -3,12 +3,14 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.SyncResponse;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,6 +130,56 @@ class ReturningVoterTest extends MembershipScenario {
     for (Transfer transfer : transfers) {
       var _ = simulation.getBanks().submit(BANK_ID, transfer);
     }
+
+    assertOtherRegionCommits();
+  }
+
+  @Test
+  void leaderWithAGapKeepsOrderingWhileNoQuorumCanCheckAnAdmittedRequest() {
+    startNetwork(4, 4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    createIndexGap(followers.get(0));
+    createIndexGap(followers.get(1));
+
+    followers.getLast().kill();
+    var outcome = simulation.getBanks().submitNew(BANK_ID);
+    runUntil(
+        "the leader is replaced",
+        () -> followers.stream().anyMatch(voter -> voter.equals(simulation.findLeader(FRANKFURT))));
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertOtherRegionCommits();
+    assertThat(outcome).isNotDone();
+    followers.getLast().start();
+    assertThat(simulation.await("the outcome", outcome, TIMEOUT)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A responsive voter that announces no gap counts as an attester.",
+      withExceptions = AssertionError.class)
+  void voterThatWithholdsAttestationsFromTwoVotersWithGapsDelaysNoOtherRegion() {
+    startNetwork(4, 4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    AtomicBoolean isWithholding = new AtomicBoolean();
+    liars.put(
+        followers.getLast(),
+        (environment, _) ->
+            new InterceptedNetwork(
+                environment.network(),
+                (peer, topic, message) -> {
+                  if (!isWithholding.get()
+                      || (topic != Topic.ATTESTATIONS && topic != Topic.AGREEMENT)) {
+                    environment.network().send(peer, topic, message);
+                  }
+                }));
+    restartReplica(followers.getLast());
+    waitUntilVoting(followers.getLast());
+    createIndexGap(followers.get(0));
+    createIndexGap(followers.get(1));
+
+    isWithholding.set(true);
+    simulation.runFor(Duration.ofSeconds(10));
 
     assertOtherRegionCommits();
   }
