@@ -89,7 +89,8 @@ final class Ordering {
     PeerDirectory directory = state.directory;
 
     epochKeys = new EpochKeys(directory.getIdentityKey(), storage.epochKeys());
-    clusterCoverage = new ClusterCoverage(chains, directory, coverage, environment);
+    clusterCoverage =
+        new ClusterCoverage(chains, directory, coverage::areAllBanksComplete, environment);
     availability =
         new WriteAvailability(
             ledger,

@@ -3,29 +3,29 @@ package io.kestrel.core.verification;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which voters have a gap in their ID index, from their queries for attestations. */
 public final class ClusterCoverage {
   private final ChainStore chains;
   private final PeerDirectory directory;
-  private final IndexCoverage ownCoverage;
+  private final BooleanSupplier isOwnIndexComplete;
   private final AttestationQueries queries;
   private final Scheduler scheduler;
 
   public ClusterCoverage(
       ChainStore chains,
       PeerDirectory directory,
-      IndexCoverage ownCoverage,
+      BooleanSupplier isOwnIndexComplete,
       Environment environment) {
     this.chains = chains;
     this.directory = directory;
-    this.ownCoverage = ownCoverage;
+    this.isOwnIndexComplete = isOwnIndexComplete;
     this.queries = new AttestationQueries(directory.getIdentityKey(), environment);
     this.scheduler = environment.scheduler();
   }
@@ -55,7 +55,7 @@ public final class ClusterCoverage {
   /** Queries also without a proposal, so that peers know of the gap before they admit a request. */
   private void announceGap() {
     Configuration configuration = findConfiguration();
-    if (configuration != null && !ownCoverage.areAllBanksComplete()) {
+    if (configuration != null && !isOwnIndexComplete.getAsBoolean()) {
       queries.queryVoters(configuration);
     }
   }

@@ -555,7 +555,8 @@ class RequestPoolTest {
                 harness.executor,
                 directory,
                 coverage,
-                new ClusterCoverage(harness.chains, directory, coverage, environment),
+                new ClusterCoverage(
+                    harness.chains, directory, coverage::areAllBanksComplete, environment),
                 settings,
                 scheduler),
             harness.storage.idIndex(),
