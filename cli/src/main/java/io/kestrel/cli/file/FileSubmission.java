@@ -45,6 +45,7 @@ final class FileSubmission {
 
   private final SubmissionWindow window;
   private final RowSubmitter submitter;
+  private final RunClaims runClaims;
   private int answeredCount;
   private boolean isLedgerUnreadable;
 
@@ -57,6 +58,7 @@ final class FileSubmission {
     isBatch = batch != null;
     matcher = new PaymentMatcher(spool.getFileHash());
     submitter = new RowSubmitter(bank, matcher, isBatch);
+    runClaims = new RunClaims(bank, spool.getFileHash());
     BankLedger ledger = new BankLedger(bank);
     try {
       Verified<Checkpoint> head = waitForCurrentHead(bank);
@@ -75,6 +77,7 @@ final class FileSubmission {
                 ? searchAddedUetrs(history)
                 : new BatchClaim(ledger, history, batch, spool).claimName();
         submitter.findRecordedRows(ledger, spool);
+        runClaims.findUnrecordedRow(ledger, spool);
         droppedUetrs = new HashMap<>(history.findDroppedUetrs(ledger, spool));
         resentPaymentIds = new ResendSearch(bank, matcher).findPaymentIds(spool);
         droppedUetrs.keySet().removeAll(resentPaymentIds.keySet());
@@ -87,7 +90,10 @@ final class FileSubmission {
     spool.startReading();
     window =
         new SubmissionWindow(
-            spool, this::submitRow, bank.getTimeout(), new WindowLimit(System::nanoTime));
+            spool,
+            row -> runClaims.submitAfterClaim(() -> submitRow(row)),
+            bank.getTimeout(),
+            new WindowLimit(System::nanoTime));
     if (restriction != null) {
       window.stopSending();
     }
@@ -172,7 +178,7 @@ final class FileSubmission {
     if (!window.isStopped() && !isLedgerUnreadable) {
       check.claimUndecidedPayments(submitter);
     }
-    return check.listCheckedResults().stream()
+    return runClaims.claimResults(check.listCheckedResults(), lookup).stream()
         .map(
             result ->
                 restriction == null

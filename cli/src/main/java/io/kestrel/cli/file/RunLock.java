@@ -15,8 +15,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the runs of one file that share a lock file take turns. Concurrent runs send identical
- * transfers, so each would report them as settled by itself. No payment depends on this lock.
+ * Lets the runs of one file that share a lock file take turns. They then need no claims of results
+ * from {@link RunClaims}, which may fail. No payment depends on this lock.
  */
 final class RunLock implements Closeable {
   private final Path lockFile;

@@ -384,13 +384,90 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail("The transfers of both runs are identical, and so are their receipts.")
   void reportsRowAsSettledOnOnlyOneMachine() {
     List<String> results = new ArrayList<>();
     runBeforePayment(1, () -> results.add(submitRows("1,RENT,")));
     results.add(submitRows("1,RENT,"));
 
     assertThat(results).containsExactlyInAnyOrder("0 settled", "0 already_settled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void reportsRowAsSettledOnceWhicheverCallAnotherRunPrecedes(int callNumber) {
+    List<String> results = new ArrayList<>();
+    AtomicInteger callCount = new AtomicInteger();
+    nextClient.callListener =
+        _ -> {
+          if (callCount.incrementAndGet() == callNumber) {
+            results.add(submitRows("1,,"));
+          }
+        };
+    results.add(submitRows("1,,"));
+
+    assertThat(results).containsExactlyInAnyOrder("0 settled", "0 already_settled");
+  }
+
+  @Test
+  void reportsEachRowAsSettledByOneOfThreeRunsWithOtherSortOrders() {
+    List<String> results = new ArrayList<>();
+    runBeforePayment(
+        2,
+        () -> {
+          runBeforePayment(2, () -> results.add(submitRows("3,,", "2,,", "1,,")));
+          results.add(submitRows("2,,", "3,,", "1,,"));
+        });
+    results.add(submitRows("1,,", "2,,", "3,,"));
+
+    assertThat(results).hasSize(3).containsOnly("0 settled already_settled already_settled");
+  }
+
+  @Test
+  void reportsRowsAsSettledDespiteOverlappingRunThatSentNone() {
+    runBeforePayment(
+        2,
+        () -> {
+          killBeforePayment(1);
+          submitRows("1,,", "2,,");
+        });
+
+    assertThat(submitRows("1,,", "2,,")).isEqualTo("0 settled settled");
+  }
+
+  @Test
+  void reportsPaidRowOfResumedFileDespiteOutage() {
+    killBeforePayment(1);
+    submitRows("1,,", "2,,");
+    SimulatedLedger.Client client = nextClient;
+    runBeforePayment(2, () -> client.isStale = true);
+
+    assertThat(submitRows("1,,", "2,,")).isEqualTo("1 settled pending");
+  }
+
+  @Test
+  void recordsOneClaimForAFileAndNoneForItsRepeat() {
+    submitRows("1,,", "2,,");
+    assertThat(ledger.listSenders()).hasSize(3);
+
+    submitRows("1,,", "2,,");
+    assertThat(ledger.listSenders()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A run that cannot reach the ledger has the same receipt with and without another run.",
+      withExceptions = AssertionError.class)
+  void reportsRowAsSettledOnOnlyOneMachineDespiteOutage() {
+    SimulatedLedger.Client client = nextClient;
+    runBeforePayment(
+        1,
+        () -> {
+          submitRows("1,,");
+          client.callListener = _ -> client.isDisconnected = true;
+        });
+
+    assertThat(submitRows("1,,")).isNotEqualTo("0 settled");
   }
 
   @Test

@@ -8,10 +8,12 @@ import io.kestrel.protocol.entry.ResultCode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -81,6 +83,7 @@ class PaymentFileModelTest {
     private final List<ModelFile.Version> versions = new ArrayList<>();
     private final Map<SimulatedLedger.Client, Run> runs = new LinkedHashMap<>();
     private final List<ModelFile.Version> unfinishedVersions = new ArrayList<>();
+    private final Set<SimulatedLedger.Client> faultyClients = new HashSet<>();
     private int startedCount;
 
     History(ModelFile.Kind kind, int seed) {
@@ -159,6 +162,9 @@ class PaymentFileModelTest {
           }
         }
       }
+      if (client.isDisconnected || client.isStale || client.delaysRequests) {
+        faultyClients.add(client);
+      }
     }
 
     private void submitVersion(ModelFile.Version version, SimulatedLedger.Client client) {
@@ -191,6 +197,13 @@ class PaymentFileModelTest {
     }
 
     private void checkResults() {
+      assertThat(
+              runs.entrySet().stream()
+                  .filter(entry -> !faultyClients.contains(entry.getKey()))
+                  .flatMap(entry -> entry.getValue().result.rows().stream())
+                  .filter(row -> row.status().equals("settled")))
+          .as("rows that runs without a fault report as settled")
+          .doesNotHaveDuplicates();
       Map<Integer, Payment> payments = new HashMap<>();
       for (TransferReceipt entry : ledger.listPayments()) {
         Run run = runs.get(ledger.getSender(entry));
