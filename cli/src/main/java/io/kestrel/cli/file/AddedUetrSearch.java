@@ -23,9 +23,9 @@ import java.util.stream.Stream;
  * payment under a TxId, or a TxId for one under a UETR. Such a resend left no claim, so only the
  * content leads to the payment.
  *
- * <p>A bank's first message records the upgrade claim. Only payments before it are candidates. One
- * that certainly has the other kind of ID matches at any date and with any details. A version 4 ID
- * without a claim may be of either kind, so its payment matches only an exact copy.
+ * <p>The candidates are the payments that no claim of their run or row precedes. One that certainly
+ * has the other kind of ID matches at any date and with any details. A version 4 ID without a claim
+ * may be of either kind, so its payment matches only an exact copy.
  */
 final class AddedUetrSearch {
   /** Reading fewer entries takes no longer than recording a claim. */
@@ -34,7 +34,7 @@ final class AddedUetrSearch {
   private static final Transfer UPGRADE_CLAIM =
       BankLedger.createClaim(TransferIds.deriveId("upgrade", "0.3.0"), "upgrade/0.3.0");
 
-  /** States that every pacs.008 payment before the upgrade claim has the form of a UETR. */
+  /** States that each preceding pacs.008 payment of an earlier version has the form of a UETR. */
   private static final Transfer UETRS_CLAIM =
       BankLedger.createClaim(TransferIds.deriveId("upgrade", "uetrs"), "upgrade/uetrs");
 
@@ -54,14 +54,17 @@ final class AddedUetrSearch {
   /** The UETRs whose claim of a TxId has been read, and whose payment has not. */
   private final Set<UUID> claimantIds = new HashSet<>();
 
-  /** The claims of CSV rows whose payment has not been read. */
+  /** The claims of rows whose payment has not been read. */
   private final Set<UUID> rowClaimIds = new HashSet<>();
+
+  private final Set<UUID> runClaimIds = new HashSet<>();
 
   private final Map<UUID, List<TransferReceipt>> candidatesByContent = new HashMap<>();
 
   /** The IDs of the candidates that match whatever their details. */
   private final Set<UUID> otherKindIds = new HashSet<>();
 
+  private long earliestMillis = Long.MAX_VALUE;
   private long entryCount;
   private boolean hasPaymentUnderTxId;
 
@@ -75,7 +78,6 @@ final class AddedUetrSearch {
   Map<UUID, TransferReceipt> findPayments(InstructionSpool spool)
       throws IOException, InterruptedException {
     boolean hasOpenRow = false;
-    long earliestMillis = Long.MAX_VALUE;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
       List<Instruction> page = spool.readPage();
@@ -103,7 +105,7 @@ final class AddedUetrSearch {
     boolean mayHaveCopy = earliestMillis <= InstructionResult.getChainTime(claim).toEpochMilli();
     boolean mayMatchUetr = mayHaveCopy || lacksUetr;
     if (mayMatchUetr || ledger.findTransfer(UETRS_CLAIM.id()) == null) {
-      bank.readTransfers(claim.getPosition(), entry -> addFeedEntry(entry, spool, mayHaveCopy));
+      bank.readTransfers(entry -> addFeedEntry(entry, spool, mayHaveCopy));
       if (!mayMatchUetr && !hasPaymentUnderTxId && entryCount >= LONG_FEED_ENTRY_COUNT) {
         ledger.submitClaim(UETRS_CLAIM);
       }
@@ -123,17 +125,24 @@ final class AddedUetrSearch {
       rowClaimIds.add(transfer.id());
       return;
     }
+    if (RunClaims.isFirstRunClaim(transfer)) {
+      runClaimIds.add(transfer.id());
+      return;
+    }
     boolean isUnderUetr = claimantIds.remove(transfer.id()) && TransferIds.isUetr(transfer.id());
     if (rowClaimIds.remove(PaymentMatcher.deriveRowClaimId(transfer.id()))
         || entry.getResult() != ResultCode.OK
-        || !PACS_REFERENCE.matcher(new String(transfer.reference(), US_ASCII)).matches()) {
+        || !PACS_REFERENCE.matcher(new String(transfer.reference(), US_ASCII)).matches()
+        || hasRunClaim(transfer)) {
       return;
     }
     boolean isUnderTxId = TransferIds.isFromTransactionId(transfer.id());
     hasPaymentUnderTxId |= isUnderTxId;
     boolean hasOtherIdKind = lacksUetr ? isUnderUetr : isUnderTxId;
     UUID contentKey = HistorySearch.computeContentKey(transfer);
-    if ((hasOtherIdKind || (mayHaveCopy && !isUnderUetr && !isUnderTxId))
+    boolean mayBeCopy =
+        mayHaveCopy || earliestMillis <= InstructionResult.getChainTime(entry).toEpochMilli();
+    if ((hasOtherIdKind || (mayBeCopy && !isUnderUetr && !isUnderTxId))
         && !spool.hasId(transfer.id())
         && openKeys.getValue(contentKey) != TransferIdMap.ABSENT) {
       candidatesByContent.computeIfAbsent(contentKey, _ -> new ArrayList<>()).add(entry);
@@ -141,6 +150,11 @@ final class AddedUetrSearch {
         otherKindIds.add(transfer.id());
       }
     }
+  }
+
+  private boolean hasRunClaim(Transfer payment) {
+    FileTag tag = FileTag.parseTag(payment);
+    return tag != null && runClaimIds.contains(RunClaims.deriveFirstRunClaimId(tag.fileHash()));
   }
 
   private Map<UUID, TransferReceipt> compareCandidates(InstructionSpool spool) throws IOException {

@@ -134,8 +134,11 @@ final class FileSubmission {
       return CompletableFuture.completedFuture(new Outcome.Conflict(earlier));
     }
     UUID paymentId = resentPaymentIds.get(rowId);
-    return paymentId != null && row.alias() != null
-        ? submitter.claimResend(row, paymentId)
+    if (paymentId != null && row.alias() != null) {
+      return submitter.claimResend(row, paymentId);
+    }
+    return runClaims.hasUnrecordedRow() && !row.isCsvRow() && row.details().fractionsHash() != 0
+        ? submitter.submitTransactionWithFractions(row)
         : submitter.submitRow(row);
   }
 

@@ -25,10 +25,5 @@ interface LedgerClient {
   CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead();
 
   /** Reads, from its feed, the transfers that the bank has submitted. */
-  default void readTransfers(Consumer<TransferReceipt> consumer) {
-    readTransfers(Long.MAX_VALUE, consumer);
-  }
-
-  /** Reads only those before {@code positionLimit}. */
-  void readTransfers(long positionLimit, Consumer<TransferReceipt> consumer);
+  void readTransfers(Consumer<TransferReceipt> consumer);
 }

@@ -141,6 +141,14 @@ final class RowSubmitter {
         });
   }
 
+  /**
+   * Submits a transaction whose tag does not lead to its run's claim, since it includes fractions.
+   * The row's claim shows {@link AddedUetrSearch} that no earlier version made the payment.
+   */
+  CompletableFuture<Outcome> submitTransactionWithFractions(Instruction row) {
+    return submitClaim(matcher.createRowClaim(row), _ -> submitPayment(row));
+  }
+
   /** A copy without trailing zeros may finish a batch, since {@link OrderClaim} binds its rows. */
   private boolean isOwnRowClaim(Instruction row, FileTag tag) {
     PaymentMatcher.Match match = matcher.matchTag(row, tag);

@@ -1,5 +1,6 @@
 package io.kestrel.cli.file;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Outcome;
@@ -42,6 +43,15 @@ final class RunClaims {
 
   static UUID deriveFirstRunClaimId(long fileHash) {
     return TransferIds.deriveId("first-run", Long.toString(fileHash));
+  }
+
+  static boolean isFirstRunClaim(Transfer recorded) {
+    return recorded.amount() == 0
+        && new String(recorded.reference(), US_ASCII).startsWith(RUN_PREFIX);
+  }
+
+  boolean hasUnrecordedRow() {
+    return hasUnrecordedRow;
   }
 
   /** A run whose rows are all recorded pays nothing, so it needs no claim. */

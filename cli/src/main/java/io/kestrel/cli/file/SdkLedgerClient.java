@@ -48,14 +48,14 @@ final class SdkLedgerClient implements LedgerClient {
   }
 
   @Override
-  public void readTransfers(long positionLimit, Consumer<TransferReceipt> consumer) {
-    long endPosition = Math.min(positionLimit, bank.getCheckpoint().join().size());
+  public void readTransfers(Consumer<TransferReceipt> consumer) {
+    long endPosition = bank.getCheckpoint().join().size();
     long entryCount = 0;
     try (Feed feed = bank.openFeed(0)) {
       while (true) {
         List<TransferReceipt> entries = feed.readAcrossGaps().join().value();
         for (TransferReceipt entry : entries) {
-          if (entry.getBankId() == bank.getBankId() && entry.getPosition() < positionLimit) {
+          if (entry.getBankId() == bank.getBankId()) {
             consumer.accept(entry);
           }
           if (++entryCount % ENTRIES_PER_PROGRESS_LINE == 0) {

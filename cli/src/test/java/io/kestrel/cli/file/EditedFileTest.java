@@ -794,14 +794,57 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After the upgrade claim, the entries of version 0.2.0 equal those of this version.",
-      withExceptions = AssertionError.class)
   void sendsNoUetrThatTheSecondReleaseAddedAfterTheUpgrade() {
     submitTransaction("TX-2", OTHER_UETR, "fee");
     recordSecondReleaseTransaction("TX-1", null, "rent");
 
     assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
+  }
+
+  @Test
+  void sendsNoCopyOfATransactionThatTheSecondReleasePaidAMonthAfterTheUpgrade() {
+    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
+    submitTransaction("TX-2", null, "fee");
+    ledger.chainTime = Instant.parse("2025-02-08T00:00:00Z");
+    SimulatedLedger otherLedger = new SimulatedLedger();
+    nextClient = otherLedger.createClient();
+    submitFebruaryTransaction(null, UETR);
+    nextClient.submit(otherLedger.listPayments().getFirst().getTransfer()).join();
+
+    assertThat(submitFebruaryTransaction("TX-1", null)).isEqualTo("1 pending");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rent", "2027.1"})
+  void paysRecurringTransactionsOfThisVersionWithEitherKindOfId(String note) {
+    assertThat(submitTransaction("TX-1", null, note)).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-2", UETR, note)).isEqualTo("0 settled");
+    assertThat(submitTransaction(null, OTHER_UETR, note)).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-3", null, note)).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-3", null, note)).isEqualTo("0 already_settled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The ledger is the same with and without the resend that version 0.2.0 answered.",
+      withExceptions = AssertionError.class)
+  void sendsNoUetrThatTheSecondReleaseAddedToAPaymentOfThisVersion() {
+    submitTransaction("TX-1", null, "rent");
+
+    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The claim upgrade/uetrs ends the search for transactions with a UETR.",
+      withExceptions = AssertionError.class)
+  void sendsNoUetrThatTheSecondReleaseAddedAfterALongFeedWithoutTxIds() {
+    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
+    recordLongFeed();
+    submitFebruaryTransaction("TX-2", OTHER_UETR);
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+
+    assertThat(submitFebruaryTransaction(null, UETR)).isEqualTo("1 pending");
   }
 
   @ParameterizedTest

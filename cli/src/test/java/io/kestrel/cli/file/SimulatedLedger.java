@@ -105,12 +105,9 @@ final class SimulatedLedger {
     }
 
     @Override
-    public void readTransfers(long positionLimit, Consumer<TransferReceipt> consumer) {
+    public void readTransfers(Consumer<TransferReceipt> consumer) {
       feedReadCount++;
-      readValue(() -> entries.values().stream().limit(positionLimit).toList())
-          .join()
-          .value()
-          .forEach(consumer);
+      readValue(() -> List.copyOf(entries.values())).join().value().forEach(consumer);
     }
 
     private <T> CompletableFuture<Verified<T>> readValue(Supplier<T> reader) {
