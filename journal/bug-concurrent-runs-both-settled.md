@@ -6,13 +6,21 @@ The runs send identical transfers, and get identical receipts.
 
 | option | result |
 | --- | --- |
-| A nonce in the tag | Version 0.2.0 would report every such row as another file's. A row with a `ledger_reference` has no tag. |
-| A claim for each run | Picks one run, but not the one whose transfer was recorded, and adds a failed transfer to every plain file. |
-| **A lock beside the state file, and one for each user in the temporary directory** | The later run waits, and reports `already_settled`. |
+| A nonce in the tag | Not built. Version 0.2.0 would report every such row as another file's. A row with a `ledger_reference` has no tag. |
+| The request's signature | Not built. Two runs with one key that choose the same millisecond of expiry sign the same bytes. |
+| A claim for each run, which owns all later payments | Not built. If the later run is cancelled, no run reports the rows that the earlier one pays. |
+| **A lock beside the state file, and one for each user in the temporary directory** | The later run waits up to `--timeout`, and reports `already_settled`. It does not cover other machines. |
+| **A claim for the first run, one for all others, and then one for each payment** | Without a shared lock, two runs of 50,000 rows reported 32,662 and 17,338 as settled. |
 
-The first two were not built. The wait ends at `--timeout`, so that a paused run blocks nobody. The bug stays open for runs that overlap after that, or share neither a state file nor a user and a machine.
-Only the recorded bytes could tell those apart, and 0.2.0 compares all of them: it would advise new IDs for the rows of every file with a nonce.
-A request's first entry has its signature, which often shows whose request was recorded. That was not built, and is not exact: two runs with one key that choose the same millisecond of expiry sign the same bytes.
-Each then receives what it would receive alone, where it must report `settled`. So no fix is possible unless every run, also of a plain file, records a claim of its own.
+`RunClaims` implements the last. A run wins `run/NONCE`, or records `rerun`, before it sends a row. A payment before `rerun` is the first run's. For a later one, each run that has its receipt submits `result/NONCE`, and a loser reports `already_settled`.
+The first build also recorded a claim for a file whose rows were all recorded, and failed `RepeatedFileTest.neverPaysFilesOfTheSecondReleaseAgain`. Such a run now records none.
 
-Test: `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns` and `waitsForRunWithAnotherStateFile`. `EditedFileTest.reportsRowAsSettledOnOnlyOneMachine` is expected to fail.
+**Cost.** Each new file has one more failed transfer and waits for it, and takes one look-up for each page of results. A resumed or overlapping run records a claim for each payment, and waits for those of each page.
+In single runs on 3 cores with 4 replicas, 50,000 rows took 8.3 s, and 15.6 s with an overlap. Commit `9893386f`, which also lacks the adaptive window, took 5.2 s and 8.4 s.
+
+**What remains.** Both runs report a row if one is of an earlier version, or cannot read or record its claims after the row's receipt. That run has received what it would receive alone.
+The only other answer is `pending`, which would withhold the receipts of paid rows from every run that an outage interrupts.
+The reporting run has sent the row, but the recorded request may be the other's. If it is killed before it writes its result, no run reports the row as `settled`, as after any kill.
+
+**Tests.** `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns` and `waitsForRunWithAnotherStateFile`; `PaymentFileModelTest`; in `EditedFileTest`, `reportsRowAsSettledOnOnlyOneMachine` and the five after it.
+`reportsRowAsSettledOnOnlyOneMachineDespiteOutage` is expected to fail.

@@ -7,7 +7,7 @@ So was a third form with only the new `TxId` of a resend that had kept its UETR.
 
 **Cause.** 0.2.0 recorded nothing for the resend, so no ID leads to the payment.
 
-**Fix.** `AddedUetrSearch` compares each transaction that has only new IDs with the payments that precede the bank's upgrade claim. If one has its accounts, amount and `EndToEndId`,
+**Fix.** `AddedUetrSearch` compares each transaction that has only new IDs with the payments that precede the bank's upgrade claim, and [later ones of 0.2.0](bug-second-release-runs-after-upgrade.md). If one has its accounts, amount and `EndToEndId`,
 and the other kind of ID, the transaction is `pending`, and uses up none of its IDs. A payment whose added UETR is claimed stops matching.
 The first fix also required equal details and dates, and covered only UETRs. It paid a resend of the next day.
 
