@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -107,6 +108,23 @@ class EditedFileTest {
     submitBatch(",Anna", ",Mei", ",Zoe");
 
     assertThat(submitBatch(",Zoe")).isEqualTo("1 already_settled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void rejectsNoBatchRowWhicheverCallItsDelayedPaymentPrecedes(int callNumber) {
+    SimulatedLedger.Client client = nextClient;
+    runBeforePayment(2, () -> client.delaysRequests = true);
+    submitAmounts("5.00,Anna", "5.00,Mei");
+    AtomicInteger callCount = new AtomicInteger();
+    nextClient.callListener =
+        _ -> {
+          if (callCount.incrementAndGet() == callNumber) {
+            ledger.deliverDelayedRequest(new Random(0));
+          }
+        };
+
+    assertThat(submitAmounts("5.00,Mei")).isIn("1 pending", "1 already_settled");
   }
 
   @Test
