@@ -155,7 +155,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A disk error at the start exited with the code of a usage error](bug-read-only-volume-exit-code.md)
 - [A diverged replica excluded all its correct peers](bug-diverged-replica-excludes-peers.md)
 - [A failed transaction was a duplicate when resent without its UETR](bug-failed-resend-reported-duplicate.md)
-- [A feed failed on a slow link where other banks had many entries (open)](bug-feed-gap-times-out.md)
+- [A feed failed on a slow link where other banks had many entries](bug-feed-gap-times-out.md)
 - [A feed never arrived over a slow link](bug-slow-link-feed-never-completes.md)
 - [A feed skipped entries after a cancelled call](bug-cancelled-feed-read.md)
 - [A file saved as Windows-1252 had false conflicts](bug-windows-1252-false-conflict.md)
@@ -165,6 +165,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A gateway signed an expired submission again after another had refused its ID](bug-expired-request-resent.md)
 - [A joiner serves the ledger to a retired region](bug-joiner-serves-retired-region.md)
 - [A large file stayed pending on a slow link](bug-slow-link-file-stays-pending.md)
+- [A liar beside two backfilling voters delays other regions (open)](bug-withheld-attestations-delay-regions.md)
 - [A liar can get a correct peer penalized (open)](bug-liar-gets-correct-peer-penalized.md)
 - [A log can hold a genuine batch that no peer can prove](bug-unprovable-logged-batch.md)
 - [A long statement timed out on a link that could carry it](bug-slow-link-statement-times-out.md)
@@ -187,7 +188,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A process read behind a receipt of another process of its state file](bug-shared-state-read-behind.md)
 - [A profile that had listed a retirement still trusted the retired keys](bug-retirement-not-kept.md)
 - [A proposed activation of rules stopped a region that had been rolled back](bug-activation-after-rollback.md)
-- [A quorum with two backfilling voters refused writes](bug-two-returning-voters-stall.md)
+- [A quorum with two backfilling voters refuses writes (open)](bug-two-returning-voters-stall.md)
 - [A read through another region was current without the bank's own payment](bug-other-region-read-current.md)
 - [A read with a valid key failed after another key was revoked](bug-rotated-key-read.md)
 - [A recorded change ended with the error of a command that was never sent](bug-recorded-change-plain-error.md)
@@ -280,6 +281,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Idle connections exhausted a gateway's heap](bug-idle-connections-exhaust-heap.md)
 - [Incomplete requests without the token exhaust a gateway's heap](bug-incomplete-requests-exhaust-gateway-heap.md)
 - [Large entries stopped every replica at each start](bug-oversized-segment.md)
+- [Leaders handed over for a request that no quorum could check](bug-handover-without-attesters.md)
 - [Learners that had once been complete were all promoted while they backfilled](bug-stale-complete-learners.md)
 - [Liars can use up a correct voter's budget at the leader (not reproduced)](bug-liars-use-up-voter-budget.md)
 - [Native memory grows by 4 to 45 MiB in ten minutes under load](bug-native-memory-grows.md)
@@ -312,6 +314,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One valid read stopped every replica that it reached](bug-linked-entries-beyond-checkpoint.md)
 - [One voter could truncate the membership history](bug-truncated-member-history.md)
 - [Ordinary IDs were rejected as dates](bug-ordinary-ids-rejected-as-dates.md)
+- [Partial attestations halted a region's chain](bug-partial-attestations-halt-region.md)
 - [Peers that did not read their answers filled a replica's heap](bug-unknown-peer-queues.md)
 - [Repeating `member remove` during a handover released the disk](bug-repeated-removal-skips-handover.md)
 - [Replaced replicas made an alert accuse healthy voters](bug-alert-after-replacements.md)
@@ -347,7 +350,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Two additions that are submitted in the other order leave both regions pending (open)](bug-swapped-region-ids.md)
 - [Two concurrent `kestrel dev up` could choose the same port](bug-concurrent-sandboxes-share-a-port.md)
 - [Two concurrent commands bypassed the checks before ordering](bug-concurrent-commands-bypass-checks.md)
-- [Two concurrent runs both reported a row as settled](bug-concurrent-runs-both-settled.md)
+- [Two concurrent runs both reported a row as settled (open)](bug-concurrent-runs-both-settled.md)
 - [Two gateways rotated the log of sent IDs twice, and forgot a generation](bug-sent-log-rotation-race.md)
 - [Two invalid frames on one stream stopped a replica](bug-stream-close-race.md)
 - [Two runs of a file corrupted its result](bug-concurrent-runs-corrupt-result.md)

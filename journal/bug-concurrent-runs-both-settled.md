@@ -1,4 +1,4 @@
-# Two concurrent runs both reported a row as settled
+# Two concurrent runs both reported a row as settled (open)
 
 An independent, model-run test of the clients found it: two runs of 50,000 rows reported 100,000 as settled. Each row was paid once.
 

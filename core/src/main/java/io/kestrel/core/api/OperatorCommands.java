@@ -11,8 +11,10 @@ import io.kestrel.core.ledger.OperatorState;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.LivenessCheck;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
@@ -231,7 +233,9 @@ final class OperatorCommands {
           if (error.isPresent()) {
             throw createRejection(error.get());
           }
-          call.acknowledge();
+          call.reply(
+              ServerFrame.newBuilder()
+                  .setAcknowledgement(Acknowledgement.newBuilder().setWithdrawalChecked(true)));
         });
   }
 
