@@ -163,6 +163,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A follower's padded bundles exhausted its peers' heaps](bug-padded-bundles-exhaust-heap.md)
 - [A gateway served retained feed entries after its key was revoked](bug-feed-cache-after-revocation.md)
 - [A gateway signed an expired submission again after another had refused its ID](bug-expired-request-resent.md)
+- [A held-back transaction named only one of its possible payments](bug-result-names-one-candidate.md)
 - [A joiner serves the ledger to a retired region](bug-joiner-serves-retired-region.md)
 - [A large file stayed pending on a slow link](bug-slow-link-file-stays-pending.md)
 - [A liar beside two backfilling voters delays other regions (open)](bug-withheld-attestations-delay-regions.md)

@@ -17,6 +17,7 @@ The first build also recorded a claim for a file whose rows were all recorded, a
 
 **Cost.** Each new file has one more failed transfer and waits for it, and takes one look-up for each page of results. A resumed or overlapping run records a claim for each payment, and waits for those of each page.
 In single runs on 3 cores with 4 replicas, 50,000 rows took 8.3 s, and 15.6 s with an overlap. Commit `9893386f`, which also lacks the adaptive window, took 5.2 s and 8.4 s.
+The look-up limits a file to 1,024 rows per round trip to the home region. At 300 ms, an independent test measured 30 and 39 s for 30,000 rows, against 10 s with 0.2.0 and 8 s with that commit.
 
 **What remains.** Both runs report a row if one is of an earlier version, or cannot read or record its claims after the row's receipt. That run has received what it would receive alone.
 The only other answer is `pending`, which would withhold the receipts of paid rows from every run that an outage interrupts.

@@ -74,8 +74,8 @@ final class AddedUetrSearch {
     this.ledger = new BankLedger(bank);
   }
 
-  /** Returns, by a transaction's ID, a payment that the transaction may be a resend of. */
-  Map<UUID, TransferReceipt> findPayments(InstructionSpool spool)
+  /** Returns, by a transaction's ID, the payments that the transaction may be a resend of. */
+  Map<UUID, CandidatePayments> findPayments(InstructionSpool spool)
       throws IOException, InterruptedException {
     boolean hasOpenRow = false;
     spool.startReading();
@@ -157,11 +157,12 @@ final class AddedUetrSearch {
     return tag != null && runClaimIds.contains(RunClaims.deriveFirstRunClaimId(tag.fileHash()));
   }
 
-  private Map<UUID, TransferReceipt> compareCandidates(InstructionSpool spool) throws IOException {
+  private Map<UUID, CandidatePayments> compareCandidates(InstructionSpool spool)
+      throws IOException {
     if (!lacksUetr) {
       removePaymentsWithAddedUetr();
     }
-    Map<UUID, TransferReceipt> payments = new HashMap<>();
+    Map<UUID, CandidatePayments> payments = new HashMap<>();
     long comparisonCount = 0;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
@@ -175,10 +176,10 @@ final class AddedUetrSearch {
               "not sent: over %d comparisons with payments of earlier versions are needed; split the message, or pass --skip-history if they paid none of its transactions"
                   .formatted(MAX_COMPARISON_COUNT));
         }
-        candidates.stream()
-            .filter(candidate -> mayBeResend(row, candidate.getTransfer()))
-            .findFirst()
-            .ifPresent(payment -> payments.put(row.transfer().id(), payment));
+        Stream<TransferReceipt> entries =
+            candidates.stream().filter(candidate -> mayBeResend(row, candidate.getTransfer()));
+        payments.computeIfAbsent(
+            row.transfer().id(), _ -> CandidatePayments.collectEntries(entries, null));
       }
     }
     return payments;

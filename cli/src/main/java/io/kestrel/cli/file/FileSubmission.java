@@ -8,7 +8,6 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
-import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
@@ -35,10 +34,10 @@ final class FileSubmission {
   private final @Nullable Restriction restriction;
 
   /** The entries of version 0.1.0 that the ledger cannot tell from the rows with these IDs. */
-  private final Map<UUID, TransferReceipt> droppedUetrs;
+  private final Map<UUID, CandidatePayments> droppedUetrs;
 
   /** The result of {@link AddedUetrSearch}. */
-  private final Map<UUID, TransferReceipt> addedUetrs = new HashMap<>();
+  private final Map<UUID, CandidatePayments> addedUetrs = new HashMap<>();
 
   /** The result of {@link ResendSearch}. */
   private final Map<UUID, UUID> resentPaymentIds;
@@ -128,10 +127,10 @@ final class FileSubmission {
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
     UUID rowId = row.transfer().id();
-    TransferReceipt earlier =
+    CandidatePayments earlier =
         (droppedUetrs.containsKey(rowId) ? droppedUetrs : addedUetrs).get(rowId);
     if (earlier != null) {
-      return CompletableFuture.completedFuture(new Outcome.Conflict(earlier));
+      return CompletableFuture.completedFuture(new Outcome.Conflict(earlier.entries().getFirst()));
     }
     UUID paymentId = resentPaymentIds.get(rowId);
     if (paymentId != null && row.alias() != null) {
@@ -217,27 +216,25 @@ final class FileSubmission {
   private InstructionResult createResult(SubmissionWindow.Answer answer, PaymentLookup lookup) {
     Instruction row = answer.instruction();
     UUID rowId = row.transfer().id();
-    TransferReceipt droppedUetr = droppedUetrs.get(rowId);
+    CandidatePayments droppedUetr = droppedUetrs.get(rowId);
     if (droppedUetr != null) {
       return InstructionResult.createUnsent(
           row,
           InstructionResult.Status.CONFLICT,
-          "not sent: it has no UETR, and the accounts, amount and EndToEndId of id=%s, which version 0.1.0 %s at position=%d; remove it if it is that payment, or else %s"
+          "not sent: it has no UETR, and %s; %s, or else %s"
               .formatted(
-                  droppedUetr.getTransfer().id(),
-                  droppedUetr.getResult() == ResultCode.OK ? "paid" : "recorded as failed",
-                  droppedUetr.getPosition(),
-                  TransferIds.isFromTransactionId(droppedUetr.getTransfer().id())
-                      ? "pass --skip-history"
-                      : "give it a new UETR"));
+                  droppedUetr.describeEntries("version 0.1.0"),
+                  droppedUetr.describeRemoval(),
+                  describeReplacement(droppedUetr)));
     }
-    TransferReceipt addedUetr = addedUetrs.get(rowId);
+    CandidatePayments addedUetr = addedUetrs.get(rowId);
     if (addedUetr != null) {
       return InstructionResult.createUnsent(
           row,
           InstructionResult.Status.PENDING,
-          "not sent: it has the accounts, amount and EndToEndId of id=%s, which an earlier version paid at position=%d, and version 0.2.0 recorded no ID that a resend added; remove it if it is that payment, or else pass --skip-history"
-              .formatted(addedUetr.getTransfer().id(), addedUetr.getPosition()));
+          "not sent: it has %s, and version 0.2.0 recorded no ID that a resend added; %s, or else pass --skip-history"
+              .formatted(
+                  addedUetr.describeEntries("an earlier version"), addedUetr.describeRemoval()));
     }
     UUID paymentId = resentPaymentIds.getOrDefault(rowId, lookup.findPaymentId(row));
     TransferReceipt payment = lookup.findEntry(paymentId);
@@ -275,6 +272,16 @@ final class FileSubmission {
             && answer.outcome() != null
             && !(answer.outcome() instanceof Outcome.Conflict);
     return InstructionResult.createRecorded(row, payment, match, !isSentByThisRun);
+  }
+
+  private static String describeReplacement(CandidatePayments candidates) {
+    if (candidates.transactionIdPayment() != null) {
+      return "give it a new TxId and a new UETR";
+    }
+    return candidates.entries().stream()
+            .anyMatch(entry -> TransferIds.isFromTransactionId(entry.getTransfer().id()))
+        ? "pass --skip-history"
+        : "give it a new UETR";
   }
 
   private static String describeOtherClaim(Instruction row, UUID paymentId) {

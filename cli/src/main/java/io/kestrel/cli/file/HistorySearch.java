@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Searches the bank's feed for payments of version 0.1.0, which recorded no claims. */
 final class HistorySearch {
@@ -49,9 +50,10 @@ final class HistorySearch {
   }
 
   /**
-   * Returns, by the ID of a transaction without a UETR, an entry that may have paid it under one.
+   * Returns, by the ID of a transaction without a UETR, the entries that may have paid it under
+   * one.
    */
-  Map<UUID, TransferReceipt> findDroppedUetrs(BankLedger ledger, InstructionSpool spool)
+  Map<UUID, CandidatePayments> findDroppedUetrs(BankLedger ledger, InstructionSpool spool)
       throws IOException {
     if (isSkipped) {
       return Map.of();
@@ -59,6 +61,7 @@ final class HistorySearch {
     PaymentMatcher matcher = new PaymentMatcher(spool.getFileHash());
     // The IDs and the content keys of the transactions whose TxId is unused or another payment's.
     TransferIdMap openKeys = new TransferIdMap();
+    Map<UUID, TransferReceipt> paymentsByRowId = new HashMap<>();
     boolean hasOpenRow = false;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
@@ -74,6 +77,9 @@ final class HistorySearch {
           openKeys.putValue(row.transfer().id(), row.line());
           openKeys.putValue(computeContentKey(row.transfer()), row.line());
           hasOpenRow = true;
+          if (payment != null) {
+            paymentsByRowId.put(row.transfer().id(), payment);
+          }
         }
       }
     }
@@ -95,24 +101,26 @@ final class HistorySearch {
                 .add(receipt);
           }
         });
-    Map<UUID, TransferReceipt> matches = new HashMap<>();
+    Map<UUID, CandidatePayments> matches = new HashMap<>();
     spool.startReading();
     while (!candidates.isEmpty() && spool.hasUnreadInstructions()) {
       Instruction row = spool.readInstruction();
       if (openKeys.getValue(row.transfer().id()) != TransferIdMap.ABSENT) {
-        candidates.getOrDefault(computeContentKey(row.transfer()), List.of()).stream()
-            .filter(receipt -> hasEqualContent(row, receipt.getTransfer()))
-            .findFirst()
-            .ifPresent(receipt -> matches.put(row.transfer().id(), receipt));
+        Stream<TransferReceipt> entries =
+            candidates.getOrDefault(computeContentKey(row.transfer()), List.of()).stream()
+                .filter(receipt -> hasEqualContent(row, receipt.getTransfer()));
+        matches.computeIfAbsent(
+            row.transfer().id(),
+            id -> CandidatePayments.collectEntries(entries, paymentsByRowId.get(id)));
       }
     }
     return matches;
   }
 
   /** Returns the result of {@link AddedUetrSearch}. */
-  Map<UUID, TransferReceipt> findAddedUetrs(InstructionSpool spool)
+  Map<UUID, CandidatePayments> findAddedUetrs(InstructionSpool spool)
       throws IOException, InterruptedException {
-    Map<UUID, TransferReceipt> payments = new HashMap<>();
+    Map<UUID, CandidatePayments> payments = new HashMap<>();
     if (!isSkipped) {
       payments.putAll(new AddedUetrSearch(bank, /* lacksUetr= */ false).findPayments(spool));
       payments.putAll(new AddedUetrSearch(bank, /* lacksUetr= */ true).findPayments(spool));

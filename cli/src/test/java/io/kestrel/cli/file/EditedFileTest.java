@@ -232,6 +232,36 @@ class EditedFileTest {
   }
 
   @Test
+  void namesPaymentOfTheTxIdBesideAnEqualPaymentOfTheFirstRelease() {
+    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UETR);
+    submitTransaction("TX-2", OTHER_UETR, "fee");
+
+    assertThat(submitMessage(SimulatedRun.formatTransaction("TX-2", null, 3, 5, "other")))
+        .isEqualTo("1 conflict");
+    assertThat(lastRun.resultFile())
+        .content()
+        .contains(UETR.toString(), OTHER_UETR.toString())
+        .doesNotContain("give it a new UETR");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void namesEveryEqualPaymentOfAnEarlierRelease(boolean isFirstRelease) {
+    List<String> transactionIds = List.of("TX-1", "TX-2");
+    transactionIds.forEach(id -> recordReleasedTransaction(isFirstRelease, id, null));
+
+    submitTransaction("TX-3", isFirstRelease ? null : UETR, "rent");
+
+    assertThat(ledger.listPayments()).hasSize(2);
+    assertThat(lastRun.resultFile())
+        .content()
+        .contains(
+            transactionIds.stream()
+                .map(id -> TransferIds.deriveFromTransactionId(id).toString())
+                .toList());
+  }
+
+  @Test
   void recognizesResendWithSharedTxIdDespiteAnEqualPaymentOfTheFirstRelease() {
     recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UUID.randomUUID());
     submitTransaction("TX-1", UETR, "rent");

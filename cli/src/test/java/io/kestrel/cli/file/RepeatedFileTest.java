@@ -293,7 +293,7 @@ class RepeatedFileTest {
   }
 
   /** Calls the search directly, since the command accepts no date after today. */
-  private Map<UUID, TransferReceipt> searchHistoryAtLaterDate(String endToEndId)
+  private Map<UUID, CandidatePayments> searchHistoryAtLaterDate(String endToEndId)
       throws IOException {
     UUID id = TransferIds.deriveFromTransactionId("TX-1");
     Instruction row =
