@@ -184,6 +184,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A new connection missed its home's successor while one other region was down](bug-successor-never-found.md)
 - [A new connection's first stale read could have an age of 57 years](bug-overtaken-read-age-since-1970.md)
 - [A newer configuration proof made a returning region ignore every snapshot](bug-newer-proof-blocks-snapshot.md)
+- [A paid file cannot be repeated at 256 kbit/s (open)](bug-slow-link-rerun-fails.md)
 - [A paused process paid an ID that another had refused meanwhile](bug-inbox-submission-paid-after-refusal.md)
 - [A process missed a generation of sent IDs that began like the previous one](bug-sent-log-generations-confused.md)
 - [A process read behind a receipt of another process of its state file](bug-shared-state-read-behind.md)

@@ -19,9 +19,12 @@ The first build also recorded a claim for a file whose rows were all recorded, a
 In single runs on 3 cores with 4 replicas, 50,000 rows took 8.3 s, and 15.6 s with an overlap. Commit `9893386f`, which also lacks the adaptive window, took 5.2 s and 8.4 s.
 The look-up limits a file to 1,024 rows per round trip to the home region. At 300 ms, an independent test measured 30 and 39 s for 30,000 rows, against 10 s with 0.2.0 and 8 s with that commit.
 
-**What remains.** Both runs report a row if one is of an earlier version, or cannot read or record its claims after the row's receipt. That run has received what it would receive alone.
+**Undone for CSV.** Besides that slowdown, the extra entry moved the positions of a plain file's rows, which failed an external script. Each row is paid once either way.
+A pacs.008 message keeps the claims, since they also [prevent a second payment](bug-second-release-runs-after-upgrade.md).
+
+**What remains.** Both runs may report a CSV row. They report a transaction twice if one is of an earlier version, or cannot read or record its claims after the row's receipt. That run has received what it would receive alone.
 The only other answer is `pending`, which would withhold the receipts of paid rows from every run that an outage interrupts.
 The reporting run has sent the row, but the recorded request may be the other's. If it is killed before it writes its result, no run reports the row as `settled`, as after any kill.
 
-**Tests.** `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns` and `waitsForRunWithAnotherStateFile`; `PaymentFileModelTest`; in `EditedFileTest`, `reportsRowAsSettledOnOnlyOneMachine` and the five after it.
-`reportsRowAsSettledOnOnlyOneMachineDespiteOutage` is expected to fail.
+**Tests.** `RepeatedFileTest.reportsEachRowAsSettledByOneOfTwoConcurrentRuns` and `waitsForRunWithAnotherStateFile`; `PaymentFileModelTest`; in `EditedFileTest`, `reportsRowAsSettledOnceWhicheverCallAnotherRunPrecedes` and the four after it.
+`reportsRowAsSettledOnOnlyOneMachine` and `reportsRowAsSettledOnOnlyOneMachineDespiteOutage` are expected to fail.

@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of many pages advance on a slow link, and beside a voter that sends short pages. */
 class PagedReadTest extends ScriptedTestBase {
@@ -49,6 +51,22 @@ class PagedReadTest extends ScriptedTestBase {
     AccountStatement statement = await(bank.getStatement(PAYER, Long.MAX_VALUE, 10_000)).value();
 
     assertThat(statement.entries()).hasSize(10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Every voter sends all receipts of a look-up",
+      withExceptions = CompletionException.class)
+  void findsAPageOfTransfersOnASlowLink() {
+    List<UUID> ids = new ArrayList<>();
+    for (int index = 0; index < BankClient.MAX_LOOKUP_COUNT; index++) {
+      ids.add(new UUID(1, index));
+      network.recordTransfer(
+          BANK_ID, new Transfer(ids.get(index), 100, 200, 1, "EUR", new byte[140]));
+    }
+    network.limitDownlink(128_000);
+
+    assertThat(await(openBank(createBuilder()).findTransfers(ids)).value()).hasSameSizeAs(ids);
   }
 
   @Test

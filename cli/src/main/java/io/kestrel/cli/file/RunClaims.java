@@ -15,11 +15,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which run of a file reports a payment as settled, since all send identical transfers.
+ * Decides which run of a pacs.008 message reports a payment as settled, since all send identical
+ * transfers.
  *
  * <p>Before it sends a row, a run either wins the file's first-run claim or records its rerun
  * claim. So only the first run has sent a payment that precedes the rerun claim. For each later
  * payment, the runs that sent it compete for a claim.
+ *
+ * <p>A CSV file has none of these claims, since they add an entry and a look-up for each page.
  */
 final class RunClaims {
   private static final String RUN_PREFIX = "run/";
@@ -59,6 +62,9 @@ final class RunClaims {
     spool.startReading();
     while (!hasUnrecordedRow && spool.hasUnreadInstructions()) {
       List<Instruction> rows = spool.readPage();
+      if (rows.getFirst().isCsvRow()) {
+        return;
+      }
       hasUnrecordedRow = ledger.findRows(rows).size() < rows.size();
     }
   }
@@ -90,6 +96,9 @@ final class RunClaims {
    * look-up or claim changes no result, since each payment has its receipt.
    */
   List<InstructionResult> claimResults(List<InstructionResult> results, PaymentLookup lookup) {
+    if (results.stream().allMatch(result -> result.instruction().isCsvRow())) {
+      return results;
+    }
     if (results.stream().anyMatch(result -> result.status() == InstructionResult.Status.SETTLED)) {
       lookup.readEntries(Stream.of(rerunClaim.id()));
     }

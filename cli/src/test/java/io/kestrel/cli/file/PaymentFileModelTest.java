@@ -199,10 +199,10 @@ class PaymentFileModelTest {
     private void checkResults() {
       assertThat(
               runs.entrySet().stream()
-                  .filter(entry -> !faultyClients.contains(entry.getKey()))
+                  .filter(entry -> kind.isMessage() && !faultyClients.contains(entry.getKey()))
                   .flatMap(entry -> entry.getValue().result.rows().stream())
                   .filter(row -> row.status().equals("settled")))
-          .as("rows that runs without a fault report as settled")
+          .as("transactions that runs without a fault report as settled")
           .doesNotHaveDuplicates();
       Map<Integer, Payment> payments = new HashMap<>();
       for (TransferReceipt entry : ledger.listPayments()) {

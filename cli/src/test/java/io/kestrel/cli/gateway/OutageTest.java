@@ -111,8 +111,7 @@ class OutageTest {
                 .output())
         .containsPattern("^(Saved|Unknown)");
     CommandResult feed = network.runAsBank(1, "feed");
-    assertThat(feed.output().lines()).hasSize(3);
-    assertThat(feed.output()).containsSubsequence("result ok", "reference run/", "result ok");
+    assertThat(feed.output().lines()).hasSize(2);
     assertStaleFailure(feed);
   }
 
