@@ -195,6 +195,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A read with a valid key failed after another key was revoked](bug-rotated-key-read.md)
 - [A recorded change ended with the error of a command that was never sent](bug-recorded-change-plain-error.md)
 - [A region of 40 voters returns slowly on a machine that is short of CPU](bug-large-region-returns-slowly.md)
+- [A region on a thin link can recover late (open)](bug-thin-link-recovers-late.md)
 - [A region on a thin link did not recover from an outage of 3 s](bug-thin-link-never-recovers.md)
 - [A region whose 13 voters all restarted had no receipt for 13 s](bug-slow-restart-of-a-region.md)
 - [A region with an unknown engine name halted the network](bug-unknown-engine.md)

@@ -8,9 +8,11 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every region pair has a link of 1.5 times the rate of a chain, with 0.1% loss. */
 class ThinLinkTest {
@@ -64,6 +66,14 @@ class ThinLinkTest {
     } while (Arrays.stream(previousMillis).max().orElseThrow() > maxMillis
         && ++phaseCount < MAX_RECOVERY_PHASE_COUNT);
     assertThat(Arrays.stream(previousMillis)).allMatch(millis -> millis <= maxMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The region's receipts are still late after 20 phases",
+      withExceptions = AssertionError.class)
+  void regionRecoversInTimeWithSeed5() {
+    regionRecoversFromAnOutage(5, /* udpBlocked= */ false);
   }
 
   /** Returns the rate of the coordinator's chain, which is the largest. */
