@@ -354,6 +354,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Two concurrent `kestrel dev up` could choose the same port](bug-concurrent-sandboxes-share-a-port.md)
 - [Two concurrent commands bypassed the checks before ordering](bug-concurrent-commands-bypass-checks.md)
 - [Two concurrent runs both reported a row as settled (open)](bug-concurrent-runs-both-settled.md)
+- [Two fault workloads failed a run (open)](bug-two-workloads-fail.md)
 - [Two gateways rotated the log of sent IDs twice, and forgot a generation](bug-sent-log-rotation-race.md)
 - [Two invalid frames on one stream stopped a replica](bug-stream-close-race.md)
 - [Two runs of a file corrupted its result](bug-concurrent-runs-corrupt-result.md)

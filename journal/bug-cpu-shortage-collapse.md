@@ -93,3 +93,5 @@ In the simulator, with waits of up to 600 ms for a core, a hung leader stalls it
 The first row's test demanded no refusal at all. After later changes, one seed refused 4 or 5 transfers of 1,500. That form stays, as expected to fail, beside a weaker one that demands nine saved in ten.
 
 With waits of up to 5 s, two of three seeds executed under 20 batches in 15 minutes until the timeouts lost their limit. At 8 ms per task, almost nothing is saved before or after.
+
+On commit `60855cd7`, two of three runs passed on dedicated cores of a busy machine. In the third, a region stalled for 11.3 s, from 22 s into the measurement.
