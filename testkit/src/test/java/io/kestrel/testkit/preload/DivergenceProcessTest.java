@@ -7,6 +7,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.local.Polling;
@@ -26,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,16 +77,14 @@ class DivergenceProcessTest {
             .doesNotContainKey("state_disputed");
         // The only quorum that remains consists of the repaired voters.
         voters.getLast().kill();
-        saveTransfers(bank, history);
+        long lastPosition = saveTransfers(bank, history);
         List<LocalReplica> quorum = voters.subList(0, 3);
-        assertThat(Polling.waitUntil(() -> countLedgerRoots(quorum) == 1, TIMEOUT)).isTrue();
-        String expectedRoot = requireNonNull(voters.get(2).findObservation()).ledgerRoot();
+        Observation expected = awaitCommonLedger(quorum, lastPosition);
 
         for (LocalReplica voter : quorum) {
           voter.shutDown();
-          MerkleFrontier stored = new MerkleFrontier();
-          FileStorage.scanEntries(voter.getDataDirectory(), (_, entry) -> stored.append(entry));
-          assertThat(stored.getRoot()).hasToString(expectedRoot);
+          assertThat(computeStoredRoot(voter, expected.ledgerSize()))
+              .hasToString(expected.ledgerRoot());
         }
       }
     }
@@ -132,20 +133,54 @@ class DivergenceProcessTest {
         && state.hasWholeLedger();
   }
 
-  private static long countLedgerRoots(List<LocalReplica> replicas) {
-    return replicas.stream()
-        .map(replica -> requireNonNull(replica.findObservation()).ledgerRoot())
-        .distinct()
-        .count();
+  /**
+   * Waits until all {@code replicas} report one ledger that contains {@code position}. Equal roots
+   * alone do not suffice, since an observation can be older than the last receipt.
+   */
+  private static Observation awaitCommonLedger(List<LocalReplica> replicas, long position)
+      throws InterruptedException {
+    AtomicReference<Observation> candidate = new AtomicReference<>();
+    BooleanSupplier isCommon =
+        () -> {
+          Observation first = requireNonNull(replicas.getFirst().findObservation());
+          candidate.set(first);
+          Predicate<Observation> hasSameLedger =
+              state -> state.hasWholeLedger() && state.ledgerRoot().equals(first.ledgerRoot());
+          return first.ledgerSize() > position
+              && replicas.stream().allMatch(replica -> replica.matchesObservation(hasSameLedger));
+        };
+    assertThat(Polling.waitUntil(isCommon, TIMEOUT)).isTrue();
+    return candidate.get();
   }
 
-  /** Submits new transfers, and repeats those that a change of leader causes to be refused. */
-  private void saveTransfers(BankClient bank, SampleHistory history) {
+  /** Hashes the first {@code entryCount} entries. The replicas' own commands may follow them. */
+  private static Hash computeStoredRoot(LocalReplica replica, long entryCount) {
+    MerkleFrontier stored = new MerkleFrontier();
+    FileStorage.scanEntries(
+        replica.getDataDirectory(),
+        (position, entry) -> {
+          if (position < entryCount) {
+            stored.append(entry);
+          }
+        });
+    assertThat(stored.getSize()).isEqualTo(entryCount);
+    return stored.getRoot();
+  }
+
+  /**
+   * Submits new transfers, and repeats those that a change of leader causes to be refused. Returns
+   * their highest position.
+   */
+  private long saveTransfers(BankClient bank, SampleHistory history) {
     List<Transfer> transfers =
         Stream.generate(() -> history.createTransfer(requestIndex++, 0)).limit(50).toList();
     List<CompletableFuture<Outcome>> outcomes;
     do {
       outcomes = transfers.stream().map(bank::submit).toList();
     } while (!outcomes.stream().allMatch(outcome -> outcome.join() instanceof Outcome.Saved));
+    return outcomes.stream()
+        .mapToLong(outcome -> ((Outcome.Saved) outcome.join()).receipt().getPosition())
+        .max()
+        .orElseThrow();
   }
 }
