@@ -11,7 +11,7 @@ So was a third form with only the new `TxId` of a resend that had kept its UETR.
 and the other kind of ID, the transaction is `pending`, and uses up none of its IDs. A payment whose added UETR is claimed stops matching.
 The first fix also required equal details and dates, and covered only UETRs. It paid a resend of the next day.
 
-**Cost.** One claim for each bank. A message with new IDs reads the feed before that claim; for a long feed without payments under a `TxId`, a second claim ends that for UETRs.
+**Cost.** One claim for each bank. A message with new IDs reads the bank's feed.
 A bank that starts or stops using UETRs needs `--skip-history` for a recurring amount with a fixed `EndToEndId`. That includes 0.2.0's advice to give a new UETR to a conflict with a `TxId` of 0.1.0.
 
 **No fix is possible for the rest.** A version 4 ID without a claim is a UETR, or the hash of 1 in 64 `TxId`s. Let X be such a hash of T; the `TxId` `T1` is an example.

@@ -28,15 +28,8 @@ import java.util.stream.Stream;
  * may be of either kind, so its payment matches only an exact copy.
  */
 final class AddedUetrSearch {
-  /** Reading fewer entries takes no longer than recording a claim. */
-  static final int LONG_FEED_ENTRY_COUNT = 10_000;
-
   private static final Transfer UPGRADE_CLAIM =
       BankLedger.createClaim(TransferIds.deriveId("upgrade", "0.3.0"), "upgrade/0.3.0");
-
-  /** States that each preceding pacs.008 payment of an earlier version has the form of a UETR. */
-  private static final Transfer UETRS_CLAIM =
-      BankLedger.createClaim(TransferIds.deriveId("upgrade", "uetrs"), "upgrade/uetrs");
 
   private static final Pattern PACS_REFERENCE =
       Pattern.compile("[0-9a-f]{%d}(/file:.*)?".formatted(2 * TransferIds.REFERENCE_HASH_BYTES));
@@ -65,8 +58,6 @@ final class AddedUetrSearch {
   private final Set<UUID> otherKindIds = new HashSet<>();
 
   private long earliestMillis = Long.MAX_VALUE;
-  private long entryCount;
-  private boolean hasPaymentUnderTxId;
 
   AddedUetrSearch(LedgerClient bank, boolean lacksUetr) {
     this.lacksUetr = lacksUetr;
@@ -103,18 +94,11 @@ final class AddedUetrSearch {
       claim = ledger.submitClaim(UPGRADE_CLAIM);
     }
     boolean mayHaveCopy = earliestMillis <= InstructionResult.getChainTime(claim).toEpochMilli();
-    boolean mayMatchUetr = mayHaveCopy || lacksUetr;
-    if (mayMatchUetr || ledger.findTransfer(UETRS_CLAIM.id()) == null) {
-      bank.readTransfers(entry -> addFeedEntry(entry, spool, mayHaveCopy));
-      if (!mayMatchUetr && !hasPaymentUnderTxId && entryCount >= LONG_FEED_ENTRY_COUNT) {
-        ledger.submitClaim(UETRS_CLAIM);
-      }
-    }
+    bank.readTransfers(entry -> addFeedEntry(entry, spool, mayHaveCopy));
     return candidatesByContent.isEmpty() ? Map.of() : compareCandidates(spool);
   }
 
   private void addFeedEntry(TransferReceipt entry, InstructionSpool spool, boolean mayHaveCopy) {
-    entryCount++;
     Transfer transfer = entry.getTransfer();
     UUID claimantId = RowSubmitter.findClaimantId(entry);
     if (claimantId != null) {
@@ -137,7 +121,6 @@ final class AddedUetrSearch {
       return;
     }
     boolean isUnderTxId = TransferIds.isFromTransactionId(transfer.id());
-    hasPaymentUnderTxId |= isUnderTxId;
     boolean hasOtherIdKind = lacksUetr ? isUnderUetr : isUnderTxId;
     UUID contentKey = HistorySearch.computeContentKey(transfer);
     boolean mayBeCopy =

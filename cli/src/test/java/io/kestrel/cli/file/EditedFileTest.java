@@ -891,9 +891,6 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The claim upgrade/uetrs ends the search for transactions with a UETR.",
-      withExceptions = AssertionError.class)
   void sendsNoUetrThatTheSecondReleaseAddedAfterALongFeedWithoutTxIds() {
     ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
     recordLongFeed();
@@ -916,12 +913,16 @@ class EditedFileTest {
       UUID id = TransferIds.deriveFromColumn("1");
       nextClient.submit(new Transfer(id, 1, 3, 5_00, "EUR", reference.getBytes(US_ASCII))).join();
     }
+    UUID paymentId = ledger.listPayments().getFirst().getTransfer().id();
     recordLongFeed();
     submitFebruaryTransaction("TX-1", OTHER_UETR);
     SimulatedLedger.Client client = nextClient;
 
     assertThat(submitFebruaryTransaction("TX-2", UETR)).isEqualTo("0 settled");
-    assertThat(client.feedReadCount).isZero();
+    // The search looks up this claim for each of its candidates.
+    assertThat(client.lookedUpIds)
+        .contains(UETR)
+        .doesNotContain(AddedUetrClaims.createForPayment(paymentId).deriveClaimId());
   }
 
   @Test
@@ -942,9 +943,8 @@ class EditedFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,0 settled,0", "false,1 pending,1"})
-  void readsLongFeedAgainOnlyIfAReleasePaidUnderATxId(
-      boolean hasUetr, String expected, int expectedReadCount) {
+  @CsvSource({"true,0 settled", "false,1 pending"})
+  void readsLongFeedOnceForEachMessageWithNewUetrs(boolean hasUetr, String expected) {
     recordSecondReleaseTransaction("TX-1", hasUetr ? OTHER_UETR : null, "rent");
     recordLongFeed();
     ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
@@ -952,7 +952,7 @@ class EditedFileTest {
     SimulatedLedger.Client client = nextClient;
 
     assertThat(submitFebruaryTransaction("TX-3", UETR)).isEqualTo(expected);
-    assertThat(client.feedReadCount).isEqualTo(expectedReadCount);
+    assertThat(client.feedReadCount).isOne();
   }
 
   @Test
@@ -1179,7 +1179,7 @@ class EditedFileTest {
   }
 
   private void recordLongFeed() {
-    for (int index = 0; index < AddedUetrSearch.LONG_FEED_ENTRY_COUNT; index++) {
+    for (int index = 0; index < 10_000; index++) {
       nextClient.submit(new Transfer(new UUID(0, index), 1, 3, 1, "EUR", new byte[0])).join();
     }
   }

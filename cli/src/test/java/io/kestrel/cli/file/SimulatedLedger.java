@@ -65,6 +65,7 @@ final class SimulatedLedger {
     boolean delaysRequests;
 
     int feedReadCount;
+    final List<UUID> lookedUpIds = new ArrayList<>();
 
     @Override
     public Duration getTimeout() {
@@ -91,6 +92,7 @@ final class SimulatedLedger {
     @Override
     public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids) {
       assertThat(ids).hasSizeBetween(1, BankClient.MAX_LOOKUP_COUNT);
+      lookedUpIds.addAll(ids);
       return readValue(
           () ->
               ids.stream()
