@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes results as an FI-to-FI payment status report, one transaction at a time. */
 final class Pacs002Writer implements ResultWriter {
   private static final String MESSAGE_NAME = "pacs.002.001.10";
-  private static final int MAX_DETAIL_LINE_COUNT = 4;
 
   /** An {@code AddtlInf} has at most 105 characters. A line ends at a space if it can. */
   private static final Pattern INFORMATION_LINE = Pattern.compile("\\S.{0,104}(?= |$)|\\S{105}");
@@ -109,11 +108,7 @@ final class Pacs002Writer implements ResultWriter {
     if (!result.detail().isEmpty()) {
       // A refusal quotes a replica, whose text may hold characters that XML forbids.
       String detail = result.detail().replaceAll("[^ -~]", "?");
-      INFORMATION_LINE
-          .matcher(detail)
-          .results()
-          .limit(MAX_DETAIL_LINE_COUNT)
-          .forEach(line -> reason.addAddtlInf(line.group()));
+      INFORMATION_LINE.matcher(detail).results().forEach(line -> reason.addAddtlInf(line.group()));
     }
     if (!result.receiptFileName().isEmpty()) {
       reason.addAddtlInf(result.receiptFileName());

@@ -231,6 +231,25 @@ class EditedFileTest {
     assertThat(lastRun.resultFile()).content().contains(UETR.toString());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void namesTenOfManyEqualPaymentsAndStatesThatMoreExist(boolean isFirstRelease)
+      throws IOException {
+    for (int month = 1; month <= 12; month++) {
+      recordReleasedTransaction(isFirstRelease, "TX-" + month, null);
+    }
+
+    submitTransaction("TX-13", isFirstRelease ? null : UETR, "rent");
+
+    assertThat(Files.readString(lastRun.resultFile()).replaceAll("</AddtlInf>\\s*<AddtlInf>", " "))
+        .contains(
+            ledger.listPayments().stream()
+                .limit(10)
+                .map(entry -> entry.getTransfer().id().toString())
+                .toList())
+        .contains("and of later entries", "remove it if it is any of those payments, or else pass");
+  }
+
   @Test
   void namesPaymentOfTheTxIdBesideAnEqualPaymentOfTheFirstRelease() {
     recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UETR);
