@@ -9,8 +9,10 @@ import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +36,9 @@ final class HistoryHandover {
   private final ConfigurationProofStore proofs;
   private final Confirmations confirmations;
 
+  /** Returns a cluster's newest proved configuration, which may be beyond the end of the ledger. */
+  private final IntFunction<Configuration> newestConfigurations;
+
   /** The ledger size that must be confirmed; 0 until this replica has left. */
   private long requiredSize;
 
@@ -45,12 +50,14 @@ final class HistoryHandover {
       PublicKey identityKey,
       Ledger ledger,
       ConfigurationProofStore proofs,
-      Confirmations confirmations) {
+      Confirmations confirmations,
+      IntFunction<Configuration> newestConfigurations) {
     this.ownClusterId = ownClusterId;
     this.identityKey = identityKey;
     this.ledger = ledger;
     this.proofs = proofs;
     this.confirmations = confirmations;
+    this.newestConfigurations = newestConfigurations;
   }
 
   /** Returns whether this replica has left, and its successors have confirmed its history since. */
@@ -131,14 +138,18 @@ final class HistoryHandover {
 
   private boolean hasConfirmed(int clusterId) {
     return streamVoters(clusterId).filter(confirmations::hasConfirmed).count()
-        >= ledger.getConfiguration(clusterId).getWeakQuorumSize();
+        >= newestConfigurations.apply(clusterId).getWeakQuorumSize();
   }
 
   private ClusterState getOwnCluster() {
     return ledger.getClusters().get(ownClusterId);
   }
 
+  /** Is empty if this replica is a voter again, which the ledger of an old disk does not show. */
   private Stream<PublicKey> streamVoters(int clusterId) {
-    return ledger.getConfiguration(clusterId).voters().stream().map(Voter::getIdentityKey);
+    Configuration configuration = newestConfigurations.apply(clusterId);
+    return configuration.findVoter(identityKey) != null
+        ? Stream.empty()
+        : configuration.voters().stream().map(Voter::getIdentityKey);
   }
 }

@@ -100,6 +100,15 @@ final class SnapshotLocator {
     }
   }
 
+  /** Returns the ledger's configuration of a cluster, or a later one that has been proved. */
+  Configuration getNewestConfiguration(int clusterId) {
+    Configuration executed = ledger.getConfiguration(clusterId);
+    OfferTally tally = tallies.get(clusterId);
+    return tally != null && tally.getConfiguration().epoch() > executed.epoch()
+        ? tally.getConfiguration()
+        : executed;
+  }
+
   void onPeerConnected(PublicKey peer) {
     if (!seedPeers.contains(peer)) {
       seedPeers.add(peer);

@@ -134,13 +134,6 @@ public final class StateSync implements ExecutionListener {
             environment);
 
     pendingRegionConnector = new PendingRegionConnector(ledger, directory, client);
-    handover =
-        new HistoryHandover(
-            settings.clusterId(),
-            identityKey,
-            ledger,
-            storage.proofs(),
-            new Confirmations(client, scheduler));
     clusterHistory =
         new ClusterHistoryPoll(
             settings.clusterId(),
@@ -172,6 +165,14 @@ public final class StateSync implements ExecutionListener {
             client,
             environment.network(),
             catchUp::onCertified);
+    handover =
+        new HistoryHandover(
+            settings.clusterId(),
+            identityKey,
+            ledger,
+            storage.proofs(),
+            new Confirmations(client, scheduler),
+            locator::getNewestConfiguration);
     throttle = new BackfillThrottle(bytesPerSecond);
     BackfillSources sources =
         new BackfillSources(

@@ -76,9 +76,6 @@ final class RetiredPeerTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a retired replica asks only the voters in its own ledger",
-      withExceptions = AssertionFailedError.class)
   void retiredVoterRepeatsItsHandoverAfterItsSuccessorsAreReplaced() {
     SimulatedReplica retired = startNetworkWithRetiredVoter();
 
@@ -87,6 +84,63 @@ final class RetiredPeerTest extends MembershipScenario {
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(retired.getReplica().getStatus().membership().canBeSwitchedOff()).isTrue();
+  }
+
+  @Test
+  void retiredVoterWaitsForAWeakQuorumOfTheNewVoters() {
+    SimulatedReplica retired = startNetworkWithRetiredVoter();
+    retired.kill();
+    replaceAllVoters(FRANKFURT);
+
+    retired.start();
+
+    assertHandoverNeedsWeakQuorum(retired, FRANKFURT);
+  }
+
+  @Test
+  void formerVoterRepeatsItsHandoverAfterItsSuccessorsAreReplaced() {
+    startNetwork(4, 4, 4);
+    SimulatedReplica former = listFollowers(FRANKFURT).getFirst();
+    waitUntilVoting(replaceMember(former));
+    simulation.runFor(LONG_OUTAGE);
+    switchOff(former);
+    replaceAllVoters(FRANKFURT);
+
+    former.start();
+
+    assertHandoverNeedsWeakQuorum(former, FRANKFURT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a later retirement has no public proof",
+      withExceptions = AssertionFailedError.class)
+  void retiredVoterRepeatsItsHandoverAfterAnotherRetirement() {
+    SimulatedReplica retired = startNetworkWithRetiredVoter();
+    simulation.await(
+        "retirement", simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT), TIMEOUT);
+    simulation.getReplicas(SINGAPORE).forEach(this::switchOff);
+
+    restartReplica(retired);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(retired.getReplica().getStatus().membership().canBeSwitchedOff()).isTrue();
+  }
+
+  private void assertHandoverNeedsWeakQuorum(SimulatedReplica replica, int clusterId) {
+    List<SimulatedReplica> blockedVoters = simulation.getVoters(clusterId).subList(1, 4);
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncResponse.Stored)
+              || !blockedVoters.contains(transmission.sender())) {
+            transmission.deliver();
+          }
+        });
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(replica.getReplica().getStatus().membership().canBeSwitchedOff()).isFalse();
+    interceptor.clearRule();
+    switchOff(replica);
   }
 
   private SimulatedReplica startNetworkWithRetiredVoter() {
