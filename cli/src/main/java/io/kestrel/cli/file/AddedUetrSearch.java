@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the transactions whose unrecorded ID version 0.2.0 may have seen in a resend: a UETR for a
@@ -56,6 +57,12 @@ final class AddedUetrSearch {
 
   /** The IDs of the candidates that match whatever their details. */
   private final Set<UUID> otherKindIds = new HashSet<>();
+
+  /** By a candidate's details hash, its salt: the TxId that it shares with an earlier entry. */
+  private final Map<Long, UUID> sharedSalts = new HashMap<>();
+
+  /** How many entries of the feed may have the ID of a TxId. */
+  private long saltCount;
 
   private long earliestMillis = Long.MAX_VALUE;
 
@@ -99,6 +106,7 @@ final class AddedUetrSearch {
   }
 
   private void addFeedEntry(TransferReceipt entry, InstructionSpool spool, boolean mayHaveCopy) {
+    saltCount += mayHaveTransactionId(entry) ? 1 : 0;
     Transfer transfer = entry.getTransfer();
     UUID claimantId = RowSubmitter.findClaimantId(entry);
     if (claimantId != null) {
@@ -116,7 +124,7 @@ final class AddedUetrSearch {
     boolean isUnderUetr = claimantIds.remove(transfer.id()) && TransferIds.isUetr(transfer.id());
     if (rowClaimIds.remove(PaymentMatcher.deriveRowClaimId(transfer.id()))
         || entry.getResult() != ResultCode.OK
-        || !PACS_REFERENCE.matcher(new String(transfer.reference(), US_ASCII)).matches()
+        || !hasPacsReference(transfer)
         || hasRunClaim(transfer)) {
       return;
     }
@@ -142,7 +150,9 @@ final class AddedUetrSearch {
 
   private Map<UUID, CandidatePayments> compareCandidates(InstructionSpool spool)
       throws IOException {
-    if (!lacksUetr) {
+    if (lacksUetr) {
+      findSharedSalts(spool);
+    } else {
       removePaymentsWithAddedUetr();
     }
     Map<UUID, CandidatePayments> payments = new HashMap<>();
@@ -150,15 +160,9 @@ final class AddedUetrSearch {
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
       for (Instruction row : filterNewRows(spool.readPage())) {
-        List<TransferReceipt> candidates =
-            candidatesByContent.getOrDefault(
-                HistorySearch.computeContentKey(row.transfer()), List.of());
+        List<TransferReceipt> candidates = listCandidates(row);
         comparisonCount += candidates.size();
-        if (comparisonCount > MAX_COMPARISON_COUNT) {
-          throw new CommandFailure(
-              "not sent: over %d comparisons with payments of earlier versions are needed; split the message, or pass --skip-history if they paid none of its transactions"
-                  .formatted(MAX_COMPARISON_COUNT));
-        }
+        checkComparisonCount(comparisonCount);
         Stream<TransferReceipt> entries =
             candidates.stream().filter(candidate -> mayBeResend(row, candidate.getTransfer()));
         payments.computeIfAbsent(
@@ -166,6 +170,69 @@ final class AddedUetrSearch {
       }
     }
     return payments;
+  }
+
+  private List<TransferReceipt> listCandidates(Instruction row) {
+    return candidatesByContent.getOrDefault(
+        HistorySearch.computeContentKey(row.transfer()), List.of());
+  }
+
+  private static void checkComparisonCount(long comparisonCount) {
+    if (comparisonCount > MAX_COMPARISON_COUNT) {
+      throw new CommandFailure(
+          "not sent: over %d comparisons with payments of earlier versions are needed; split the message, or pass --skip-history if they paid none of its transactions"
+              .formatted(MAX_COMPARISON_COUNT));
+    }
+  }
+
+  /** Version 0.2.0 recorded no claim for a TxId that an earlier claim or payment had. */
+  private void findSharedSalts(InstructionSpool spool) throws IOException {
+    Set<String> detailsTexts = new HashSet<>();
+    Set<Long> detailsHashes = new HashSet<>();
+    long comparisonCount = 0;
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      for (Instruction row : filterNewRows(spool.readPage())) {
+        for (TransferReceipt candidate : listCandidates(row)) {
+          FileTag tag = findTagOfPossibleCopy(row, candidate);
+          if (tag != null) {
+            detailsTexts.add(row.details().text());
+            detailsHashes.add(tag.detailsHash());
+          }
+          checkComparisonCount(++comparisonCount + detailsTexts.size() * saltCount);
+        }
+      }
+    }
+    if (detailsTexts.isEmpty()) {
+      return;
+    }
+    bank.readTransfers(
+        entry -> {
+          if (mayHaveTransactionId(entry)) {
+            UUID salt = entry.getTransfer().id();
+            detailsTexts.stream()
+                .map(text -> FileTag.hashDetails(salt, text))
+                .filter(detailsHashes::contains)
+                .forEach(hash -> sharedSalts.put(hash, salt));
+          }
+        });
+  }
+
+  /** A copy has the payment's settlement date, and no version with tags paid before that date. */
+  private @Nullable FileTag findTagOfPossibleCopy(Instruction row, TransferReceipt candidate) {
+    Transfer recorded = candidate.getTransfer();
+    return otherKindIds.contains(recorded.id())
+            || InstructionResult.getChainTime(candidate).toEpochMilli() < row.earliestMillis()
+        ? null
+        : FileTag.findTag(recorded, row.createTransferWithId(recorded.id()));
+  }
+
+  private static boolean mayHaveTransactionId(TransferReceipt entry) {
+    return RowSubmitter.findClaimantId(entry) != null || hasPacsReference(entry.getTransfer());
+  }
+
+  private static boolean hasPacsReference(Transfer transfer) {
+    return PACS_REFERENCE.matcher(new String(transfer.reference(), US_ASCII)).matches();
   }
 
   /** A claim names the one UETR of such a payment. */
@@ -204,7 +271,10 @@ final class AddedUetrSearch {
     if (otherKindIds.contains(recorded.id())) {
       return tag != null || recorded.equals(expected);
     }
-    return tag != null
-        && tag.detailsHash() == FileTag.hashDetails(recorded.id(), row.details().text());
+    if (tag == null) {
+      return false;
+    }
+    UUID salt = sharedSalts.getOrDefault(tag.detailsHash(), recorded.id());
+    return tag.detailsHash() == FileTag.hashDetails(salt, row.details().text());
   }
 }

@@ -101,11 +101,8 @@ final class ResendSearch {
     boolean isMismatch =
         payment != null
             && matcher.matchReceipt(row, payment, null) == PaymentMatcher.Match.OTHER_PAYMENT;
-    boolean isClaimantUnpaid =
-        !paymentId.equals(rowId) && (payment == null || payment.getResult() != ResultCode.OK);
-    if (row.lacksUetr()
-        && (isMismatch || isClaimantUnpaid)
-        && row.details().hash() != FileTag.NO_DETAILS) {
+    boolean isUnpaid = payment == null || payment.getResult() != ResultCode.OK;
+    if (row.lacksUetr() && (isMismatch || isUnpaid) && row.details().hash() != FileTag.NO_DETAILS) {
       unmatchedRows.put(row.details().hash(), row.withoutDetailsText());
       if (isMismatch) {
         mismatchedIds.add(rowId);

@@ -3,6 +3,7 @@ package io.kestrel.cli.file;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -787,6 +788,32 @@ class EditedFileTest {
     assertThat(submitTransaction("TX-9", null, "fee")).isEqualTo("1 already_settled");
     assertThat(submitTransaction("TX-9", OTHER_UETR, "tax")).isEqualTo("1 conflict");
     assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sendsNoTxIdThatTheSecondReleaseAddedToAPaymentWithSharedTxId(boolean hasFirstUetr) {
+    submitMessage(SimulatedRun.formatTransaction("TX-1", hasFirstUetr ? UETR : null, 3, 6, "rent"));
+    recordSecondReleaseTransaction("TX-1", OTHER_UETR, "fee");
+
+    assertThat(submitTransaction("TX-9", null, "fee")).isEqualTo("1 pending");
+    assertThat(lastRun.resultFile()).content().contains(OTHER_UETR.toString());
+    assertThat(submitTransaction("TX-8", null, "tax")).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-7", UUID.randomUUID(), "fee")).isEqualTo("0 settled");
+  }
+
+  @Test
+  void recognizesResendOfFailedTransactionThatTheSecondReleasePaidWithAUetr() {
+    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+    recordSecondReleaseTransaction("TX-2", null, "rent");
+    ledger.paymentResult = ResultCode.OK;
+    recordSecondReleaseTransaction("TX-1", UETR, "rent");
+
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
+    assertThat(lastRun.rows().getFirst().transferId()).isEqualTo(UETR);
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 failed");
+    assertThat(ledger.listPayments()).hasSize(3);
   }
 
   @ParameterizedTest

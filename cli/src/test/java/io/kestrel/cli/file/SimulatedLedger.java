@@ -51,6 +51,9 @@ final class SimulatedLedger {
 
   Instant chainTime = Instant.parse("2027-01-08T00:00:00Z");
 
+  /** The result of each payment to a known account. */
+  ResultCode paymentResult = ResultCode.OK;
+
   /** The connection of one run. */
   final class Client implements LedgerClient {
     /** Runs before each call, with the call's transfer or null. */
@@ -158,7 +161,7 @@ final class SimulatedLedger {
     ResultCode result =
         transfer.payeeAccount() == UNKNOWN_ACCOUNT
             ? ResultCode.UNKNOWN_PAYEE_ACCOUNT
-            : ResultCode.OK;
+            : paymentResult;
     TransferEntry entry =
         new TransferEntry(
             new EntryOrigin(0, 0, chainTime.toEpochMilli()),
