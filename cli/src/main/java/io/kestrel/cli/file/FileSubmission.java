@@ -13,9 +13,11 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,6 +43,9 @@ final class FileSubmission {
 
   /** The result of {@link ResendSearch}. */
   private final Map<UUID, UUID> resentPaymentIds;
+
+  /** The IDs of the transactions without a UETR whose TxId belongs to another payment. */
+  private final Set<UUID> conflictingIds = new HashSet<>();
 
   private final SubmissionWindow window;
   private final RowSubmitter submitter;
@@ -76,9 +81,12 @@ final class FileSubmission {
                 ? searchAddedUetrs(history)
                 : new BatchClaim(ledger, history, batch, spool).claimName();
         submitter.findRecordedRows(ledger, spool);
+        submitter.findRejectedRows(ledger, spool);
         runClaims.findUnrecordedRow(ledger, spool);
         droppedUetrs = new HashMap<>(history.findDroppedUetrs(ledger, spool));
-        resentPaymentIds = new ResendSearch(bank, matcher).findPaymentIds(spool);
+        ResendSearch resends = new ResendSearch(bank, matcher);
+        resentPaymentIds = resends.findPaymentIds(spool);
+        conflictingIds.addAll(resends.listConflictingIds());
         droppedUetrs.keySet().removeAll(resentPaymentIds.keySet());
       }
     } catch (CompletionException exception) {
@@ -127,6 +135,9 @@ final class FileSubmission {
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
     UUID rowId = row.transfer().id();
+    if (conflictingIds.contains(rowId)) {
+      return submitter.claimConflict(row);
+    }
     CandidatePayments earlier =
         (droppedUetrs.containsKey(rowId) ? droppedUetrs : addedUetrs).get(rowId);
     if (earlier != null) {
@@ -216,6 +227,9 @@ final class FileSubmission {
   private InstructionResult createResult(SubmissionWindow.Answer answer, PaymentLookup lookup) {
     Instruction row = answer.instruction();
     UUID rowId = row.transfer().id();
+    if (conflictingIds.contains(rowId) && answer.findReceipt() == null) {
+      return InstructionResult.createPending(row, answer.outcome());
+    }
     CandidatePayments droppedUetr = droppedUetrs.get(rowId);
     if (droppedUetr != null) {
       return InstructionResult.createUnsent(

@@ -58,7 +58,7 @@ record InstructionResult(
               .formatted(
                   receipt.getPosition(),
                   getChainTime(receipt),
-                  !instruction.isCsvRow() && instruction.claimsAlias()
+                  instruction.lacksUetr() || (!instruction.isCsvRow() && instruction.claimsAlias())
                       ? "; if this is another payment, give it both a new TxId and a new UETR"
                       : ""));
     }

@@ -94,6 +94,13 @@ final class ResendSearch {
     return paymentIds;
   }
 
+  /** Returns the TxIds that lead to another payment, and for which the search has found none. */
+  Set<UUID> listConflictingIds() {
+    Set<UUID> ids = new HashSet<>(mismatchedIds);
+    ids.removeAll(paymentIds.keySet());
+    return ids;
+  }
+
   private void compareRow(Instruction row, PaymentLookup lookup) {
     UUID rowId = row.transfer().id();
     UUID paymentId = lookup.findPaymentId(row);
@@ -104,9 +111,9 @@ final class ResendSearch {
     boolean isUnpaid = payment == null || payment.getResult() != ResultCode.OK;
     if (row.lacksUetr() && (isMismatch || isUnpaid) && row.details().hash() != FileTag.NO_DETAILS) {
       unmatchedRows.put(row.details().hash(), row.withoutDetailsText());
-      if (isMismatch) {
-        mismatchedIds.add(rowId);
-      }
+    }
+    if (row.lacksUetr() && isMismatch) {
+      mismatchedIds.add(rowId);
     }
     FileTag tag =
         payment != null && isMismatch

@@ -10,8 +10,10 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +41,9 @@ final class RowSubmitter {
   private final boolean isBatch;
   private final TransferIdMap recordedRows = new TransferIdMap();
 
+  /** The UETRs of the rows whose form without a UETR has been rejected. */
+  private final Set<UUID> rejectedUetrs = new HashSet<>();
+
   RowSubmitter(LedgerClient bank, PaymentMatcher matcher, boolean isBatch) {
     this.isBatch = isBatch;
     this.bank = bank;
@@ -65,8 +70,19 @@ final class RowSubmitter {
 
   /** Returns the ID of the claim that names the payment of a resend whose TxId leads to another. */
   static UUID deriveResendClaimId(Transfer withoutUetr, RowDetails details) {
+    return deriveTransactionClaimId("resend", withoutUetr, details);
+  }
+
+  /** Returns the ID of the claim that rejects the transaction, with or without a UETR. */
+  private static UUID deriveConflictClaimId(Instruction row) {
+    return deriveTransactionClaimId(
+        "conflict", requireNonNullElse(row.alias(), row.transfer()), row.details());
+  }
+
+  private static UUID deriveTransactionClaimId(
+      String kind, Transfer withoutUetr, RowDetails details) {
     return TransferIds.deriveId(
-        "resend",
+        kind,
         HistorySearch.computeContentKey(withoutUetr)
             + ","
             + new String(withoutUetr.reference(), US_ASCII)
@@ -86,6 +102,28 @@ final class RowSubmitter {
                 : submitClaim(
                     createAliasClaim(deriveResendClaimId(alias, row.details()), paymentId),
                     claim -> CompletableFuture.completedFuture(new Outcome.Conflict(claim))));
+  }
+
+  /** Makes the conflict of a transaction without a UETR final for a resend that adds one. */
+  CompletableFuture<Outcome> claimConflict(Instruction row) {
+    return bank.submit(BankLedger.createClaim(deriveConflictClaimId(row), "conflict"));
+  }
+
+  /** Finds the transactions that add a UETR to one for which {@link #claimConflict} has run. */
+  void findRejectedRows(BankLedger ledger, InstructionSpool spool) throws IOException {
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      List<Instruction> page = spool.readPage();
+      if (page.getFirst().isCsvRow()) {
+        return;
+      }
+      List<Instruction> rows = page.stream().filter(Instruction::claimsAlias).toList();
+      Map<UUID, TransferReceipt> claims =
+          ledger.findTransfers(rows.stream().map(RowSubmitter::deriveConflictClaimId).toList());
+      rows.stream()
+          .filter(row -> claims.containsKey(deriveConflictClaimId(row)))
+          .forEach(row -> rejectedUetrs.add(row.transfer().id()));
+    }
   }
 
   /** Finds the CSV rows that need no claim, among them those of version 0.1.0, which made none. */
@@ -174,7 +212,9 @@ final class RowSubmitter {
             return bank.submit(transfer);
           }
           if (!mayBePaymentOfRow(row, aliasReceipt)) {
-            return submitWithSharedAlias(transfer, aliasId, transfer.id());
+            return rejectedUetrs.contains(transfer.id())
+                ? bank.submit(createAliasClaim(transfer.id(), deriveConflictClaimId(row)))
+                : submitWithSharedAlias(transfer, aliasId, transfer.id());
           }
           AddedUetrClaims claims =
               AddedUetrClaims.findForRow(

@@ -1100,6 +1100,41 @@ class EditedFileTest {
     assertThat(submitTransaction("TX-2", UETR, "February")).isEqualTo("0 settled");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsConflictOfTxIdFinalWhenResendAddsUetr(boolean hasFirstUetr) {
+    submitMessage(
+        SimulatedRun.formatTransaction("TX-1", hasFirstUetr ? OTHER_UETR : null, 3, 6, "fee"));
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 conflict");
+    assertThat(submitTransaction("TX-2", UUID.randomUUID(), "rent")).isEqualTo("0 settled");
+
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 conflict");
+    assertThat(submitTransaction("TX-3", UETR, "rent")).isEqualTo("1 conflict");
+    assertThat(submitTransaction("TX-3", null, "rent")).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(2);
+    assertThat(submitTransaction("TX-1", UUID.randomUUID(), "tax")).isEqualTo("0 settled");
+  }
+
+  @Test
+  void reportsConflictOfTxIdOnlyOnceItIsRecorded() {
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+    nextClient.delaysRequests = true;
+
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 conflict");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The resend equals a new payment of a bank that reuses its TxIds beside UETRs.",
+      withExceptions = AssertionError.class)
+  void keepsConflictOfTxIdFinalWhenRewrittenResendAddsUetr() {
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+    submitTransaction("TX-1", null, "2027-01-07");
+
+    assertThat(submitTransaction("TX-1", UETR, "07.01.2027")).isEqualTo("1 conflict");
+  }
+
   @Test
   void paysNoResendThatKeepsTheUetrOfAConflict() {
     submitTransaction("TX-1", null, "2027-01-07");
