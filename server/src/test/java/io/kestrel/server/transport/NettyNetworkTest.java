@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -249,6 +250,8 @@ class NettyNetworkTest {
 
     assertThat(takeNext(fastReceiver.received).message()).isEqualTo(message);
     assertThat(sender.diagnostics.hasEvent("peer_send_queue_full")).isTrue();
+    // The size is that of the last tick, which may have counted the fast receiver's message too.
+    awaitNextTick(sender);
     waitUntil(() -> sender.network.getQueuedBytes() > 0);
     assertThat(sender.network.getQueuedBytes()).isLessThanOrEqualTo(limits.maxQueuedBytes());
     resume.complete(null);
@@ -394,6 +397,14 @@ class NettyNetworkTest {
           var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
           return receiver.received.stream().anyMatch(next -> next.topic() == Topic.SYNC);
         });
+  }
+
+  /** An event loop runs its timers in the order of their deadlines. */
+  private void awaitNextTick(TestPeer peer) throws InterruptedException {
+    peer.loops
+        .getReplicaLoop()
+        .schedule(() -> {}, 2L * limits.tickMillis(), TimeUnit.MILLISECONDS)
+        .sync();
   }
 
   private static TransportLimits createLimits(int readTimeoutTicks, int idleTimeoutTicks) {
