@@ -111,6 +111,15 @@ final class ChainSubscriptions {
     return senderDeliveryNanos > scheduler.getMonotonicNanos() - POLICY.getRenewalNanos();
   }
 
+  /**
+   * Returns whether this replica asks its sender for batches, and gets neither those nor echoes.
+   */
+  boolean isSenderSilent() {
+    return content == Content.BATCHES
+        && scheduler.getMonotonicNanos() > senderBusyUntilNanos
+        && (sender == null || roundTrips.isSilent(sender));
+  }
+
   /** Returns whether batches still arrive on a full link, whose transport then repairs any gap. */
   boolean isStreamQueued() {
     return sender != null

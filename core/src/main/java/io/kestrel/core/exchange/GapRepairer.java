@@ -54,6 +54,9 @@ final class GapRepairer {
   private boolean lastFetchFailed;
   private long routeGapHeight;
 
+  /** Whether the chain's sender has been silent since the end of the last remote fetch. */
+  private boolean fetchedWhileSenderSilent;
+
   private long catchUpHeight;
   private long catchUpProgressNanos;
   private long prunedHeight = -1;
@@ -203,6 +206,7 @@ final class GapRepairer {
       catchUpHeight = chain.getHeight();
       catchUpProgressNanos = nowNanos;
     }
+    fetchedWhileSenderSilent = fetchedWhileSenderSilent && subscriptions.isSenderSilent();
     if (fetch == null) {
       long idleNanos = nowNanos - chain.getLastLink().getArrivalNanos();
       PublicKey source =
@@ -313,7 +317,7 @@ final class GapRepairer {
     } else if (subscriptions.isStreamQueued() && verifier.countMissingBatches() > 0) {
       // The answer would displace the retransmissions, and the stream would then be sent twice.
       graceNanos = Math.max(graceNanos, policy.getRouteSetupNanos());
-    } else if (rank == 0 && isBypass(source)) {
+    } else if (rank == 0 && (isBypass(source) || isOnlyRoute(source))) {
       // A cut that covers these batches delays every region, whatever the state of the chain's own
       // route.
       graceNanos = policy.getRemoteJitterNanos() + PARITY_NANOS;
@@ -337,6 +341,19 @@ final class GapRepairer {
         && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT;
   }
 
+  /**
+   * Returns whether {@code source} is in a third region, and no stream from the chain's own region
+   * will close the gap. Its fetches must then outpace the chain, but yield to that region's chain.
+   */
+  private boolean isOnlyRoute(PublicKey source) {
+    Peer peer = directory.findPeer(source);
+    if (!fetchedWhileSenderSilent || peer == null || peer.clusterId() == clusterId) {
+      return false;
+    }
+    Chain sourceChain = chains.findChain(peer.clusterId());
+    return sourceChain != null && timing.isRecent(sourceChain.getTip().header());
+  }
+
   /** Spreads the chains over the sources, so that no voter's votes wait behind its answers. */
   private int estimateLoad(PublicKey source) {
     return context.countOpenFetches().applyAsInt(source)
@@ -357,7 +374,9 @@ final class GapRepairer {
     started.maxBatchCount =
         Math.min(
             getMaxFetchBatchCount(),
-            local || !(subscriptions.isRouteOverloaded() || (rank > 0 && roles.isPinned()))
+            local
+                    || (rank == 0 && isOnlyRoute(source))
+                    || !(subscriptions.isRouteOverloaded() || (rank > 0 && roles.isPinned()))
                 ? Integer.MAX_VALUE
                 : MAX_URGENT_BATCH_COUNT);
     // The batches above a buffered one are on their way.
@@ -413,6 +432,7 @@ final class GapRepairer {
     boolean succeeded = answered && chain.getHeight() > finished.startHeight;
     if (!directory.isLocalPeer(finished.source)) {
       lastFetchFailed = !succeeded;
+      fetchedWhileSenderSilent = subscriptions.isSenderSilent();
       timedOutFetch = answered ? null : finished;
       if (succeeded
           && claims.getClaimedHeight(finished.source)

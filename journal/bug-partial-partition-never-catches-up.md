@@ -1,0 +1,20 @@
+# A region did not catch up through a third region
+
+**Found by** a run of `workloads/faults/split-network.toml`.
+
+**Symptom.** São Paulo returned from an outage, and 2 s later reached the coordinator only through Singapore. `kestrel bench` reported a stall of 23.7 s. In our repetition the region had no further receipt.
+With 0.2.0 it had none for 12 s, and that release's runner reported no violation.
+
+**The checkers.** `bin/check-run` passed, since it requires receipts only from a majority with direct links. We kept the runner's stricter rule: repair through a third region is part of the design, and it works for a region without a backlog.
+We first suspected that the runner also counts the later throttling. It does not.
+
+**Cause.** A relay takes a backup only for a gap of up to 64 batches. For a larger gap it expects its sender's stream, and fetches 64 batches after each stall of two timeouts.
+With an unreachable sender, that gave 40 to 64 batches a second of a chain that grew by 92. In the simulator the gap grew for 12 s or more, unless a snapshot closed it.
+
+**Fix.** Once a remote fetch has ended while the sender is silent, the relay fetches 256 batches from a third region after each stall of 120 ms. It does so only while that region's own chain is current, so the fetches yield on a full link.
+
+**A failed attempt.** The rule first required a successful fetch. The relay then tried the unreachable peers whose claims it still held, and the region recovered 4 s later.
+
+**Cost.** If the direct link returns during such a fetch, one answer of up to 4 MiB arrives twice. While a wrong clock makes the third region's chain look old, the relay fetches as slowly as before.
+
+**Test.** `PartialPartitionTest`. It failed 4 of 4 seeds before the fix, and passed 6 of 6 after it.
