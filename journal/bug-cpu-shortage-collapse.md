@@ -95,3 +95,7 @@ The first row's test demanded no refusal at all. After later changes, one seed r
 With waits of up to 5 s, two of three seeds executed under 20 batches in 15 minutes until the timeouts lost their limit. At 8 ms per task, almost nothing is saved before or after.
 
 On commit `60855cd7`, two of three runs passed on dedicated cores of a busy machine. In the third, a region stalled for 11.3 s, from 22 s into the measurement.
+
+On commit `136c5256`, four consecutive runs of the workload on 3 cores passed both checkers. At 22 s it pauses Sydney's leader for 8 s, and the quorum then needs a voter that restarted on an empty disk at 5 s.
+That voter cannot vote before its keys are renewed. In three runs, the renewal followed its report by 5 to 6 s. In the other, its JVM took 7 s to start and it reported at 15.5 s. The pause came before the renewal, and Sydney stalled for 8.2 s.
+The stall of 11.3 s probably had the same cause. We changed nothing.
