@@ -8,7 +8,9 @@ import io.kestrel.testkit.network.ReplicaPlan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out which voter leads a cluster. */
 interface LeaderLocator {
@@ -20,16 +22,17 @@ interface LeaderLocator {
    */
   String findLeaderName(EventExecution execution, List<ReplicaPlan> voters);
 
-  /** Asks the processes of {@code replicas} over their control channels. */
+  /**
+   * Asks the processes of {@code replicas} over their control channels. While all are stopped or
+   * still starting, it uses their last reports, so that an event keeps its time.
+   */
   static String findLocalLeaderName(List<LocalReplica> replicas) {
     LocalNetwork.refreshObservations(replicas);
-    return selectLeaderName(
-        replicas.stream()
-            .map(LocalReplica::findObservation)
-            .filter(Objects::nonNull)
-            .map(Observation::ordering)
-            .filter(Objects::nonNull)
-            .map(status -> new Claim(status.epoch(), status.view(), status.leader())));
+    List<Claim> claims = listClaims(replicas, LocalReplica::findObservation);
+    if (claims.isEmpty()) {
+      claims = listClaims(replicas, LocalReplica::findLastObservation);
+    }
+    return selectLeaderName(claims.stream());
   }
 
   /** Returns the leader of the latest view. */
@@ -38,5 +41,16 @@ interface LeaderLocator {
         .max(Comparator.comparingLong(Claim::epoch).thenComparingLong(Claim::view))
         .orElseThrow(() -> new RunFailure("no running voter reports a leader"))
         .leaderName();
+  }
+
+  private static List<Claim> listClaims(
+      List<LocalReplica> replicas, Function<LocalReplica, @Nullable Observation> findObservation) {
+    return replicas.stream()
+        .map(findObservation)
+        .filter(Objects::nonNull)
+        .map(Observation::ordering)
+        .filter(Objects::nonNull)
+        .map(status -> new Claim(status.epoch(), status.view(), status.leader()))
+        .toList();
   }
 }
