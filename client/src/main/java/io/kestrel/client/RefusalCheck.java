@@ -113,6 +113,12 @@ final class RefusalCheck {
           .toList()
           .forEach(this::refuseOrDefer);
     }
+    for (Refusal refusal : deferredRefusals) {
+      if (refusal.submission().getRemainingNanos(nowNanos) <= 0) {
+        removeRefusal(refusal);
+        refusal.submission().refuse(refusal.cause());
+      }
+    }
     if (++tickCount % REQUEUE_TICK_COUNT != 0) {
       return List.of();
     }
@@ -154,10 +160,11 @@ final class RefusalCheck {
     refuseDuplicates(submission);
     boolean isRecoverable = !UNRECOVERABLE_CODES.contains(refusal.cause().getCode());
     long remainingNanos = submission.getRemainingNanos(scheduler.getMonotonicNanos());
-    if (!submission.isFinished()
-        && isRecoverable
-        && remainingNanos > REQUEUE_TICK_COUNT * Router.TICK_NANOS
-        && !reporter.tryWithdraw(submission)) {
+    // A new ID needs no time for a retry: it waits for a duplicate that is refused with it.
+    boolean canWait =
+        remainingNanos > REQUEUE_TICK_COUNT * Router.TICK_NANOS
+            || (remainingNanos > 0 && !submission.isResubmission() && sentIds.isNew(submission));
+    if (!submission.isFinished() && isRecoverable && canWait && !reporter.tryWithdraw(submission)) {
       deferredRefusals.add(refusal);
     } else {
       removeRefusal(refusal);

@@ -157,6 +157,36 @@ class OpenSubmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  void refusesASubmissionWithAShortTimeoutWhoseDuplicateIsInTheInbox() {
+    BankClient bank = openActiveBank(openConnection(createBuilder()));
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    scheduler.advance(Duration.ofSeconds(10));
+
+    // The duplicate arrives after the poll has taken the first submission, and before its refusal.
+    CompletableFuture<Outcome> duplicate =
+        bank.submit(createTransfer(3)).thenCompose(ignored -> bank.submit(transfer));
+    CompletableFuture<Outcome> first = bank.withTimeout(Duration.ofMillis(100)).submit(transfer);
+
+    assertRefused(first, ErrorCode.UNREACHABLE, Duration.ofMillis(50));
+    assertRefused(duplicate, ErrorCode.UNREACHABLE, Duration.ofMillis(50));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void endsAShortSubmissionAtItsDeadlineWhileAResubmissionWaits(int offsetMillis) {
+    BankClient bank = openActiveBank(openConnection(createBuilder()));
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    scheduler.advance(Duration.ofSeconds(10).plusMillis(offsetMillis));
+    CompletableFuture<Outcome> resubmission = bank.resubmit(transfer);
+
+    CompletableFuture<Outcome> outcome = bank.withTimeout(Duration.ofMillis(100)).submit(transfer);
+    scheduler.advance(Duration.ofMillis(210));
+
+    assertThat(outcome).isCompletedWithValueMatching(Outcome.Unknown.class::isInstance);
+    assertThat(resubmission).isNotDone();
+  }
+
+  @Test
   void refusesASubmissionThatArrivesDuringTheSyncOfARefusal() {
     BankClient bank = openActiveBank(openSharingConnection());
     getHome().getVoters().forEach(ScriptedReplica::crash);
