@@ -122,8 +122,9 @@ final class AddedUetrSearch {
       return;
     }
     boolean isUnderUetr = claimantIds.remove(transfer.id()) && TransferIds.isUetr(transfer.id());
+    // A failed entry is no candidate for a new UETR, since its replacement has one.
     if (rowClaimIds.remove(PaymentMatcher.deriveRowClaimId(transfer.id()))
-        || entry.getResult() != ResultCode.OK
+        || (!lacksUetr && entry.getResult() != ResultCode.OK)
         || !hasPacsReference(transfer)
         || hasRunClaim(transfer)) {
       return;

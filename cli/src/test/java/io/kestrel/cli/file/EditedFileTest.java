@@ -803,6 +803,30 @@ class EditedFileTest {
   }
 
   @Test
+  void sendsNoTxIdThatTheSecondReleaseAddedToAFailedTransaction() {
+    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
+    UUID aliasId = TransferIds.deriveFromTransactionId("TX-1");
+    nextClient.submit(BankLedger.createClaim(aliasId, "alias/" + UETR)).join();
+    recordSecondReleaseTransaction("TX-1", UETR, "rent");
+    recordSecondReleaseTransaction("TX-4", null, "rent");
+    ledger.paymentResult = ResultCode.OK;
+
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-3", OTHER_UETR, "rent")).isEqualTo("0 settled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A transaction that is held back records no claim for its TxId.",
+      withExceptions = AssertionError.class)
+  void sendsNoResendThatKeepsOnlyTheTxIdOfAPendingTransaction() {
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+    submitTransaction("TX-2", UETR, "rent");
+
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
+  }
+
+  @Test
   void recognizesResendOfFailedTransactionThatTheSecondReleasePaidWithAUetr() {
     ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
     recordSecondReleaseTransaction("TX-1", null, "rent");
