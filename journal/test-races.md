@@ -49,3 +49,16 @@ The server's changed socket tests passed 21 runs, and the main ones 4 more with 
 The expected failures use virtual time or a simulated ledger.
 
 **What remains.** The conformance scenarios also fail if a region certifies nothing for 2 s.
+
+### Repetition in one JVM
+
+A later model-run review repeated the socket tests in one JVM, 19 to 111 times each, on 4 shared cores. Two failed with no injected delay.
+
+| test | assumption | seen to fail | fix |
+| --- | --- | --- | --- |
+| `NettyNetworkTest`, slow receiver | The size of the send queues is current. It is that of the last tick, which may include the fast receiver's message. | 3 of 72 runs; none of 200 afterwards | It waits for the next tick. |
+| `ApiEndpointTest`, blocked replica thread | The listener accepts once the previous session is open. A timer of 2 ms on the replica thread resumes it, and a fast test blocked that thread first. | 3 of 41 runs, and 1 of 1 with a timer of 200 ms; none of 78 and none of 3 afterwards | It first opens one connection on the API thread. |
+
+The CLI's tests of operators, banks, the gateway and backups passed 2 or 3 runs with random delays of up to 30 ms in threads and 150 ms in syncs. The unseeded properties passed with 100 times their tries.
+
+**What remains.** `conformance.test.ts` failed its one run with such delays, on 4 overloaded cores: no quorum confirmed the read of a feed in time, so it was stale.

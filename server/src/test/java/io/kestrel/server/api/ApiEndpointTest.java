@@ -122,6 +122,9 @@ class ApiEndpointTest {
   @Test
   void connectionOnApiThreadCompletesHandshakeWhileReplicaThreadIsBlocked() throws Exception {
     fillReplicaLoop();
+    // A timer of the replica loop resumes accepting. One more connection shows that it has run.
+    new Stream(openChannel(), CallOptions.DEFAULT).send(1, 10);
+    takeNext(sessions);
     CompletableFuture<Void> unblocked = new CompletableFuture<>();
     thread.execute(unblocked::join);
     try {
