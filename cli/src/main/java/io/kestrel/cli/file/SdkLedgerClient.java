@@ -9,6 +9,8 @@ import io.kestrel.client.Verified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,6 +23,7 @@ final class SdkLedgerClient implements LedgerClient {
 
   private final BankClient bank;
   private final OutputOptions output;
+  private final LookupSizer lookupSizer = new LookupSizer(System::nanoTime);
 
   SdkLedgerClient(BankClient bank, OutputOptions output) {
     this.bank = bank;
@@ -37,9 +40,14 @@ final class SdkLedgerClient implements LedgerClient {
     return bank.submit(transfer);
   }
 
+  /** Blocks for consecutive look-ups. The checkpoint and the freshness are those of the first. */
   @Override
   public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids) {
-    return bank.findTransfers(ids);
+    List<Verified<Map<UUID, TransferReceipt>>> answers = new ArrayList<>();
+    lookupSizer.readPages(ids, page -> answers.add(bank.findTransfers(page).join()));
+    Map<UUID, TransferReceipt> receipts = new HashMap<>();
+    answers.forEach(answer -> receipts.putAll(answer.value()));
+    return CompletableFuture.completedFuture(answers.getFirst().withValue(receipts));
   }
 
   @Override
