@@ -1,11 +1,15 @@
-# Two additions that are submitted in the other order leave both regions pending (open)
+# Two additions that were submitted in the other order left both regions pending
 
 **Found by** a model-run review of the operator's tools, and reproduced on real processes with one region that had the next ID but one.
 
-**Symptom.** `region add` waits with 0 of 4 replicas complete, and their logs give no reason. The network keeps working, and nothing is lost.
+**Symptom.** `region add` waited with 0 of 4 replicas complete, and their logs gave no reason. The network kept working, and nothing was lost.
 
 **Cause.** Execution assigns the next ID, while a replica gets its ID from `kestrel init`.
 
-**Fix.** None. Refusing the command needs the expected ID in `member.toml` and in `add_region`, which are two new formats. The progress message and the guide now name the cause. Cancel the region, and create its replicas again.
+**Fix.** A first voter's `member.toml` and the proposal carry the ID. `region add` and `proposal submit` refuse the command unless that is the next one, so it can be submitted again in its turn. An ID in `add_region` itself would have needed a new signed format.
 
-**Test.** `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId`, an expected failure.
+**What remains.** The check is the command line's. It misses files of 0.2.0, and two proposals that have the same ID and are submitted at the same moment.
+
+**Cost.** Those two files have version 2, which 0.2.0 cannot read. All other member files and proposals keep version 1.
+
+**Tests.** `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId` and `additionIsSubmittedOnlyWhileItsClusterIdIsTheNext`.

@@ -78,7 +78,8 @@ public record ReplicaDirectory(Path path) {
         new MemberFile(
             options.region(),
             member,
-            epochKeys.stream().map(Ed25519.INSTANCE::derivePublicKey).toList());
+            epochKeys.stream().map(Ed25519.INSTANCE::derivePublicKey).toList(),
+            epochKeys.isEmpty() ? null : options.clusterId());
     requireUninitialized();
     DurableDirectories.createDirectories(path);
     KeyFiles.writePrivateKey(path.resolve(IDENTITY_KEY_FILE), identityKey);

@@ -3,6 +3,7 @@ package io.kestrel.cli.operator;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.CommandSignature;
+import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -25,9 +26,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A command on its way between operators' machines. The file holds no description, since one could
  * differ from the bytes that get signed; {@link #describe} decodes those bytes.
+ *
+ * @param addedClusterId the ID that the replicas of an added region have, if known. It is unsigned,
+ *     and can only make {@code proposal submit} refuse the file.
  */
-record CommandProposal(Hash networkId, SignedCommand signedCommand) {
+record CommandProposal(
+    Hash networkId, SignedCommand signedCommand, @Nullable Integer addedClusterId) {
   private static final int VERSION = 1;
+  private static final int VERSION_WITH_CLUSTER_ID = 2;
 
   record Summary(
       Hash networkId,
@@ -45,15 +51,17 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
   }
 
   private static CommandProposal parse(TomlValue root) {
-    root.requireKeysAmong(List.of("version", "network_id", "signed_command"));
-    root.getChild("version").getInt(VERSION, VERSION);
+    root.requireKeysAmong(List.of("version", "network_id", "signed_command", "cluster_id"));
+    root.getChild("version").getInt(VERSION, VERSION_WITH_CLUSTER_ID);
+    TomlValue clusterId = root.getChild("cluster_id");
     CommandProposal proposal =
         new CommandProposal(
             root.getChild("network_id").parseString(Hash::parseHex, "64 hexadecimal digits"),
             root.getChild("signed_command")
                 .parseString(
                     hex -> ByteReader.decode(HexFormat.of().parseHex(hex), SignedCommand::decode),
-                    "an unedited command"));
+                    "an unedited command"),
+            clusterId.isMissing() ? null : clusterId.getInt(0, RegionOperation.MAX_CLUSTER_ID));
     for (CommandSignature signature : proposal.signedCommand.signatures()) {
       if (!signature.isValid(proposal.getSigningContext(), proposal.getCommand())) {
         throw new InputException(
@@ -77,7 +85,8 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
   }
 
   CommandProposal addSignature(PrivateKey key) {
-    return new CommandProposal(networkId, signedCommand.addSignature(getSigningContext(), key));
+    return new CommandProposal(
+        networkId, signedCommand.addSignature(getSigningContext(), key), addedClusterId);
   }
 
   /** Returns this proposal with the signatures of {@code copy} too. */
@@ -91,7 +100,7 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
     for (CommandSignature signature : copy.signedCommand.signatures()) {
       merged = merged.addSignature(signature);
     }
-    return new CommandProposal(networkId, merged);
+    return new CommandProposal(networkId, merged, addedClusterId);
   }
 
   void create(Path file) throws IOException {
@@ -147,6 +156,10 @@ record CommandProposal(Hash networkId, SignedCommand signedCommand) {
     network_id = "%s"
     signed_command = "%s"
     """
-        .formatted(VERSION, networkId, HexFormat.of().formatHex(signedCommand.toBytes()));
+            .formatted(
+                addedClusterId == null ? VERSION : VERSION_WITH_CLUSTER_ID,
+                networkId,
+                HexFormat.of().formatHex(signedCommand.toBytes()))
+        + (addedClusterId == null ? "" : "cluster_id = " + addedClusterId + "\n");
   }
 }

@@ -69,6 +69,11 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return false;
   }
 
+  /** Returns the ID that the replicas of an added region have, or null if there is none. */
+  @Nullable Integer findAddedClusterId() {
+    return null;
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try (OperatorSession session =
@@ -81,14 +86,14 @@ abstract class GovernanceCommand implements Callable<Integer> {
           RequiredSigners.create(session.getAdministrator().getMembership(), command);
       SignedCommand signed =
           session.getAdministrator().signCommand(command, collectKeys(session, signers));
+      CommandProposal proposal =
+          new CommandProposal(session.getNetworkId(), signed, findAddedClusterId());
+      ClusterIdCheck.checkAddition(session, proposal, /* allowsLaterId= */ proposalFile != null);
       int approvalCount = signers.countApprovals(signed);
       int missingCount = Math.max(0, signers.threshold() - approvalCount);
       List<PublicKey> unprovenKeys = signers.listUnprovenKeys(signed);
       if (proposalFile != null) {
-        writeProposal(
-            new CommandProposal(session.getNetworkId(), signed),
-            proposalFile,
-            missingCount + unprovenKeys.size());
+        writeProposal(proposal, proposalFile, missingCount + unprovenKeys.size());
       } else if (missingCount > 0) {
         throw new InputException(
             "signatureCount=%d, expected threshold=%d; add --sign-with KEY_FILE, or --propose FILE to collect signatures from other machines"

@@ -90,6 +90,7 @@ public final class ProposalCommand {
               && session.getAdministrator().checkUnsigned(proposal.getCommand());
       if (mayExecute) {
         RulesCommand.Activate.checkProposal(session, proposal, options);
+        ClusterIdCheck.checkAddition(session, proposal, /* allowsLaterId= */ false);
       }
       if (mayExecute && !incompleteHistory.isAllowed) {
         HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);

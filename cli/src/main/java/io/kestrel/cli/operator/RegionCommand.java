@@ -8,10 +8,12 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.InputException;
+import io.kestrel.server.config.MemberFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,16 +97,30 @@ public final class RegionCommand {
         description = "The region's agreement protocol. Default: ${DEFAULT-VALUE}.")
     private String engineName = AgreementEngines.DEFAULT_NAME;
 
+    /** Is set by {@link #createOperation}, since a member file may be a pipe. */
+    private @Nullable Integer addedClusterId;
+
+    @Override
+    @Nullable Integer findAddedClusterId() {
+      return addedClusterId;
+    }
+
     @Override
     Operation createOperation(OperatorSession session) {
       if (!AgreementEngines.NAMES.contains(engineName)) {
         throw new InputException(
             "--engine=" + engineName + ", expected one of " + AgreementEngines.NAMES);
       }
-      List<Member> members =
-          memberFiles.stream()
-              .map(file -> OperatorSession.readMemberFile(file, name).toFirstVoter().member())
-              .toList();
+      List<MemberFile> files =
+          memberFiles.stream().map(file -> OperatorSession.readMemberFile(file, name)).toList();
+      List<Member> members = files.stream().map(file -> file.toFirstVoter().member()).toList();
+      List<Integer> clusterIds =
+          files.stream().flatMap(file -> Stream.ofNullable(file.clusterId())).distinct().toList();
+      if (clusterIds.size() > 1) {
+        throw new InputException(
+            "the member files have cluster_id=" + clusterIds + ", expected the same in all");
+      }
+      addedClusterId = clusterIds.isEmpty() ? null : clusterIds.getFirst();
       return new RegionOperation.AddRegion(
           name, engineName, operators.createOperatorSet(), members);
     }

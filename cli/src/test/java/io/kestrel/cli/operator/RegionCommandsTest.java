@@ -34,7 +34,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Added and retired regions, with their receipts, backups and evidence. */
 class RegionCommandsTest extends OperatorTestBase {
@@ -225,6 +224,14 @@ class RegionCommandsTest extends OperatorTestBase {
   void cancelledAdditionIsNotTakenForALaterRegionOfItsName() throws Exception {
     String key = network.createKey("nairobi");
     List<Path> memberFiles = createNairobiReplicas("nairobi", 3);
+    for (Path memberFile : memberFiles) {
+      // The format of 0.2.0 names no ID, so these members can be added under two.
+      Files.writeString(
+          memberFile,
+          Files.readString(memberFile)
+              .replace("version = 2", "version = 1")
+              .replace("cluster_id = 3\n", ""));
+    }
     List<Path> cancelledFiles = new ArrayList<>();
     cancelledFiles.add(proposeNairobi("other-members", createNairobiReplicas("unused", 1), key));
     cancelledFiles.add(proposeNairobi("other-operators", memberFiles, network.createKey("other")));
@@ -287,14 +294,46 @@ class RegionCommandsTest extends OperatorTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Neither member.toml nor the command names the ID that the replicas expect.",
-      withExceptions = AssertionError.class)
   void refusesRegionWhoseReplicasHaveAnotherClusterId() {
     Path file =
         proposeNairobi("second", createNairobiReplicas("nairobi", 2), network.createKey("nairobi"));
 
     assertFailure(1, "cluster_id", network.addProfile("proposal", "submit", file, "--no-wait"));
+  }
+
+  @Test
+  void additionIsSubmittedOnlyWhileItsClusterIdIsTheNext() {
+    String key = network.createKey("nairobi");
+    Path first = proposeNairobi("first", createNairobiReplicas("first", 1), key);
+    List<Path> lateFiles = createNairobiReplicas("late", 1);
+    Path late = proposeNairobi("late", lateFiles, key);
+    List<Path> secondFiles = createNairobiReplicas("second", 2);
+    Path second = proposeNairobi("second", secondFiles, key);
+    runCommand("proposal", "sign", second, "--key", network.getFile("cosigner.key"));
+    List<Object> addition =
+        new ArrayList<>(
+            List.of("region", "add", "nairobi", "--no-wait", "--operator", key, "--threshold=1"));
+    addition.addAll(secondFiles);
+
+    assertThatThrownBy(() -> network.runApprovedCommand(addition.toArray()))
+        .hasMessageContaining("lower IDs first");
+    assertFailure(
+        1,
+        "lower IDs first",
+        network.addProfile("proposal", "submit", second, second, "--no-wait"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(runCommand(network.addProfile("proposal", "submit", first, "--no-wait")))
+          .contains("cluster_id=1");
+    }
+    network.runApprovedCommand("region", "cancel", "nairobi");
+
+    assertFailure(1, "the next ID, 2", network.addProfile("proposal", "submit", late, "--no-wait"));
+    assertThatThrownBy(() -> proposeNairobi("again", lateFiles, key))
+        .hasMessageContaining("the next ID, 2");
+    addition.add(lateFiles.getFirst());
+    assertFailure(2, "cluster_id=[2, 1]", network.addProfile(addition.toArray()));
+    assertThat(runCommand(network.addProfile("proposal", "submit", second, "--no-wait")))
+        .contains("cluster_id=2");
   }
 
   private List<Path> createNairobiReplicas(String namePrefix, int clusterId) {

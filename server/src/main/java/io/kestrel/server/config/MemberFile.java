@@ -1,5 +1,6 @@
 package io.kestrel.server.config;
 
+import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.Names;
@@ -9,19 +10,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The public description of a replica, which its operator sends to whoever writes the genesis or
  * proposes its admission.
  *
  * @param signingKeys the first epoch keys of a first voter; empty for a replica that joins later
+ * @param clusterId the ID that a first voter's region must get; null if the file does not tell
  */
-public record MemberFile(String region, Member member, List<PublicKey> signingKeys) {
+public record MemberFile(
+    String region, Member member, List<PublicKey> signingKeys, @Nullable Integer clusterId) {
   private static final int VERSION = 1;
+  private static final int VERSION_WITH_CLUSTER_ID = 2;
   private static final List<String> KEYS =
       List.of(
           "version",
           "region",
+          "cluster_id",
           "name",
           "identity_key",
           "peer_address",
@@ -40,19 +46,25 @@ public record MemberFile(String region, Member member, List<PublicKey> signingKe
     }
   }
 
+  public MemberFile(String region, Member member, List<PublicKey> signingKeys) {
+    this(region, member, signingKeys, null);
+  }
+
   public static MemberFile read(Path file) {
     return TomlValue.readFile(file, MemberFile::parse);
   }
 
   private static MemberFile parse(TomlValue root) {
     root.requireKeysAmong(KEYS);
-    root.getChild("version").getInt(VERSION, VERSION);
+    root.getChild("version").getInt(VERSION, VERSION_WITH_CLUSTER_ID);
+    TomlValue clusterId = root.getChild("cluster_id");
     return new MemberFile(
         root.getChild("region").getString(),
         GenesisFile.parseMember(root),
         root.getChild("signing_keys")
             .readOrDefault(
-                List.of(), keys -> GenesisFile.parseKeys(keys, GenesisVoter.MAX_EPOCH_KEY_COUNT)));
+                List.of(), keys -> GenesisFile.parseKeys(keys, GenesisVoter.MAX_EPOCH_KEY_COUNT)),
+        clusterId.isMissing() ? null : clusterId.getInt(0, RegionOperation.MAX_CLUSTER_ID));
   }
 
   /** Returns whether the replica's data directory lets it vote in a cluster's first epoch. */
@@ -72,10 +84,11 @@ public record MemberFile(String region, Member member, List<PublicKey> signingKe
 
   public void write(Path file) throws IOException {
     String text =
-        "# The public description of a replica.\nversion = %s\nregion = %s\n%s%s"
+        "# The public description of a replica.\nversion = %s\nregion = %s\n%s%s%s"
             .formatted(
-                VERSION,
+                clusterId == null ? VERSION : VERSION_WITH_CLUSTER_ID,
                 TomlValue.quote(region),
+                clusterId == null ? "" : "cluster_id = " + clusterId + "\n",
                 GenesisFile.formatMember(member),
                 isFirstVoter()
                     ? "signing_keys = " + GenesisFile.formatKeys(signingKeys) + "\n"
