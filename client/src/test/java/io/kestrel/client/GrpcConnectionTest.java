@@ -155,8 +155,7 @@ class GrpcConnectionTest {
               });
 
       assertThat(closeReason.get(2, TimeUnit.MINUTES)).contains("timed out after 1500 ms");
-      assertThat(firstCloseReason.completeOnTimeout("", 500, TimeUnit.MILLISECONDS).get())
-          .doesNotContain("1500 ms");
+      assertThat(firstCloseReason.get(2, TimeUnit.MINUTES)).contains("timed out after 4000 ms");
     }
   }
 

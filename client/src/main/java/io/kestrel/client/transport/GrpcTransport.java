@@ -45,6 +45,9 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   /** gRPC then dials the next address of a host name. It allows for one lost SYN packet. */
   private static final int NAME_CONNECT_TIMEOUT_MILLIS = 1_500;
 
+  /** Half of a session's timeout. A link with a longer round trip completes no handshake in it. */
+  private static final int FIRST_NAME_CONNECT_TIMEOUT_MILLIS = 4_000;
+
   /** Lets the channels finish closing; the loop exits once it has been idle for this long. */
   private static final long SHUTDOWN_QUIET_PERIOD_MILLIS = 100;
 
@@ -96,9 +99,12 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
       // A certified configuration may list such a voter, which then counts as one that is down.
       return FailedStream.open(eventLoop, listener, "address=" + address + " has an invalid host");
     }
-    if (unansweredAddresses.remove(address)
-        && NetUtil.createByteArrayFromIpAddressString(hostPort.host()) == null) {
-      builder.withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, NAME_CONNECT_TIMEOUT_MILLIS);
+    int connectTimeoutMillis =
+        unansweredAddresses.remove(address)
+            ? NAME_CONNECT_TIMEOUT_MILLIS
+            : FIRST_NAME_CONNECT_TIMEOUT_MILLIS;
+    if (NetUtil.createByteArrayFromIpAddressString(hostPort.host()) == null) {
+      builder.withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis);
     }
     ManagedChannel channel =
         builder
