@@ -141,9 +141,11 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A change that was queued under rules version 1 kept waiting under version 2](bug-activation-leaves-change-undecided.md)
 - [A client that knew only retired regions never found their successor](bug-only-retired-regions-known.md)
 - [A command exited with 0 although its output was lost](bug-statement-write-error-exit-zero.md)
+- [A command never reached the second address of a name](bug-first-address-blocks-commands.md)
 - [A command that was rejected as expired executed later](bug-expired-command-executes.md)
 - [A command whose session closed early kept its operator's read quota](bug-command-quota-leak.md)
 - [A conflict of the TxId consumes the new UETR (open)](bug-conflict-consumes-new-uetr.md)
+- [A copy of a payment that 0.2.0 made with a reused TxId was paid again](bug-released-shared-txid-paid-twice.md)
 - [A correct sender was replaced after an outage, or as its link filled](bug-sender-replaced-for-its-link.md)
 - [A crash during a start lost the Merkle nodes of a jump](bug-crash-at-start-loses-nodes.md)
 - [A current read could be shorter than a receipt of another process](bug-current-read-behind-unsaved-receipt.md)
@@ -163,6 +165,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A follower's padded bundles exhausted its peers' heaps](bug-padded-bundles-exhaust-heap.md)
 - [A gateway served retained feed entries after its key was revoked](bug-feed-cache-after-revocation.md)
 - [A gateway signed an expired submission again after another had refused its ID](bug-expired-request-resent.md)
+- [A held-back resend is paid again once it drops its UETR (open)](bug-pending-resend-drops-uetr.md)
 - [A held-back transaction named only one of its possible payments](bug-result-names-one-candidate.md)
 - [A joiner serves the ledger to a retired region](bug-joiner-serves-retired-region.md)
 - [A large file stayed pending on a slow link](bug-slow-link-file-stays-pending.md)
@@ -181,9 +184,11 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A mistyped currency was recorded if the limit was 0](bug-unknown-currency-accepted-with-zero-limit.md)
 - [A moved bank's requests stalled its successor's other banks](bug-moved-bank-stalls-successor.md)
 - [A network that was short of CPU gave no receipts](bug-cpu-shortage-collapse.md)
+- [A new ID with a short timeout ended as unknown beside its duplicate](bug-short-timeout-duplicate-unknown.md)
 - [A new connection missed its home's successor while one other region was down](bug-successor-never-found.md)
 - [A new connection's first stale read could have an age of 57 years](bug-overtaken-read-age-since-1970.md)
 - [A newer configuration proof made a returning region ignore every snapshot](bug-newer-proof-blocks-snapshot.md)
+- [A pacs.002 omitted most of a transaction's possible payments](bug-result-truncates-candidates.md)
 - [A paid file cannot be repeated at 256 kbit/s (open)](bug-slow-link-rerun-fails.md)
 - [A paused process paid an ID that another had refused meanwhile](bug-inbox-submission-paid-after-refusal.md)
 - [A process missed a generation of sent IDs that began like the previous one](bug-sent-log-generations-confused.md)
@@ -194,6 +199,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A read through another region was current without the bank's own payment](bug-other-region-read-current.md)
 - [A read with a valid key failed after another key was revoked](bug-rotated-key-read.md)
 - [A recorded change ended with the error of a command that was never sent](bug-recorded-change-plain-error.md)
+- [A region did not catch up through a third region](bug-partial-partition-never-catches-up.md)
 - [A region of 40 voters returns slowly on a machine that is short of CPU](bug-large-region-returns-slowly.md)
 - [A region on a thin link can recover late (open)](bug-thin-link-recovers-late.md)
 - [A region on a thin link did not recover from an outage of 3 s](bug-thin-link-never-recovers.md)
@@ -206,6 +212,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A replacement that had taken effect was reported as cancelled](bug-resubmitted-proposal-reported-cancelled.md)
 - [A replica dialed only the first address of a peer's name](bug-only-first-address-dialed.md)
 - [A replica of 0.2.0 that missed the activation of rules 3 exits with a decoding error (open)](bug-late-replica-fails-on-snapshot.md)
+- [A replica that had left could not repeat its handover to new voters](bug-retired-replica-never-released.md)
 - [A replica without a responsive peer never asked a retired region](bug-lone-replica-skips-retired-region.md)
 - [A resend is paid again if 0.2.0 added its UETR after the upgrade (open)](bug-second-release-runs-after-upgrade.md)
 - [A resend of a payment of 0.1.0 was paid again after another transaction reused its TxId](bug-added-uetr-claim-ignores-details.md)
@@ -222,7 +229,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A retired region that ran again kept its banks from the successor](bug-retired-region-holds-banks.md)
 - [A retired region's replicas kept reading the ledger](bug-retired-region-still-served.md)
 - [A retired region's successor answered and acted in its name](bug-status-of-retired-region.md)
-- [A retired replica cannot repeat its handover to new voters (open)](bug-retired-replica-never-released.md)
+- [A retired replica waits for regions that were retired after it (open)](bug-second-retirement-blocks-release.md)
 - [A retirement counted a region that had just failed as live](bug-retirement-counts-dead-region.md)
 - [A returning region could not join a region that was added during its outage](bug-returning-region-stranded.md)
 - [A rolling restart made a returned region refuse writes until its backfill ended](bug-restart-after-return-refuses-writes.md)
@@ -235,6 +242,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A state file behind a symbolic link was not shared](bug-symlinked-state-file-not-shared.md)
 - [A submission whose wait was not recorded was sent after another process had refused its ID](bug-unrecorded-wait-sent-after-refusal.md)
 - [A suspended bank's settled transfers were refused in large batches](bug-suspended-batch-refused.md)
+- [A transaction that failed under 0.2.0 was paid by a resend with a new TxId](bug-released-failure-paid-by-resend.md)
+- [A transaction that was rejected for its TxId is paid once a resend adds a UETR (open)](bug-rejected-txid-paid-by-resend.md)
 - [A transfer without an ID stopped all submissions of its connection](bug-null-id-hangs-connection.md)
 - [A truncated ledger_reference was recorded](bug-truncated-reference-recorded.md)
 - [A valid `open_accounts` command stopped each replica that received it](bug-accounts-exhaust-heap.md)
@@ -262,6 +271,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [An edited row was paid again if 0.1.0 had paid only the second of two equal rows](bug-interrupted-first-release-paid-twice.md)
 - [An entry that changed between its hash and its checksum stayed on disk](bug-entry-changed-before-checksum.md)
 - [An epoch end that version 0.1.0 certified could stop every replica](bug-withdrawn-final-decision.md)
+- [An event failed while its region was restarting](bug-bench-finds-no-leader.md)
 - [An impaired region stalled the healthy ones, and made them replace their coordinator](bug-impaired-region-moves-coordinator.md)
 - [An old view of the membership hid a new region from `status`](bug-old-view-hides-region.md)
 - [An outage during a resend rejected paid transactions](bug-failed-lookup-rejects-paid-rows.md)
@@ -335,6 +345,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
 - [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
 - [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
+- [The divergence test compared the disk with a stale root](bug-divergence-test-stale-root.md)
 - [The durability checker forgot a batch's synced copy](bug-checker-forgets-synced-copy.md)
 - [The durability checker took an older snapshot for the restored one](bug-checker-takes-older-snapshot.md)
 - [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
@@ -346,15 +357,15 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The memory limits together exceed the default heap](bug-limits-exceed-default-heap.md)
 - [The rejection of a resend did not name its payment by 0.1.0](bug-conflict-hides-first-release-payment.md)
 - [The resend of a corrected payment was rejected](bug-corrected-payment-resend-rejected.md)
+- [The resend of a correction that 0.2.0 paid was reported as failed](bug-released-correction-reported-failed.md)
 - [The resend of a payment that 0.2.0 made with a reused TxId was rejected](bug-released-shared-txid-resend-rejected.md)
 - [The result of payments.002 replaced that of payments.001](bug-result-file-overwritten.md)
 - [The scrub quarantines an intact file](bug-scrub-quarantines-intact-file.md)
 - [The survivors of a region without a quorum never pruned their logs](bug-lost-quorum-pins-log.md)
-- [Two additions that are submitted in the other order leave both regions pending (open)](bug-swapped-region-ids.md)
+- [Two additions that were submitted in the other order left both regions pending](bug-swapped-region-ids.md)
 - [Two concurrent `kestrel dev up` could choose the same port](bug-concurrent-sandboxes-share-a-port.md)
 - [Two concurrent commands bypassed the checks before ordering](bug-concurrent-commands-bypass-checks.md)
 - [Two concurrent runs both reported a row as settled (open)](bug-concurrent-runs-both-settled.md)
-- [Two fault workloads failed a run (open)](bug-two-workloads-fail.md)
 - [Two gateways rotated the log of sent IDs twice, and forgot a generation](bug-sent-log-rotation-race.md)
 - [Two invalid frames on one stream stopped a replica](bug-stream-close-race.md)
 - [Two runs of a file corrupted its result](bug-concurrent-runs-corrupt-result.md)
