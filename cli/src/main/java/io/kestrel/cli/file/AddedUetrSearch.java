@@ -58,6 +58,9 @@ final class AddedUetrSearch {
   /** The IDs of the candidates that match whatever their details. */
   private final Set<UUID> otherKindIds = new HashSet<>();
 
+  /** The IDs that {@link #removePaymentsWithAddedUetr} has removed from those. */
+  private final Set<UUID> idsWithAddedUetr = new HashSet<>();
+
   /** By a candidate's details hash, its salt: the TxId that it shares with an earlier entry. */
   private final Map<Long, UUID> sharedSalts = new HashMap<>();
 
@@ -82,7 +85,7 @@ final class AddedUetrSearch {
       if (page.getFirst().isCsvRow()) {
         return Map.of();
       }
-      List<Instruction> rows = page.stream().filter(row -> row.lacksUetr() == lacksUetr).toList();
+      List<Instruction> rows = filterCoveredRows(page);
       Map<UUID, TransferReceipt> recorded = ledger.findRows(rows);
       hasOpenRow |= recorded.size() < rows.size();
       for (Instruction row : rows) {
@@ -103,6 +106,25 @@ final class AddedUetrSearch {
     boolean mayHaveCopy = earliestMillis <= InstructionResult.getChainTime(claim).toEpochMilli();
     bank.readTransfers(entry -> addFeedEntry(entry, spool, mayHaveCopy));
     return candidatesByContent.isEmpty() ? Map.of() : compareCandidates(spool);
+  }
+
+  /** Both searches cover a transaction that has dropped the UETR with which it was held back. */
+  private List<Instruction> filterCoveredRows(List<Instruction> page) {
+    List<Instruction> rowsWithoutUetr = page.stream().filter(Instruction::lacksUetr).toList();
+    if (lacksUetr) {
+      return rowsWithoutUetr;
+    }
+    Map<UUID, TransferReceipt> claims =
+        ledger.findTransfers(
+            rowsWithoutUetr.stream()
+                .map(row -> RowSubmitter.derivePendingClaimId(row.transfer()))
+                .toList());
+    return page.stream()
+        .filter(
+            row ->
+                !row.lacksUetr()
+                    || claims.containsKey(RowSubmitter.derivePendingClaimId(row.transfer())))
+        .toList();
   }
 
   private void addFeedEntry(TransferReceipt entry, InstructionSpool spool, boolean mayHaveCopy) {
@@ -241,7 +263,10 @@ final class AddedUetrSearch {
     PaymentLookup lookup = new PaymentLookup(ids -> Optional.of(ledger.findTransfers(ids)));
     AddedUetrClaims.readChains(
         otherKindIds.stream().map(AddedUetrClaims::createForPayment).toList(), lookup);
-    otherKindIds.removeIf(id -> AddedUetrClaims.createForPayment(id).findWinnerId(lookup) != null);
+    otherKindIds.stream()
+        .filter(id -> AddedUetrClaims.createForPayment(id).findWinnerId(lookup) != null)
+        .forEach(idsWithAddedUetr::add);
+    otherKindIds.removeAll(idsWithAddedUetr);
   }
 
   /** Returns the open rows for whose TxId {@link RowSubmitter} finds no payment. */
@@ -269,7 +294,9 @@ final class AddedUetrSearch {
   private boolean mayBeResend(Instruction row, Transfer recorded) {
     Transfer expected = row.createTransferWithId(recorded.id());
     FileTag tag = FileTag.findTag(recorded, expected);
-    if (otherKindIds.contains(recorded.id())) {
+    // The UETR that the row has dropped may be the one that a claim names.
+    if (otherKindIds.contains(recorded.id())
+        || (row.lacksUetr() && idsWithAddedUetr.contains(recorded.id()))) {
       return tag != null || recorded.equals(expected);
     }
     if (tag == null) {

@@ -3,6 +3,8 @@ package io.kestrel.cli.file;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,13 @@ record CandidatePayments(
     return first.isEmpty() ? null : new CandidatePayments(first, transactionIdPayment);
   }
 
+  CandidatePayments mergeEntries(CandidatePayments other) {
+    Map<Long, TransferReceipt> entriesByPosition = new TreeMap<>();
+    Stream.concat(entries.stream(), other.entries.stream())
+        .forEach(entry -> entriesByPosition.put(entry.getPosition(), entry));
+    return new CandidatePayments(List.copyOf(entriesByPosition.values()), transactionIdPayment);
+  }
+
   String describeEntries(String submitterName) {
     return "the accounts, amount and EndToEndId of "
         + entries.stream()
@@ -39,10 +48,20 @@ record CandidatePayments(
             : ", and the TxId of " + describeEntry(transactionIdPayment, "an earlier run"));
   }
 
-  String describeRemoval() {
-    return entries.size() == 1 && transactionIdPayment == null
-        ? "remove it if it is that payment"
-        : "remove it if it is any of those payments";
+  /** Returns the advice for the transaction, which {@code paymentStep} would get paid. */
+  String describeNextStep(String paymentStep) {
+    List<ResultCode> results =
+        Stream.concat(entries.stream(), Stream.ofNullable(transactionIdPayment))
+            .map(TransferReceipt::getResult)
+            .toList();
+    if (results.stream().allMatch(ResultCode.OK::equals)) {
+      return "remove it if it is %s, or else %s"
+          .formatted(results.size() == 1 ? "that payment" : "any of those payments", paymentStep);
+    }
+    boolean mayBePaid = results.contains(ResultCode.OK) || entries.size() > MAX_LISTED_COUNT;
+    return (mayBePaid ? "remove it if it is any of those payments that settled, or else " : "")
+        + paymentStep
+        + " if it replaces a failed payment or is a new one";
   }
 
   private static String describeEntry(TransferReceipt entry, String submitterName) {

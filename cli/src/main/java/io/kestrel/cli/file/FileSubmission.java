@@ -141,7 +141,10 @@ final class FileSubmission {
     CandidatePayments earlier =
         (droppedUetrs.containsKey(rowId) ? droppedUetrs : addedUetrs).get(rowId);
     if (earlier != null) {
-      return CompletableFuture.completedFuture(new Outcome.Conflict(earlier.entries().getFirst()));
+      TransferReceipt candidate = earlier.entries().getFirst();
+      return row.claimsAlias()
+          ? submitter.claimPending(row, candidate)
+          : CompletableFuture.completedFuture(new Outcome.Conflict(candidate));
     }
     UUID paymentId = resentPaymentIds.get(rowId);
     if (paymentId != null && row.alias() != null) {
@@ -235,20 +238,20 @@ final class FileSubmission {
       return InstructionResult.createUnsent(
           row,
           InstructionResult.Status.CONFLICT,
-          "not sent: it has no UETR, and %s; %s, or else %s"
+          "not sent: it has no UETR, and %s; %s"
               .formatted(
                   droppedUetr.describeEntries("version 0.1.0"),
-                  droppedUetr.describeRemoval(),
-                  describeReplacement(droppedUetr)));
+                  droppedUetr.describeNextStep(describeReplacement(droppedUetr))));
     }
     CandidatePayments addedUetr = addedUetrs.get(rowId);
     if (addedUetr != null) {
       return InstructionResult.createUnsent(
           row,
           InstructionResult.Status.PENDING,
-          "not sent: it has %s, and version 0.2.0 recorded no ID that a resend added; %s, or else pass --skip-history"
+          "not sent: it has %s, and version 0.2.0 recorded no ID that a resend added; %s"
               .formatted(
-                  addedUetr.describeEntries("an earlier version"), addedUetr.describeRemoval()));
+                  addedUetr.describeEntries("an earlier version"),
+                  addedUetr.describeNextStep("pass --skip-history")));
     }
     UUID paymentId = resentPaymentIds.getOrDefault(rowId, lookup.findPaymentId(row));
     TransferReceipt payment = lookup.findEntry(paymentId);

@@ -123,7 +123,9 @@ final class HistorySearch {
     Map<UUID, CandidatePayments> payments = new HashMap<>();
     if (!isSkipped) {
       payments.putAll(new AddedUetrSearch(bank, /* lacksUetr= */ false).findPayments(spool));
-      payments.putAll(new AddedUetrSearch(bank, /* lacksUetr= */ true).findPayments(spool));
+      new AddedUetrSearch(bank, /* lacksUetr= */ true)
+          .findPayments(spool)
+          .forEach((id, found) -> payments.merge(id, found, CandidatePayments::mergeEntries));
     }
     return payments;
   }

@@ -54,8 +54,12 @@ record InstructionResult(
           receipt,
           match,
           "",
-          "the ID is recorded with other content at position %d, on %s%s"
+          "%s at position %d, on %s%s"
               .formatted(
+                  RowSubmitter.isConflictClaim(receipt.getTransfer())
+                      ? "the ID belongs to a transaction that was rejected for a reused TxId; that"
+                          + " rejection is recorded"
+                      : "the ID is recorded with other content",
                   receipt.getPosition(),
                   getChainTime(receipt),
                   instruction.lacksUetr() || (!instruction.isCsvRow() && instruction.claimsAlias())

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowSubmitter {
   private static final String CLAIM_PREFIX = "alias/";
+  private static final String CONFLICT_REFERENCE = "conflict";
   private static final int RECORDED_UNDER_ID = 1;
   private static final int RECORDED_UNDER_ALIAS = 2;
 
@@ -79,6 +80,15 @@ final class RowSubmitter {
         "conflict", requireNonNullElse(row.alias(), row.transfer()), row.details());
   }
 
+  /** Returns the ID of the claim that a form of the transaction with a UETR was held back. */
+  static UUID derivePendingClaimId(Transfer withoutUetr) {
+    return deriveTransactionClaimId("pending", withoutUetr, RowDetails.NONE);
+  }
+
+  static boolean isConflictClaim(Transfer transfer) {
+    return transfer.equals(BankLedger.createClaim(transfer.id(), CONFLICT_REFERENCE));
+  }
+
   private static UUID deriveTransactionClaimId(
       String kind, Transfer withoutUetr, RowDetails details) {
     return TransferIds.deriveId(
@@ -106,7 +116,17 @@ final class RowSubmitter {
 
   /** Makes the conflict of a transaction without a UETR final for a resend that adds one. */
   CompletableFuture<Outcome> claimConflict(Instruction row) {
-    return bank.submit(BankLedger.createClaim(deriveConflictClaimId(row), "conflict"));
+    return bank.submit(BankLedger.createClaim(deriveConflictClaimId(row), CONFLICT_REFERENCE));
+  }
+
+  /**
+   * Keeps a transaction that may be a resend of {@code candidate} in {@link AddedUetrSearch} once
+   * it drops its UETR. Pays nothing, and uses up neither of its IDs.
+   */
+  CompletableFuture<Outcome> claimPending(Instruction row, TransferReceipt candidate) {
+    return submitClaim(
+        BankLedger.createClaim(derivePendingClaimId(requireNonNull(row.alias())), "pending"),
+        _ -> CompletableFuture.completedFuture(new Outcome.Conflict(candidate)));
   }
 
   /** Finds the transactions that add a UETR to one for which {@link #claimConflict} has run. */

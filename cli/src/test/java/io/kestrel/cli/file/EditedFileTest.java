@@ -2,6 +2,7 @@ package io.kestrel.cli.file;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
@@ -816,14 +817,90 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A transaction that is held back records no claim for its TxId.",
-      withExceptions = AssertionError.class)
   void sendsNoResendThatKeepsOnlyTheTxIdOfAPendingTransaction() {
     recordSecondReleaseTransaction("TX-1", null, "rent");
     submitTransaction("TX-2", UETR, "rent");
 
     assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
+  }
+
+  @Test
+  void sendsNoRewrittenResendOfAPendingTransactionAfterItsUetrIsClaimed() {
+    recordSecondReleaseTransaction("TX-1", null, "2027-01-07");
+    submitTransaction("TX-2", UETR, "2027-01-07");
+    assertThat(submitTransaction("TX-1", UETR, "2027-01-07")).isEqualTo("1 already_settled");
+
+    assertThat(submitTransaction("TX-2", null, "07.01.2027")).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-2", UETR, "2027-01-07")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-2", null, "2027-01-07")).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void paysPendingTransactionOnceWithSkipHistory(boolean keepsUetr) {
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
+    String message =
+        SimulatedRun.formatMessage(
+            List.of(SimulatedRun.formatTransaction("TX-2", keepsUetr ? UETR : null, 3, 5, "rent")));
+
+    assertThat(submitFile("message.xml", message, "--skip-history")).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-2", null, "rent")).endsWith(" already_settled");
+    assertThat(submitTransaction("TX-2", UETR, "rent")).endsWith(" already_settled");
+    assertThat(ledger.listPayments()).hasSize(2);
+  }
+
+  @Test
+  void paysOtherAmountUnderTheTxIdOfAPendingTransaction() {
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+    submitTransaction("TX-2", UETR, "rent");
+
+    assertThat(submitMessage(SimulatedRun.formatTransaction("TX-2", null, 3, 6, "rent")))
+        .isEqualTo("0 settled");
+  }
+
+  @Test
+  void advisesPayingTheReplacementOfAFailedCandidate() {
+    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
+    recordSecondReleaseTransaction(null, UETR, "rent");
+    ledger.paymentResult = ResultCode.OK;
+
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
+    assertThat(readJoinedResult())
+        .contains("pass --skip-history if it replaces a failed payment")
+        .doesNotContain("remove it");
+  }
+
+  @Test
+  void listsFailedAndSettledCandidatesOfAResendThatDropsItsUetr() {
+    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
+    recordSecondReleaseTransaction(null, OTHER_UETR, "rent");
+    ledger.paymentResult = ResultCode.OK;
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+    submitTransaction("TX-2", UETR, "rent");
+
+    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
+    assertThat(readJoinedResult())
+        .contains(
+            OTHER_UETR.toString(),
+            TransferIds.deriveFromTransactionId("TX-1").toString(),
+            "remove it if it is any of those payments that settled");
+  }
+
+  @Test
+  void describesConflictClaimAsARejection() {
+    submitTransaction("TX-1", OTHER_UETR, "fee");
+    submitTransaction("TX-1", null, "rent");
+
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 conflict");
+    assertThat(readJoinedResult()).contains("that rejection is recorded at position");
+  }
+
+  /** Returns the pacs.002 result, with the parts of each {@code AddtlInf} text joined. */
+  private String readJoinedResult() {
+    return contentOf(lastRun.resultFile().toFile()).replaceAll("</AddtlInf>\\s*<AddtlInf>", " ");
   }
 
   @Test
