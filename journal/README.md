@@ -144,6 +144,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A command never reached the second address of a name](bug-first-address-blocks-commands.md)
 - [A command that was rejected as expired executed later](bug-expired-command-executes.md)
 - [A command whose session closed early kept its operator's read quota](bug-command-quota-leak.md)
+- [A conflict names a claim's position as that of a payment](bug-conflict-claim-described-as-payment.md)
 - [A conflict of the TxId consumes the new UETR (open)](bug-conflict-consumes-new-uetr.md)
 - [A copy of a payment that 0.2.0 made with a reused TxId was paid again](bug-released-shared-txid-paid-twice.md)
 - [A correct sender was replaced after an outage, or as its link filled](bug-sender-replaced-for-its-link.md)
@@ -165,7 +166,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A follower's padded bundles exhausted its peers' heaps](bug-padded-bundles-exhaust-heap.md)
 - [A gateway served retained feed entries after its key was revoked](bug-feed-cache-after-revocation.md)
 - [A gateway signed an expired submission again after another had refused its ID](bug-expired-request-resent.md)
-- [A held-back resend is paid again once it drops its UETR (open)](bug-pending-resend-drops-uetr.md)
+- [A held-back resend is paid again once it drops its UETR](bug-pending-resend-drops-uetr.md)
 - [A held-back transaction named only one of its possible payments](bug-result-names-one-candidate.md)
 - [A joiner serves the ledger to a retired region](bug-joiner-serves-retired-region.md)
 - [A large file stayed pending on a slow link](bug-slow-link-file-stays-pending.md)
@@ -333,6 +334,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Replaced replicas made an alert accuse healthy voters](bug-alert-after-replacements.md)
 - [Resends that use another payment's TxId were rejected as duplicates](bug-shared-txid-resend-rejected.md)
 - [Six fixes had no test](bug-untested-fixes.md)
+- [Slow clocks of the coordinator fail a backup in another region (open)](bug-slow-coordinator-fails-backups.md)
 - [The SDK could retire the last region with the whole history](bug-retired-region-holds-last-copy.md)
 - [The SDK refused an ID, and then paid its earlier submission](bug-refused-then-saved.md)
 - [The SDK trusted damaged files of sent IDs](bug-damaged-sent-files-refuse-saved.md)
@@ -344,6 +346,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The TypeScript client trusted the shape and the size of its input](bug-typescript-unchecked-input.md)
 - [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
 - [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
+- [The dashboard shows a cut-off region's replicas as in sync (open)](bug-dashboard-ignores-other-regions.md)
 - [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
 - [The divergence test compared the disk with a stale root](bug-divergence-test-stale-root.md)
 - [The durability checker forgot a batch's synced copy](bug-checker-forgets-synced-copy.md)
@@ -356,6 +359,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The memory limits do not shrink with the heap (open)](bug-limits-exceed-small-heap.md)
 - [The memory limits together exceed the default heap](bug-limits-exceed-default-heap.md)
 - [The rejection of a resend did not name its payment by 0.1.0](bug-conflict-hides-first-release-payment.md)
+- [The replacement of a failed transaction gets the advice to remove it](bug-failed-candidate-advice.md)
 - [The resend of a corrected payment was rejected](bug-corrected-payment-resend-rejected.md)
 - [The resend of a correction that 0.2.0 paid was reported as failed](bug-released-correction-reported-failed.md)
 - [The resend of a payment that 0.2.0 made with a reused TxId was rejected](bug-released-shared-txid-resend-rejected.md)

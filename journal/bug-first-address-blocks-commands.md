@@ -9,5 +9,6 @@
 **Fix.** The first dial gives each address 4 s, half of the session's timeout. A handshake takes over two round trips, so a link with a longer round trip failed anyway.
 
 **Cost.** Such a command takes 4 s longer. It is still refused if the first two addresses of a quorum's names drop packets; a client that keeps running passes them in its second dial.
+An independent, model-run test found a further cost: a command that starts in an outage of 4 to 8 s is now refused if the voters have host names. That refusal is true, and a retry succeeds, so the fix stays.
 
 **Tests.** `GrpcConnectionTest.abandonsAnAddressOfANameEarlyOnlyAfterAnUnansweredDial` now requires the first dial's timeout too.
