@@ -20,6 +20,7 @@
   <modules>
     <module>protocol</module>
     <module>consensus</module>
+    <module>ledger</module>
     <module>core</module>
     <module>storage</module>
     <module>client</module>
@@ -82,6 +83,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-consensus</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-ledger</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
       <artifactId>kestrel-consensus</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-ledger</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>

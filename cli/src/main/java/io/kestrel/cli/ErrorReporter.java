@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.KestrelException;
-import io.kestrel.core.ledger.UnsupportedRulesException;
+import io.kestrel.ledger.UnsupportedRulesException;
 import io.kestrel.server.config.InputException;
 import io.kestrel.server.local.RunFailure;
 import java.io.IOException;

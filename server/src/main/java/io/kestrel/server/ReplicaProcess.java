@@ -2,7 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
-import io.kestrel.core.ledger.UnsupportedRulesException;
+import io.kestrel.ledger.UnsupportedRulesException;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.monitoring.AsyncLineWriter;
 import io.kestrel.server.monitoring.EventLog;

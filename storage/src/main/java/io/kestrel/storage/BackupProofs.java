@@ -1,6 +1,6 @@
 package io.kestrel.storage;
 
-import io.kestrel.core.ledger.ClusterState;
+import io.kestrel.ledger.ClusterState;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.SigningContext;

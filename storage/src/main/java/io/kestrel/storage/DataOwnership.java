@@ -1,9 +1,9 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.chain.LogRecord;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.MemberState;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;

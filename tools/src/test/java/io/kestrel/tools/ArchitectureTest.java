@@ -22,7 +22,7 @@ class ArchitectureTest {
           .importPackages("io.kestrel");
 
   private static final String[] DETERMINISTIC_PACKAGES = {
-    "io.kestrel.core..", "io.kestrel.consensus.."
+    "io.kestrel.core..", "io.kestrel.consensus..", "io.kestrel.ledger.."
   };
 
   /** Each package of core uses only those before it. */
@@ -30,7 +30,6 @@ class ArchitectureTest {
       List.of(
           "runtime",
           "store",
-          "ledger",
           "chain",
           "merge",
           "verification",
@@ -61,12 +60,13 @@ class ArchitectureTest {
   @CsvSource({
     "protocol, protocol",
     "consensus, protocol|consensus",
-    "core, protocol|consensus|core",
-    "storage, protocol|core|storage",
+    "ledger, protocol|ledger",
+    "core, protocol|consensus|ledger|core",
+    "storage, protocol|ledger|core|storage",
     "client, protocol|client",
-    "server, protocol|consensus|core|storage|server",
-    "cli, protocol|consensus|core|storage|server|client|cli",
-    "testkit, protocol|consensus|core|storage|server|client|testkit"
+    "server, protocol|consensus|ledger|core|storage|server",
+    "cli, protocol|consensus|ledger|core|storage|server|client|cli",
+    "testkit, protocol|consensus|ledger|core|storage|server|client|testkit"
   })
   void moduleUsesOnlyLowerModules(String module, String allowedModules) {
     noClasses()

@@ -2,7 +2,7 @@ package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.AccountNumberSerializer;
 import io.kestrel.cli.common.Table;
-import io.kestrel.core.ledger.Account;
+import io.kestrel.ledger.Account;
 import io.kestrel.protocol.crypto.Hash;
 import java.math.BigInteger;
 import java.util.List;

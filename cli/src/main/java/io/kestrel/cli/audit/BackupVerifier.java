@@ -2,8 +2,8 @@ package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;

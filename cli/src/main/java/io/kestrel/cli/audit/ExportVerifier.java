@@ -1,7 +1,7 @@
 package io.kestrel.cli.audit;
 
 import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.core.ledger.EntryReplayer;
+import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.genesis.Genesis;

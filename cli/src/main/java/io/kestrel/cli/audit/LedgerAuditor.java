@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.core.ledger.Bank;
-import io.kestrel.core.ledger.EntryReplayer;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.EntryReplayer;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Ed25519;

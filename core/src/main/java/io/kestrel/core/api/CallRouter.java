@@ -1,6 +1,6 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;

@@ -2,7 +2,6 @@ package io.kestrel.core.api;
 
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.pool.ControlRecordPool;
@@ -17,6 +16,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;

@@ -1,8 +1,8 @@
 package io.kestrel.core.api;
 
 import com.google.protobuf.ByteString;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.AdditionProofs;
 import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ErrorCode;

@@ -1,8 +1,8 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.DayHistory;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetClosedDay;
 import io.kestrel.protocol.entry.Entry;

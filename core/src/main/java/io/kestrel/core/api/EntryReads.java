@@ -1,9 +1,9 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Account;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.NetworkEpoch;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.NetworkEpoch;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetEntries;
 import io.kestrel.protocol.api.GetLinkedEntries;

@@ -2,12 +2,12 @@ package io.kestrel.core.api;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;

@@ -1,8 +1,8 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryKind;

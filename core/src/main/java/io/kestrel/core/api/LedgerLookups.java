@@ -1,9 +1,9 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Account;
-import io.kestrel.core.ledger.Bank;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import org.jspecify.annotations.Nullable;

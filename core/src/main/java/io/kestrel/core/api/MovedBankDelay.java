@@ -1,7 +1,7 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Bank;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.runtime.Scheduler;

@@ -1,7 +1,7 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.CommandError;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.CommandError;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;

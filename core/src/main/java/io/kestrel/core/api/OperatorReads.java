@@ -1,13 +1,13 @@
 package io.kestrel.core.api;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.MemberState;
-import io.kestrel.core.ledger.OperatorState;
-import io.kestrel.core.ledger.PendingChange;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberState;
+import io.kestrel.ledger.OperatorState;
+import io.kestrel.ledger.PendingChange;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;

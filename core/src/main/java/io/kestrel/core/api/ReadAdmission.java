@@ -1,8 +1,8 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Account;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetLinkedEntries;

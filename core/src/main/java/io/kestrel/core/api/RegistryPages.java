@@ -1,10 +1,10 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Account;
-import io.kestrel.core.ledger.Bank;
-import io.kestrel.core.ledger.BankKey;
-import io.kestrel.core.ledger.BankLimit;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.BankKey;
+import io.kestrel.ledger.BankLimit;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.RegisteredAccount;
 import io.kestrel.protocol.api.RegisteredBank;

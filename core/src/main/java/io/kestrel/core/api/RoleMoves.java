@@ -1,10 +1,10 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.proposal.CoordinatorMonitor;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.MoveCoordinator;
 import io.kestrel.protocol.command.Scope;

@@ -1,6 +1,6 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Domain;

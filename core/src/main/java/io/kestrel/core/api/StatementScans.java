@@ -1,9 +1,9 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Account;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ScanStatement;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;

@@ -1,13 +1,13 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.ledger.Bank;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.SubmissionListener;
 import io.kestrel.core.pool.TransferKeyTable;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;

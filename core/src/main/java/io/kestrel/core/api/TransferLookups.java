@@ -1,10 +1,10 @@
 package io.kestrel.core.api;
 
 import com.google.protobuf.ByteString;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.FindTransfers;

@@ -1,10 +1,10 @@
 package io.kestrel.core.chain;
 
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.runtime.EventLoopLag;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;

@@ -2,13 +2,13 @@ package io.kestrel.core.membership;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.MemberRole;
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberRole;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.HashSet;

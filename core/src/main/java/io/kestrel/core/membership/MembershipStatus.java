@@ -1,6 +1,6 @@
 package io.kestrel.core.membership;
 
-import io.kestrel.core.ledger.MemberRole;
+import io.kestrel.ledger.MemberRole;
 import org.jspecify.annotations.Nullable;
 
 /**

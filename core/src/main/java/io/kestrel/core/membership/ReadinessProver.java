@@ -1,16 +1,16 @@
 package io.kestrel.core.membership;
 
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Decision;
-import io.kestrel.core.ledger.MemberRole;
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.pool.ReadinessPool;
 import io.kestrel.core.pool.ReadinessPool.Claim;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.EpochKeyStore;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Decision;
+import io.kestrel.ledger.MemberRole;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.codec.Encodable;

@@ -1,7 +1,7 @@
 package io.kestrel.core.merge;
 
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;

@@ -1,7 +1,7 @@
 package io.kestrel.core.pool;
 
-import io.kestrel.core.ledger.Bank;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.RequestHeader;

@@ -1,6 +1,6 @@
 package io.kestrel.core.pool;
 
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.command.Command;

@@ -2,13 +2,13 @@ package io.kestrel.core.pool;
 
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.MemberRole;
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberRole;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.codec.ByteReader;

@@ -1,7 +1,7 @@
 package io.kestrel.core.pool;
 
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.OperatorState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.OperatorState;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;

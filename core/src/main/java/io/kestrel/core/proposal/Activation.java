@@ -1,7 +1,7 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.ledger.Decision;
 import io.kestrel.core.pool.ReadinessPool.Claim;
+import io.kestrel.ledger.Decision;
 import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;

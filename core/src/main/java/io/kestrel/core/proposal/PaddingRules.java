@@ -1,8 +1,8 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.CommandSlots;
 import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MarkedRequest;

@@ -1,5 +1,6 @@
 package io.kestrel.core.store;
 
+import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleNodeSource;

@@ -1,5 +1,6 @@
 package io.kestrel.core.store;
 
+import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;

@@ -1,9 +1,9 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;

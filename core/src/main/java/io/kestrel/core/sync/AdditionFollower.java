@@ -2,11 +2,11 @@ package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.crypto.PublicKey;

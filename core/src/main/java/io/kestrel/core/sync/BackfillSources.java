@@ -2,11 +2,11 @@ package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.pool.LeaderLocator;
 import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.List;
 import java.util.function.BooleanSupplier;

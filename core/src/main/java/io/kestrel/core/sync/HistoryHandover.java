@@ -1,11 +1,11 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.MemberRole;
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberRole;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.RulesVersions;

@@ -2,8 +2,6 @@ package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.ledger.Bank;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.pool.IndexCoverage;
@@ -13,6 +11,8 @@ import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;

@@ -1,8 +1,8 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.store.EntrySink;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.transfer.TransferKey;

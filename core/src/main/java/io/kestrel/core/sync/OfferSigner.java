@@ -1,8 +1,8 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.proposal.EpochKeys;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;

@@ -1,11 +1,11 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

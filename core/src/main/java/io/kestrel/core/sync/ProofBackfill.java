@@ -1,8 +1,8 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;

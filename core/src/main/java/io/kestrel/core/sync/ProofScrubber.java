@@ -1,10 +1,10 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;

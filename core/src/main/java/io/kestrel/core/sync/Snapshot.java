@@ -1,9 +1,9 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.merge.DayHistory;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.TermHistory;
+import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;

@@ -1,13 +1,13 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;

@@ -1,12 +1,12 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.Ledger;
-import io.kestrel.core.ledger.LedgerSnapshot;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
 

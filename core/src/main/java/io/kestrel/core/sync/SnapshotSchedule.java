@@ -1,6 +1,6 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.Ledger;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import java.util.ArrayList;
 import java.util.HashMap;

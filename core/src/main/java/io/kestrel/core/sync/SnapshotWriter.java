@@ -1,12 +1,12 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.runtime.Cancellable;

@@ -1,10 +1,10 @@
 package io.kestrel.storage.balances;
 
-import io.kestrel.core.ledger.RowTable;
-import io.kestrel.core.ledger.TableImage;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.ledger.RowTable;
+import io.kestrel.ledger.TableImage;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.TransferLinks;

@@ -1,7 +1,7 @@
 package io.kestrel.storage.balances;
 
-import io.kestrel.core.ledger.TableImage;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.ledger.TableImage;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;

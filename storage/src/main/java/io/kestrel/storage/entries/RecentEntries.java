@@ -1,6 +1,6 @@
 package io.kestrel.storage.entries;
 
-import io.kestrel.core.store.EntrySink;
+import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.kestrel.storage.entries;
 
-import io.kestrel.core.store.EntrySink;
+import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import java.util.Arrays;

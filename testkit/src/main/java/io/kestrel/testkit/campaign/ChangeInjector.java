@@ -1,7 +1,7 @@
 package io.kestrel.testkit.campaign;
 
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.ClusterStatus;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.testkit.simulator.SimulatedReplica;

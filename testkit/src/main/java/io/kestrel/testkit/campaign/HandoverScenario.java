@@ -2,8 +2,8 @@ package io.kestrel.testkit.campaign;
 
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.consensus.AgreementEngines;
-import io.kestrel.core.ledger.MemberRole;
-import io.kestrel.core.ledger.MemberState;
+import io.kestrel.ledger.MemberRole;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;

@@ -1,13 +1,13 @@
 package io.kestrel.testkit.preload;
 
-import io.kestrel.core.ledger.CommandError;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.merge.DayHistory;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.merge.TermHistory;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.ledger.CommandError;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;

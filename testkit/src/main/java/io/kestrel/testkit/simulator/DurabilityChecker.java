@@ -1,7 +1,7 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;

@@ -1,9 +1,9 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.ledger.Bank;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.TransferKey;

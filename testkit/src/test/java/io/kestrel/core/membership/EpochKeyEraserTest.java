@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ReplicaLog;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;

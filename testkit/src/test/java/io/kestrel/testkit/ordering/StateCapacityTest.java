@@ -2,8 +2,8 @@ package io.kestrel.testkit.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.pool.StateCapacity;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.AgreementEngines;
-import io.kestrel.core.ledger.EntryReplayer;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.sync.IndexGaps;
 import io.kestrel.core.sync.Snapshot;
+import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.genesis.Genesis;

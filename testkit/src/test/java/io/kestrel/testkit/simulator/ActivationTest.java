@@ -2,9 +2,9 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Withdrawals;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Withdrawals;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PublicKey;

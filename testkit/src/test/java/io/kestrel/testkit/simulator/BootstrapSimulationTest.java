@@ -2,7 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.ledger.ClusterStatus;
+import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

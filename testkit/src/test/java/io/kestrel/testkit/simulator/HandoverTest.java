@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.ChangeProgress.State;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.pool.ControlMessage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
@@ -13,6 +11,8 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.SyncRequest;
 import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.codec.ByteReader;

@@ -1,12 +1,12 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.core.divergence.DivergenceStatus;
-import io.kestrel.core.ledger.ClusterState;
-import io.kestrel.core.ledger.ClusterStatus;
-import io.kestrel.core.ledger.Ledger;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;

@@ -2,10 +2,10 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.pool.ControlMessage;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;

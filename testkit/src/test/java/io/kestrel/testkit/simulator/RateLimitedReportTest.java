@@ -2,12 +2,12 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.ledger.MemberState;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.runtime.ForwardingListener;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.ReplicaOperation;

@@ -2,7 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.ledger.MemberState;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;

@@ -1,4 +1,0 @@
-package io.kestrel.core.ledger;
-
-/** What a bank may pay in one currency, in minor units. */
-public record BankLimit(int bankId, String currency, long maxTransferAmount, long maxDailyAmount) {}

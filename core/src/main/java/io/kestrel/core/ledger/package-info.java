@@ -1,7 +1,0 @@
-/**
- * The replicated state machine: accounts, the registry of banks, and the members of every cluster.
- */
-@NullMarked
-package io.kestrel.core.ledger;
-
-import org.jspecify.annotations.NullMarked;

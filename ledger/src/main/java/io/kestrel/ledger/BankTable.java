@@ -1,0 +1,75 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.Entry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The banks in order of admission, with the head of each one's feed and an index of their keys. */
+final class BankTable {
+  static final int COLUMN_COUNT = 2;
+
+  private static final int LAST_POSITION = 1;
+
+  final RowTable rows = new RowTable(COLUMN_COUNT);
+  private final List<Bank> banks = new ArrayList<>();
+  private final Set<PublicKey> keys = new HashSet<>();
+
+  Bank getBank(int row) {
+    return banks.get(row);
+  }
+
+  @Nullable Bank findBank(int bankId) {
+    int row = rows.findRow(bankId);
+    return row == RowTable.NO_ROW ? null : banks.get(row);
+  }
+
+  /** Returns whether any bank has {@code key}, revoked or not. */
+  boolean containsKey(PublicKey key) {
+    return keys.contains(key);
+  }
+
+  int getKeyCount() {
+    return keys.size();
+  }
+
+  List<Bank> listBanks() {
+    return List.copyOf(banks);
+  }
+
+  /** Adds {@code bank}, or replaces the one with its ID. */
+  void putBank(Bank bank) {
+    int row = rows.findRow(bank.bankId());
+    if (row == RowTable.NO_ROW) {
+      rows.setValue(rows.addRow(bank.bankId()), LAST_POSITION, Entry.NO_POSITION);
+      banks.add(bank);
+    } else {
+      banks.set(row, bank);
+    }
+    indexKeys(bank);
+  }
+
+  /** Replaces all banks; the caller resets {@link #rows} to match. */
+  void replaceBanks(List<Bank> newBanks) {
+    banks.clear();
+    banks.addAll(newBanks);
+    keys.clear();
+    banks.forEach(this::indexKeys);
+  }
+
+  long getLastPosition(int row) {
+    return rows.getValue(row, LAST_POSITION);
+  }
+
+  /** Appends {@code position} to the bank's feed; returns the distance to the previous entry. */
+  long linkEntry(int row, long position) {
+    return rows.advanceValue(row, LAST_POSITION, position);
+  }
+
+  private void indexKeys(Bank bank) {
+    bank.keys().forEach(key -> keys.add(key.publicKey()));
+  }
+}

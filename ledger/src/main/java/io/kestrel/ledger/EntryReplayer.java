@@ -1,0 +1,165 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.entry.CommandEntry;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.EntryLayout;
+import io.kestrel.protocol.entry.EntryOrigin;
+import io.kestrel.protocol.entry.MembershipEntry;
+import io.kestrel.protocol.entry.RequestSignature;
+import io.kestrel.protocol.entry.TopologyEntry;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.genesis.Genesis;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes recorded entries again from the genesis, and requires execution to produce the same
+ * bytes. That checks results, links, commands with their signatures, and every change of
+ * membership. The caller checks the rest, which parallelizes: bank signatures, unique IDs and the
+ * Merkle root.
+ */
+public final class EntryReplayer {
+  private final Ledger ledger;
+  private final Map<Integer, Long> timestampByClusterId = new HashMap<>();
+
+  /** What execution appended for the current entry. */
+  private final ByteWriter executed = new ByteWriter();
+
+  private @Nullable TransferEntry requestStart;
+  private int remainingRequestEntryCount;
+
+  public EntryReplayer(Genesis genesis, SignatureScheme scheme) {
+    this.ledger = new Ledger(genesis, scheme, executed::writeRaw);
+  }
+
+  /** Returns the state after the entries so far. It is undefined after a failure. */
+  public Ledger getLedger() {
+    return ledger;
+  }
+
+  /** Returns whether the entries so far end inside a request, which no cut does. */
+  public boolean isInsideRequest() {
+    return remainingRequestEntryCount > 0;
+  }
+
+  /**
+   * Replays the next entry and returns it decoded.
+   *
+   * @throws DecodeException if {@code bytes} are not an entry
+   * @throws VerificationException if correct replicas would not have recorded it
+   */
+  public Entry replayEntry(byte[] bytes) {
+    Entry entry = Entry.fromBytes(bytes);
+    executed.reset();
+    if (isInsideRequest()) {
+      continueRequest(entry);
+    } else if (!(entry instanceof TopologyEntry)) {
+      // A topology entry repeats the origin of an earlier command, whose epoch may have ended.
+      checkOrigin(entry.origin());
+    }
+    switch (entry) {
+      case TransferEntry transfer -> replayTransfer(transfer, bytes);
+      case CommandEntry command -> replayCommand(command);
+      case MembershipEntry membership ->
+          require(
+              ledger.changeEpoch(membership.origin(), membership.nextConfiguration()),
+              "the next configuration is not one that the earlier entries decide");
+      case TopologyEntry _ ->
+          require(ledger.finishCut(), "the earlier entries decide no change of the set of regions");
+    }
+    if (!Arrays.equals(bytes, 0, bytes.length, executed.getBuffer(), 0, executed.getSize())) {
+      throw new VerificationException(
+          "entry has %s, expected %s"
+              .formatted(
+                  describeOutcome(entry),
+                  describeOutcome(Entry.fromBytes(executed.toByteArray()))));
+    }
+    return entry;
+  }
+
+  private void checkOrigin(EntryOrigin origin) {
+    if (!ledger.isCurrentEpoch(origin)) {
+      throw new VerificationException(
+          "clusterId=%d epoch=%d is not a membership that holds at this position"
+              .formatted(origin.clusterId(), origin.epoch()));
+    }
+    Long previousMillis = timestampByClusterId.put(origin.clusterId(), origin.timestampMillis());
+    if (previousMillis != null && origin.timestampMillis() < previousMillis) {
+      throw new VerificationException(
+          "timestampMillis=%d, expected at least the %d of the cluster's previous entry"
+              .formatted(origin.timestampMillis(), previousMillis));
+    }
+  }
+
+  private void continueRequest(Entry entry) {
+    require(
+        requestStart != null
+            && entry instanceof TransferEntry transfer
+            && transfer.request() == null
+            && transfer.bankId() == requestStart.bankId()
+            && transfer.origin().equals(requestStart.origin()),
+        "expected a further transfer of the previous entry's request");
+  }
+
+  private void replayTransfer(TransferEntry entry, byte[] bytes) {
+    if (!isInsideRequest()) {
+      beginRequest(entry);
+    }
+    remainingRequestEntryCount--;
+    ledger.executeTransfer(bytes, EntryLayout.getTransferOffset(bytes), entry.request());
+  }
+
+  private void beginRequest(TransferEntry entry) {
+    RequestSignature request = entry.request();
+    if (request == null) {
+      throw new VerificationException("the transfer belongs to no signed request");
+    }
+    if (entry.origin().timestampMillis() > request.header().expiryMillis()) {
+      throw new VerificationException(
+          "timestampMillis=%d, expected at most the request's expiryMillis=%d"
+              .formatted(entry.origin().timestampMillis(), request.header().expiryMillis()));
+    }
+    requestStart = entry;
+    remainingRequestEntryCount = request.getEntryCount();
+    ledger.beginRequest(entry.origin(), request.header());
+  }
+
+  private void replayCommand(CommandEntry entry) {
+    require(
+        entry.origin().timestampMillis() <= entry.getCommand().expiryMillis(),
+        "the command had expired");
+    EncodedCommand encoded = new EncodedCommand(entry.signedCommand().toBytes());
+    ledger.executeCommand(entry.origin(), encoded, /* networkTimeMillis= */ 0);
+    if (executed.getSize() == 0) {
+      CommandError error = ledger.findCommandError(encoded);
+      throw new VerificationException(
+          "execution drops the command" + (error == null ? "" : ": " + error.detail()));
+    }
+  }
+
+  private static String describeOutcome(Entry entry) {
+    return switch (entry) {
+      case TransferEntry transfer ->
+          "result=" + transfer.result().getName() + " " + transfer.links();
+      case CommandEntry command ->
+          "result="
+              + command.result().getName()
+              + " at operation "
+              + command.failedOperationIndex();
+      case MembershipEntry membership -> "previousPosition=" + membership.previousPosition();
+      case TopologyEntry topology -> topology.toString();
+    };
+  }
+
+  private static void require(boolean condition, String reason) {
+    if (!condition) {
+      throw new VerificationException(reason);
+    }
+  }
+}

@@ -1,0 +1,464 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.InvariantViolation;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.CommandEntry;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.EntryOrigin;
+import io.kestrel.protocol.entry.MembershipEntry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.transfer.RequestHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes ordered batches and appends their entries. The state is a function of the genesis and
+ * the entries alone, so an auditor can replay it. Confined to the replica thread; the values that
+ * it returns are immutable.
+ */
+public final class Ledger {
+  private final SigningContext signing;
+  private final EntrySink entries;
+  private final Registry registry = new Registry();
+  private final TransferExecutor transfers;
+  private final FinalDecisions finalDecisions;
+  private Governance governance;
+  private long size;
+  private long membershipVersion;
+
+  /** The origin of the current cut's last command. Only a command makes a topology change due. */
+  private @Nullable EntryOrigin lastCommandOrigin;
+
+  /** The newest chain time seen, for dry runs only. */
+  private long latestTimestampMillis;
+
+  /** Creates the ledger at size 0. */
+  public Ledger(Genesis genesis, SignatureScheme scheme, EntrySink entries) {
+    UnsupportedRulesException.requireSupported(genesis.getRulesVersion(), 0);
+    this.signing = new SigningContext(scheme, genesis.getNetworkId());
+    this.entries = entries;
+    this.transfers = new TransferExecutor(registry, entries);
+    this.finalDecisions = new FinalDecisions(genesis.getRulesVersion());
+    this.governance = Governance.createFromGenesis(genesis);
+  }
+
+  /**
+   * Executes a certified batch: its transfers, its commands, then its change of epoch.
+   *
+   * @return the position of its first entry; transfers that are not duplicates follow consecutively
+   */
+  public long executeBatch(BatchHeader header, Payload payload) {
+    return executeBatch(header, payload, 0);
+  }
+
+  /**
+   * Does the same, and drops the commands that expire before {@code networkTimeMillis}. They leave
+   * no entry, so a replay does not need that time.
+   */
+  public long executeBatch(BatchHeader header, Payload payload, long networkTimeMillis) {
+    long firstPosition = size;
+    latestTimestampMillis = Math.max(latestTimestampMillis, header.timestampMillis());
+    if (!payload.hasLedgerRecords()) {
+      return firstPosition;
+    }
+    EntryOrigin origin = EntryOrigin.fromHeader(header);
+    if (!isCurrentEpoch(origin)) {
+      throw new InvariantViolation(
+          "batch at height=%d has origin=%s, expected the executed epoch of an active cluster"
+              .formatted(header.height(), origin));
+    }
+    size = transfers.executeRequests(origin, payload.requests(), size);
+    Configuration nextConfiguration = payload.nextConfiguration();
+    for (EncodedCommand command : payload.commands()) {
+      // Voters reject a withdrawal beside the end of its epoch, but execution does not rely on
+      // that.
+      if (nextConfiguration == null
+          || getRulesVersion() == RulesVersions.V1
+          || Withdrawals.findClusterId(command) != origin.clusterId()) {
+        executeCommand(origin, command, networkTimeMillis);
+      }
+    }
+    if (nextConfiguration != null && !changeEpoch(origin, nextConfiguration)) {
+      throw new InvariantViolation(
+          "batch at height=%d with origin=%s has a next configuration that was not decided"
+              .formatted(header.height(), origin));
+    }
+    return firstPosition;
+  }
+
+  /** Ends a cut. Returns true if the set of clusters changed, which ends the network epoch. */
+  public boolean finishCut() {
+    EntryOrigin origin = lastCommandOrigin;
+    lastCommandOrigin = null;
+    if (origin == null || !RegionRules.isTopologyChangeDue(governance)) {
+      return false;
+    }
+    Governance draft = governance.createDraft();
+    appendEntry(RegionRules.changeTopology(draft, registry.banks, origin, size), draft);
+    return true;
+  }
+
+  /**
+   * Returns why execution would drop {@code encoded} now, or null if it would become an entry. The
+   * caller checks the expiry, against the time of the chain that is to order it.
+   */
+  public @Nullable CommandError findCommandError(EncodedCommand encoded) {
+    return findCommandError(encoded, latestTimestampMillis);
+  }
+
+  /**
+   * Does the same for a batch with {@code timestampMillis}. A replica's command needs that time:
+   * its rate limits count in the chain that orders it, and other chains may be far ahead.
+   */
+  public @Nullable CommandError findCommandError(EncodedCommand encoded, long timestampMillis) {
+    try {
+      Command command =
+          CommandAuthenticator.authenticateCommand(signing, governance, encoded).command();
+      // An operators' command is recorded whatever its result, so it need not run.
+      CommandError error =
+          command.scope() instanceof Scope.ReplicaScope
+              ? findOperationError(command, timestampMillis)
+              : null;
+      return error == null || CommandExecution.isRecorded(command, error) ? null : error;
+    } catch (CommandRejection rejection) {
+      return rejection.toError(0);
+    }
+  }
+
+  /**
+   * Returns why the operations of {@code command} would fail now, or null. It ignores the sequence
+   * number and needs no signature, so operators can check a command before they collect any.
+   */
+  public @Nullable CommandError findOperationError(Command command) {
+    return findOperationError(command, latestTimestampMillis);
+  }
+
+  private @Nullable CommandError findOperationError(Command command, long timestampMillis) {
+    try {
+      CommandAuthenticator.requireRules(governance, command);
+    } catch (CommandRejection rejection) {
+      return rejection.toError(0);
+    }
+    CommandExecution execution = createExecution(command, timestampMillis);
+    CommandError error = execution.applyOperations();
+    execution.rollBack();
+    return error;
+  }
+
+  /**
+   * Returns an error if {@code command} would make a pending removal wait without end, or take a
+   * voter's last key under rules version 1; else null. Execution accepts such a command before
+   * rules version 3.
+   */
+  public @Nullable CommandError findRemovalConflict(Command command) {
+    if (!(command.scope() instanceof Scope.RegionScope(int clusterId))) {
+      return null;
+    }
+    CommandExecution execution = createExecution(command, latestTimestampMillis);
+    boolean isApplied = execution.applyOperations() == null;
+    execution.rollBack();
+    ClusterState before = findCluster(clusterId);
+    if (!isApplied || before == null) {
+      return null;
+    }
+    ClusterState after = execution.getDraftCluster(clusterId);
+    CommandError error = PendingRemovals.findNewConflict(before, after);
+    return error == null && getRulesVersion() == RulesVersions.V1
+        ? Version1ConfigurationRules.findKeyShortage(before, after)
+        : error;
+  }
+
+  /**
+   * Captures the state after {@link #finishCut}, at the cost of one reference per 16 accounts.
+   * Until {@link #releaseSnapshot}, execution copies each page of accounts that it changes.
+   */
+  public LedgerSnapshot captureSnapshot() {
+    return new LedgerSnapshot(size, governance, registry.capture());
+  }
+
+  /** Ends the life of a snapshot from {@link #captureSnapshot}, which nobody may read again. */
+  public void releaseSnapshot(LedgerSnapshot snapshot) {
+    registry.release(snapshot.registry);
+  }
+
+  /** Replaces the state. The caller resets the entry store to the snapshot's size. */
+  public void restore(LedgerSnapshot snapshot) {
+    UnsupportedRulesException.requireSupported(snapshot.getRulesVersion(), snapshot.getSize());
+    size = snapshot.getSize();
+    governance = snapshot.governance;
+    finalDecisions.onRestored(governance);
+    registry.restore(snapshot.registry);
+    lastCommandOrigin = null;
+    membershipVersion++;
+  }
+
+  public long getSize() {
+    return size;
+  }
+
+  /** Returns the version of the rules under which the next entry executes. */
+  public int getRulesVersion() {
+    return governance.getRulesVersion();
+  }
+
+  public @Nullable Account findAccount(long number) {
+    int row = registry.accounts.rows.findRow(number);
+    return row == RowTable.NO_ROW ? null : registry.getAccount(row);
+  }
+
+  /** Visits all accounts in the order of opening. */
+  public void forEachAccount(Consumer<Account> visitor) {
+    for (int row = 0; row < registry.accounts.rows.getRowCount(); row++) {
+      visitor.accept(registry.getAccount(row));
+    }
+  }
+
+  /** The parts of the state that commands can make large. A row is an account or a cap. */
+  public record StateCounts(
+      long rowCount, long bankCount, long keyCount, long withdrawnHashCount) {}
+
+  public StateCounts countState() {
+    long withdrawnHashCount =
+        Stream.concat(
+                Stream.of(Scope.NETWORK), listClusterIds().stream().map(Scope.RegionScope::new))
+            .flatMap(scope -> Stream.ofNullable(findOperatorState(scope)))
+            .flatMap(state -> state.recentCommands().stream())
+            .mapToLong(command -> command.withdrawnHashes().size())
+            .sum();
+    return new StateCounts(
+        (long) getAccountCount() + registry.limits.rows.getRowCount(),
+        registry.banks.rows.getRowCount(),
+        registry.banks.getKeyCount(),
+        withdrawnHashCount);
+  }
+
+  /** Returns an error if {@code command} gives one key to a member and a client, or null. */
+  public @Nullable CommandError findSharedKey(Command command) {
+    return SharedKeys.findError(governance, registry, command.operations());
+  }
+
+  public int getAccountCount() {
+    return registry.accounts.rows.getRowCount();
+  }
+
+  /** Returns the accounts of the selected banks in a range of the order of opening. */
+  public Stream<Account> streamAccounts(int firstIndex, int endIndex, IntPredicate bankIdFilter) {
+    return IntStream.range(firstIndex, endIndex)
+        .filter(
+            row ->
+                bankIdFilter.test(
+                    registry.banks.getBank(registry.accounts.getBankRow(row)).bankId()))
+        .mapToObj(registry::getAccount);
+  }
+
+  public List<BankLimit> listLimits(IntPredicate bankIdFilter) {
+    return registry.limits.listLimits(bankIdFilter);
+  }
+
+  public @Nullable Bank findBank(int bankId) {
+    return registry.banks.findBank(bankId);
+  }
+
+  /** Returns all banks in the order of admission. */
+  public List<Bank> listBanks() {
+    return registry.banks.listBanks();
+  }
+
+  /** Returns the newest entry of a bank's feed, or {@link Entry#NO_POSITION}. */
+  public long getLastBankPosition(int bankId) {
+    int row = registry.banks.rows.findRow(bankId);
+    return row == RowTable.NO_ROW ? Entry.NO_POSITION : registry.banks.getLastPosition(row);
+  }
+
+  public boolean isAuditor(PublicKey key) {
+    return registry.auditors.contains(key);
+  }
+
+  /** Returns whether {@code key} is an operator's, of the network or of any listed region. */
+  public boolean isOperator(PublicKey key) {
+    return governance.requireOperatorState(Scope.NETWORK).operators().keys().contains(key)
+        || getClusters().stream()
+            .filter(ClusterState::isListed)
+            .anyMatch(cluster -> cluster.operatorState.operators().keys().contains(key));
+  }
+
+  /** Returns the operators and sequence numbers of the network or a listed region, or null. */
+  public @Nullable OperatorState findOperatorState(Scope scope) {
+    return governance.findOperatorState(scope);
+  }
+
+  /** Returns every cluster that was ever listed, indexed by cluster ID. */
+  public List<ClusterState> getClusters() {
+    return governance.getClusters();
+  }
+
+  public @Nullable ClusterState findCluster(int clusterId) {
+    return governance.findCluster(clusterId);
+  }
+
+  public @Nullable MemberState findMember(int clusterId, PublicKey identityKey) {
+    ClusterState cluster = findCluster(clusterId);
+    return cluster == null ? null : cluster.findMember(identityKey);
+  }
+
+  /** Returns the IDs of the active and the pending clusters, in ascending order. */
+  public List<Integer> listClusterIds() {
+    return getClusters().stream()
+        .filter(ClusterState::isListed)
+        .map(ClusterState::getClusterId)
+        .toList();
+  }
+
+  /** Returns the voters, learners and retiring members; none if the cluster is not listed. */
+  public List<Member> listMembers(int clusterId) {
+    ClusterState cluster = findCluster(clusterId);
+    return cluster == null
+        ? List.of()
+        : cluster.members.stream().map(MemberState::getMember).toList();
+  }
+
+  /** Returns the executed configuration of a cluster that is or was active. */
+  public Configuration getConfiguration(int clusterId) {
+    return getClusters().get(clusterId).getConfiguration();
+  }
+
+  public @Nullable Configuration findDecidedConfiguration(int clusterId) {
+    ClusterState cluster = findCluster(clusterId);
+    return cluster == null ? null : cluster.findDecidedConfiguration();
+  }
+
+  /** Returns the retired clusters whose banks {@code clusterId} serves, through any successions. */
+  public List<ClusterState> listPredecessors(int clusterId) {
+    List<ClusterState> predecessors = new ArrayList<>();
+    for (ClusterState cluster : getClusters()) {
+      if (cluster.status == ClusterStatus.RETIRED && cluster.successorId == clusterId) {
+        predecessors.addAll(listPredecessors(cluster.getClusterId()));
+        predecessors.add(cluster);
+      }
+    }
+    return predecessors;
+  }
+
+  /** Returns a local counter that changes whenever any {@link ClusterState} may have. */
+  public long getMembershipVersion() {
+    return membershipVersion;
+  }
+
+  public Topology getTopology() {
+    return getNetworkEpochs().getLast().topology();
+  }
+
+  /** Returns the topology of {@code networkEpoch}, which must have begun. */
+  public Topology getTopology(int networkEpoch) {
+    return getNetworkEpochs().get(networkEpoch).topology();
+  }
+
+  /** Returns all network epochs so far, indexed by their number. */
+  public List<NetworkEpoch> getNetworkEpochs() {
+    return governance.getNetworkEpochs();
+  }
+
+  /** Returns whether {@code origin} is in the executed epoch of a cluster of the topology. */
+  boolean isCurrentEpoch(EntryOrigin origin) {
+    ClusterState cluster = findCluster(origin.clusterId());
+    return cluster != null
+        && cluster.isListed()
+        && cluster.configuration != null
+        && cluster.configuration.epoch() == origin.epoch();
+  }
+
+  void beginRequest(EntryOrigin origin, RequestHeader header) {
+    transfers.beginRequest(origin, header);
+  }
+
+  /**
+   * Executes one transfer of the current request.
+   *
+   * @param signedRequest the request, if this is its first entry
+   */
+  void executeTransfer(byte[] buffer, int offset, @Nullable Encodable signedRequest) {
+    transfers.executeTransfer(buffer, offset, size++, signedRequest);
+  }
+
+  /**
+   * Appends one entry, or none if the command has expired or {@link #findCommandError} would return
+   * an error.
+   */
+  void executeCommand(EntryOrigin origin, EncodedCommand encoded, long networkTimeMillis) {
+    SignedCommand signed;
+    try {
+      signed = CommandAuthenticator.authenticateCommand(signing, governance, encoded);
+    } catch (CommandRejection _) {
+      return;
+    }
+    if (Math.max(origin.timestampMillis(), networkTimeMillis) > signed.command().expiryMillis()
+        || Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())) {
+      return;
+    }
+    CommandExecution execution = createExecution(signed.command(), origin.timestampMillis());
+    CommandError error = execution.applyOperations();
+    if (error == null) {
+      appendEntry(new CommandEntry(origin, signed, ResultCode.OK, 0), execution.commit());
+      lastCommandOrigin = origin;
+      return;
+    }
+    execution.rollBack();
+    if (CommandExecution.isRecorded(signed.command(), error)) {
+      appendEntry(
+          new CommandEntry(origin, signed, error.code(), error.operationIndex()),
+          execution.commitFailure());
+    }
+  }
+
+  /**
+   * Ends the epoch of {@code origin}. Returns false, with no effect, unless {@code next} is
+   * decided.
+   */
+  boolean changeEpoch(EntryOrigin origin, Configuration next) {
+    Governance draft = governance.createDraft();
+    ClusterState cluster = draft.editCluster(origin.clusterId());
+    if (!ConfigurationRules.isDecided(cluster, next) && !finalDecisions.mayContain(cluster, next)) {
+      return false;
+    }
+    Entry entry = new MembershipEntry(origin, cluster.epochStartPosition, next);
+    ConfigurationRules.beginEpoch(cluster, next, size);
+    ConfigurationRules.decideNext(cluster, draft.getRulesVersion());
+    appendEntry(entry, draft);
+    return true;
+  }
+
+  private CommandExecution createExecution(Command command, long timestampMillis) {
+    return new CommandExecution(signing, registry, governance, command, size, timestampMillis);
+  }
+
+  private void appendEntry(Entry entry, Governance newGovernance) {
+    UnsupportedRulesException.requireSupported(newGovernance.getRulesVersion(), size + 1);
+    byte[] bytes = entry.toBytes();
+    entries.append(bytes, 0, bytes.length);
+    size++;
+    if (getRulesVersion() != newGovernance.getRulesVersion()) {
+      finalDecisions.recordDecisions(governance);
+    }
+    governance = newGovernance;
+    membershipVersion++;
+  }
+}

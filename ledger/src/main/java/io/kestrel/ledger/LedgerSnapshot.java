@@ -1,0 +1,67 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.RulesVersions;
+import java.util.List;
+
+/**
+ * The immutable state of a {@link Ledger} after a cut. Equal states have equal bytes. Any thread
+ * may encode or decode one, which takes time in proportion to the number of accounts.
+ *
+ * <p>A state under rules version 1 is written in format version 1, because replicas compare the
+ * hashes of snapshots that different software versions wrote.
+ */
+public final class LedgerSnapshot implements Encodable {
+  public static final int VERSION = 2;
+
+  private final long size;
+  final Governance governance;
+  final Registry.Image registry;
+
+  LedgerSnapshot(long size, Governance governance, Registry.Image registry) {
+    this.size = size;
+    this.governance = governance;
+    this.registry = registry;
+  }
+
+  /**
+   * Decodes bytes whose hash is certified or checksummed; it checks their form, not their sense.
+   */
+  public static LedgerSnapshot decode(ByteReader reader) {
+    int formatVersion = reader.readByte();
+    if (formatVersion < 1 || formatVersion > VERSION) {
+      throw new DecodeException(
+          "ledger snapshot has version=%d, expected 1 to %d; install a newer version of Kestrel"
+              .formatted(formatVersion, VERSION));
+    }
+    return new LedgerSnapshot(
+        reader.readNonNegativeLong("size"),
+        Governance.decode(reader, formatVersion),
+        Registry.Image.decode(reader));
+  }
+
+  /** Returns the number of entries that produced this state. */
+  public long getSize() {
+    return size;
+  }
+
+  public int getRulesVersion() {
+    return governance.getRulesVersion();
+  }
+
+  /** Returns every cluster that was ever listed, indexed by cluster ID. */
+  public List<ClusterState> getClusters() {
+    return governance.getClusters();
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    int formatVersion = getRulesVersion() == RulesVersions.V1 ? 1 : VERSION;
+    writer.writeByte(formatVersion).writeLong(size);
+    governance.encode(writer, formatVersion);
+    writer.write(registry);
+  }
+}

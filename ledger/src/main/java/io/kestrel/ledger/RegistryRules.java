@@ -1,0 +1,170 @@
+package io.kestrel.ledger;
+
+import static io.kestrel.ledger.CommandRejection.requireCapacity;
+import static io.kestrel.ledger.CommandRejection.requireValidKey;
+
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.CurrencyCodes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies the registry operations of one command. */
+final class RegistryRules {
+  private final SignatureScheme scheme;
+  private final Registry registry;
+  private final Governance governance;
+  private long openedAccountCount;
+
+  RegistryRules(SignatureScheme scheme, Registry registry, Governance governance) {
+    this.scheme = scheme;
+    this.registry = registry;
+    this.governance = governance;
+  }
+
+  void applyOperation(RegistryOperation operation) {
+    switch (operation) {
+      case RegistryOperation.AdmitBank admit -> admitBank(admit);
+      case RegistryOperation.SuspendBank(int bankId) ->
+          registry.banks.putBank(requireBank(bankId).withSuspended(true));
+      case RegistryOperation.ResumeBank(int bankId) ->
+          registry.banks.putBank(requireBank(bankId).withSuspended(false));
+      case RegistryOperation.LimitBank limit -> limitBank(limit);
+      case RegistryOperation.AddBankKey(int bankId, PublicKey key) ->
+          addBankKey(requireBank(bankId), key);
+      case RegistryOperation.RevokeBankKey(int bankId, int keyId) ->
+          revokeBankKey(requireBank(bankId), keyId);
+      case RegistryOperation.OpenAccounts open -> openAccounts(open);
+      case RegistryOperation.SetCreditLimit(long account, long creditLimit) ->
+          setCreditLimit(account, creditLimit);
+      case RegistryOperation.AddAuditor(PublicKey key) -> addAuditor(key);
+      case RegistryOperation.RemoveAuditor(PublicKey key) -> removeAuditor(key);
+    }
+  }
+
+  private void admitBank(RegistryOperation.AdmitBank admit) {
+    Bank existing = registry.banks.findBank(admit.bankId());
+    if (existing != null) {
+      throw new CommandRejection(
+          ResultCode.BANK_EXISTS,
+          "bankId=%d belongs to %s; choose another ID",
+          admit.bankId(),
+          existing.name());
+    }
+    requireCapacity("bankCount", registry.banks.rows.getRowCount() + 1L, Registry.MAX_BANK_COUNT);
+    governance.requireCluster(admit.homeClusterId()).requireStatus(ClusterStatus.ACTIVE);
+    Bank bank =
+        new Bank(
+            admit.bankId(),
+            admit.name(),
+            admit.homeClusterId(),
+            Entry.NO_POSITION,
+            false,
+            List.of());
+    addBankKey(bank, admit.key());
+  }
+
+  private void limitBank(RegistryOperation.LimitBank limit) {
+    int bankId = requireBank(limit.bankId()).bankId();
+    int currencyCode = CurrencyCodes.parse(limit.currency());
+    registry.limits.setLimits(
+        bankId, currencyCode, limit.maxTransferAmount(), limit.maxDailyAmount());
+    requireCapacity("limitCount", registry.limits.rows.getRowCount(), Registry.MAX_LIMIT_COUNT);
+  }
+
+  private void addBankKey(Bank bank, PublicKey key) {
+    requireUnusedKey(key);
+    List<BankKey> keys = new ArrayList<>(bank.keys());
+    keys.add(new BankKey(key, false));
+    requireCapacity("the bank's keyCount", keys.size(), Bank.MAX_KEY_COUNT);
+    registry.banks.putBank(bank.withKeys(keys));
+  }
+
+  private void revokeBankKey(Bank bank, int keyId) {
+    PublicKey key = bank.findKey(keyId);
+    if (key == null) {
+      throw new CommandRejection(
+          ResultCode.UNKNOWN_KEY,
+          "keyId=%d, expected 0 to %d for bankId=%d",
+          keyId,
+          bank.keys().size() - 1,
+          bank.bankId());
+    }
+    List<BankKey> keys = new ArrayList<>(bank.keys());
+    keys.set(keyId, new BankKey(key, true));
+    registry.banks.putBank(bank.withKeys(keys));
+  }
+
+  private void openAccounts(RegistryOperation.OpenAccounts open) {
+    int bankRow = registry.banks.rows.findRow(requireBank(open.bankId()).bankId());
+    AccountTable accounts = registry.accounts;
+    openedAccountCount += open.accountCount();
+    requireCapacity(
+        "the command's accountCount",
+        openedAccountCount,
+        RegistryOperation.OpenAccounts.MAX_ACCOUNT_COUNT);
+    requireCapacity(
+        "accountCount",
+        (long) accounts.rows.getRowCount() + open.accountCount(),
+        Registry.MAX_ACCOUNT_COUNT);
+    int currencyCode = CurrencyCodes.parse(open.currency());
+    for (int index = 0; index < open.accountCount(); index++) {
+      long account = open.firstAccount() + index;
+      if (accounts.rows.findRow(account) != RowTable.NO_ROW) {
+        throw new CommandRejection(
+            ResultCode.ACCOUNT_EXISTS, "account=%d exists; choose other numbers", account);
+      }
+      accounts.addAccount(account, bankRow, currencyCode, open.creditLimit());
+    }
+  }
+
+  private void setCreditLimit(long account, long creditLimit) {
+    int row = registry.accounts.rows.findRow(account);
+    if (row == RowTable.NO_ROW) {
+      throw new CommandRejection(ResultCode.UNKNOWN_ACCOUNT, "account=%d does not exist", account);
+    }
+    if (registry.accounts.getBalance(row) < -creditLimit) {
+      // Operators may not read balances, so the detail omits it.
+      throw new CommandRejection(
+          ResultCode.CREDIT_LIMIT_BELOW_DEBT,
+          "creditLimit=%d is below the debt of account=%d; to stop its payments, suspend the bank",
+          creditLimit,
+          account);
+    }
+    registry.accounts.setCreditLimit(row, creditLimit);
+  }
+
+  private void addAuditor(PublicKey key) {
+    requireUnusedKey(key);
+    requireCapacity("auditorCount", registry.auditors.size() + 1L, Registry.MAX_AUDITOR_COUNT);
+    registry.auditors.add(key);
+  }
+
+  private void removeAuditor(PublicKey key) {
+    if (!registry.auditors.remove(key)) {
+      throw new CommandRejection(ResultCode.UNKNOWN_AUDITOR, "key=%s is not an auditor's", key);
+    }
+  }
+
+  private Bank requireBank(int bankId) {
+    Bank bank = registry.banks.findBank(bankId);
+    if (bank == null) {
+      throw new CommandRejection(
+          ResultCode.UNKNOWN_BANK, "bankId=%d does not exist; admit the bank first", bankId);
+    }
+    return bank;
+  }
+
+  private void requireUnusedKey(PublicKey key) {
+    requireValidKey(scheme, key);
+    if (registry.banks.containsKey(key) || registry.auditors.contains(key)) {
+      throw new CommandRejection(
+          ResultCode.KEY_IN_USE,
+          "key=%s is registered for a bank or an auditor; generate a new key",
+          key);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.kestrel.ledger;
+
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * An append-only table of {@code long} columns whose column 0 is a unique key. Rows live in
+ * copy-on-write pages, so {@link #capture} copies one reference per page, and a page is copied at
+ * its first write before that image is released. Operators choose the keys, so banks cannot cause
+ * collisions.
+ */
+public final class RowTable {
+  public static final int NO_ROW = -1;
+  static final int KEY = 0;
+
+  /** A copied page outlives young collections, so each byte of it lengthens a pause. */
+  static final int PAGE_SHIFT = 4;
+
+  static final int ROWS_PER_PAGE = 1 << PAGE_SHIFT;
+
+  private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private final int columnCount;
+  private long[][] pages = new long[1][];
+
+  /** Each page's {@link #generation} at its creation, or 0 if it came from another image. */
+  private int[] pageGenerations = new int[1];
+
+  /** Counts the captures from 1. An image refers to no page of a later generation than its own. */
+  private int generation = 1;
+
+  /** The generations of the images that are not released. */
+  private final NavigableSet<Integer> imageGenerations = new TreeSet<>();
+
+  /** A page of a later generation than this may be written in place. */
+  private int sharedGeneration;
+
+  private int rowCount;
+
+  /** A linear-probing index of row + 1, at most half full; 0 marks an empty slot. */
+  private int[] slots = new int[2];
+
+  /** Keeps the compiler from removing the reads ahead in {@link #findRows}. */
+  @SuppressWarnings("unused")
+  private long prefetchedBits;
+
+  public RowTable(int columnCount) {
+    this.columnCount = columnCount;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the row with {@code key}, or {@link #NO_ROW}. */
+  public int findRow(long key) {
+    return slots[findSlot(key)] - 1;
+  }
+
+  /**
+   * Sets {@code rows[i]} to {@code findRow(keys[i])} for each {@code i} below {@code count}. A
+   * look-up is two dependent cache misses. Here each pass takes one of them for every key, so the
+   * processor overlaps them.
+   */
+  public void findRows(long[] keys, int count, int[] rows) {
+    for (int index = 0; index < count; index++) {
+      rows[index] = slots[computeFirstSlot(keys[index])] - 1;
+    }
+    // A row may span two cache lines, and the caller reads both.
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      if (row != NO_ROW) {
+        bits |= getValue(row, columnCount - 1);
+        if (getValue(row, KEY) != keys[index]) {
+          rows[index] = findRow(keys[index]);
+        }
+      }
+    }
+    prefetchedBits = bits;
+  }
+
+  public long getValue(int row, int column) {
+    return pages[row >>> PAGE_SHIFT][computeOffset(row, column, columnCount)];
+  }
+
+  public void setValue(int row, int column, long value) {
+    int page = row >>> PAGE_SHIFT;
+    if (pageGenerations[page] <= sharedGeneration) {
+      pages[page] = pages[page].clone();
+      pageGenerations[page] = generation;
+    }
+    pages[page][computeOffset(row, column, columnCount)] = value;
+  }
+
+  /** Sets a value, and returns by how much it grew. */
+  long advanceValue(int row, int column, long value) {
+    long difference = value - getValue(row, column);
+    setValue(row, column, value);
+    return difference;
+  }
+
+  /** Appends a row of zeros for {@code key}, which must be absent, and returns it. */
+  public int addRow(long key) {
+    int row = rowCount++;
+    int page = row >>> PAGE_SHIFT;
+    if (page == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * page + 1);
+      pageGenerations = Arrays.copyOf(pageGenerations, pages.length);
+    }
+    if (row % ROWS_PER_PAGE == 0) {
+      pages[page] = new long[ROWS_PER_PAGE * columnCount];
+      pageGenerations[page] = generation;
+    }
+    setValue(row, KEY, key);
+    if (2 * rowCount > slots.length) {
+      rebuildIndex();
+    } else {
+      slots[findSlot(key)] = row + 1;
+    }
+    return row;
+  }
+
+  public TableImage capture() {
+    sharedGeneration = generation++;
+    imageGenerations.add(sharedGeneration);
+    int pageCount = Math.ceilDiv(rowCount, ROWS_PER_PAGE);
+    return new TableImage(columnCount, rowCount, Arrays.copyOf(pages, pageCount), sharedGeneration);
+  }
+
+  /** Stops preserving this table's own {@code image}, which nobody may read from now on. */
+  public void release(TableImage image) {
+    imageGenerations.remove(image.getGeneration());
+    sharedGeneration = imageGenerations.isEmpty() ? 0 : imageGenerations.last();
+  }
+
+  /** Returns to an image of this table's own past, without rebuilding the index. */
+  void rollBack(TableImage image) {
+    // The index equals the result of inserting the rows in order, so clearing slots in the reverse
+    // order breaks no probe sequence.
+    for (int row = rowCount - 1; row >= image.getRowCount(); row--) {
+      slots[findSlot(getValue(row, KEY))] = 0;
+    }
+    adoptPages(image);
+  }
+
+  public void restore(TableImage image) {
+    adoptPages(image);
+    rebuildIndex();
+  }
+
+  static int computeOffset(int row, int column, int columnCount) {
+    return (row & (ROWS_PER_PAGE - 1)) * columnCount + column;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only the same array keeps its generation.
+  private void adoptPages(TableImage image) {
+    long[][] imagePages = image.copyPageReferences();
+    int[] generations = new int[imagePages.length];
+    for (int page = 0; page < Math.min(pages.length, imagePages.length); page++) {
+      generations[page] = pages[page] == imagePages[page] ? pageGenerations[page] : 0;
+    }
+    pages = imagePages;
+    pageGenerations = generations;
+    rowCount = image.getRowCount();
+  }
+
+  private void rebuildIndex() {
+    slots = new int[4 * Integer.highestOneBit(Math.max(rowCount, 1))];
+    for (int row = 0; row < rowCount; row++) {
+      slots[findSlot(getValue(row, KEY))] = row + 1;
+    }
+  }
+
+  private int computeFirstSlot(long key) {
+    return (int) ((key * FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1));
+  }
+
+  /** Returns the slot that holds {@code key}, or the empty slot at which its probe ends. */
+  private int findSlot(long key) {
+    int mask = slots.length - 1;
+    int slot = computeFirstSlot(key);
+    while (slots[slot] != 0 && getValue(slots[slot] - 1, KEY) != key) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+}
