@@ -128,283 +128,283 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs of release 0.2.0
 
-- [A TypeScript call with a cancelled and a saved ID waited for its timeout](bug-partly-cancelled-call-waits.md)
-- [A backup can fail a replica's start](bug-backup-check-fails-start.md)
-- [A backup lacked every configuration proof after a torn one](bug-backup-omits-proofs.md)
-- [A backup of another history left entries and IDs in the restored replica](bug-refuted-backup-leaves-data.md)
-- [A backup on a SquashFS image could not be read](bug-backup-on-read-only-image.md)
-- [A batch could be paid by version 0.1.0 and again in an edited form](bug-first-release-pays-again.md)
-- [A batch row for 2027.10 took the entry of the row for 2027.1](bug-batch-period-row-misassigned.md)
-- [A batch that 0.1.0 left half paid could not be finished](bug-first-release-batch-cannot-resume.md)
-- [A batch whose references quote other files' tags reported paid rows as conflicts](bug-tag-reference-blocks-batch.md)
-- [A cancelled `region add` was reported as active once another region had its name](bug-resubmitted-region-reported-active.md)
-- [A change that was queued under rules version 1 kept waiting under version 2](bug-activation-leaves-change-undecided.md)
-- [A client that knew only retired regions never found their successor](bug-only-retired-regions-known.md)
-- [A command exited with 0 although its output was lost](bug-statement-write-error-exit-zero.md)
-- [A command never reached the second address of a name](bug-first-address-blocks-commands.md)
-- [A command that was rejected as expired executed later](bug-expired-command-executes.md)
-- [A command whose session closed early kept its operator's read quota](bug-command-quota-leak.md)
-- [A conflict names a claim's position as that of a payment](bug-conflict-claim-described-as-payment.md)
-- [A conflict of the TxId consumes the new UETR (open)](bug-conflict-consumes-new-uetr.md)
-- [A copy of a payment that 0.2.0 made with a reused TxId was paid again](bug-released-shared-txid-paid-twice.md)
-- [A correct sender was replaced after an outage, or as its link filled](bug-sender-replaced-for-its-link.md)
-- [A crash during a start lost the Merkle nodes of a jump](bug-crash-at-start-loses-nodes.md)
-- [A current read could be shorter than a receipt of another process](bug-current-read-behind-unsaved-receipt.md)
-- [A custom store's filter turns refusals of new IDs into unknown (open)](bug-custom-store-filter-fills.md)
-- [A damaged configuration proof was never fetched again](bug-damaged-configuration-proof.md)
-- [A day was reported as open after other voters had closed it](bug-lagging-day-not-closed.md)
-- [A decided learner that lost its disk under rules version 1 was never promoted](bug-reopened-decision-lost-key.md)
-- [A delayed report activated a pending region that had fallen behind](bug-delayed-ready-report.md)
-- [A disk error at the start exited with the code of a usage error](bug-read-only-volume-exit-code.md)
-- [A diverged replica excluded all its correct peers](bug-diverged-replica-excludes-peers.md)
-- [A failed transaction was a duplicate when resent without its UETR](bug-failed-resend-reported-duplicate.md)
-- [A feed failed on a slow link where other banks had many entries](bug-feed-gap-times-out.md)
-- [A feed never arrived over a slow link](bug-slow-link-feed-never-completes.md)
-- [A feed skipped entries after a cancelled call](bug-cancelled-feed-read.md)
-- [A file saved as Windows-1252 had false conflicts](bug-windows-1252-false-conflict.md)
-- [A file with references exited with 0 although another file had paid it](bug-subset-file-reported-paid.md)
-- [A follower's padded bundles exhausted its peers' heaps](bug-padded-bundles-exhaust-heap.md)
-- [A gateway served retained feed entries after its key was revoked](bug-feed-cache-after-revocation.md)
-- [A gateway signed an expired submission again after another had refused its ID](bug-expired-request-resent.md)
-- [A held-back resend is paid again once it drops its UETR](bug-pending-resend-drops-uetr.md)
-- [A held-back transaction named only one of its possible payments](bug-result-names-one-candidate.md)
-- [A joiner serves the ledger to a retired region](bug-joiner-serves-retired-region.md)
-- [A large file stayed pending on a slow link](bug-slow-link-file-stays-pending.md)
-- [A liar beside two backfilling voters delays other regions (open)](bug-withheld-attestations-delay-regions.md)
-- [A liar can get a correct peer penalized (open)](bug-liar-gets-correct-peer-penalized.md)
-- [A log can hold a genuine batch that no peer can prove](bug-unprovable-logged-batch.md)
-- [A long statement timed out on a link that could carry it](bug-slow-link-statement-times-out.md)
-- [A look-up of many IDs never completed on a slow link](bug-slow-link-lookup-never-completes.md)
-- [A lost region's DNS timeouts delayed the dials between healthy regions](bug-dns-timeouts-block-dials.md)
-- [A lying leader blocked its own replacement while another region's clocks were ahead](bug-key-reports-block-replacement.md)
-- [A lying leader can ignore the back-pressure windows (open)](bug-leader-ignores-windows.md)
-- [A lying leader has correct voters charge each other](bug-late-leader-vote-unverified.md)
-- [A lying voter can replay the command of an ended process (open)](bug-replayed-command-of-ended-process.md)
-- [A member that floods its peers slows them](bug-flooding-member-slows-peers.md)
-- [A member's identity key was accepted for a bank or an auditor](bug-member-key-as-bank-key.md)
-- [A mistyped currency was recorded if the limit was 0](bug-unknown-currency-accepted-with-zero-limit.md)
-- [A moved bank's requests stalled its successor's other banks](bug-moved-bank-stalls-successor.md)
-- [A network that was short of CPU gave no receipts](bug-cpu-shortage-collapse.md)
-- [A new ID with a short timeout ended as unknown beside its duplicate](bug-short-timeout-duplicate-unknown.md)
-- [A new connection missed its home's successor while one other region was down](bug-successor-never-found.md)
-- [A new connection's first stale read could have an age of 57 years](bug-overtaken-read-age-since-1970.md)
-- [A newer configuration proof made a returning region ignore every snapshot](bug-newer-proof-blocks-snapshot.md)
-- [A pacs.002 omitted most of a transaction's possible payments](bug-result-truncates-candidates.md)
-- [A paid file cannot be repeated at 256 kbit/s (open)](bug-slow-link-rerun-fails.md)
-- [A paused process paid an ID that another had refused meanwhile](bug-inbox-submission-paid-after-refusal.md)
-- [A process missed a generation of sent IDs that began like the previous one](bug-sent-log-generations-confused.md)
-- [A process read behind a receipt of another process of its state file](bug-shared-state-read-behind.md)
-- [A profile that had listed a retirement still trusted the retired keys](bug-retirement-not-kept.md)
-- [A proposed activation of rules stopped a region that had been rolled back](bug-activation-after-rollback.md)
-- [A quorum with two backfilling voters refuses writes (open)](bug-two-returning-voters-stall.md)
-- [A read through another region was current without the bank's own payment](bug-other-region-read-current.md)
-- [A read with a valid key failed after another key was revoked](bug-rotated-key-read.md)
-- [A recorded change ended with the error of a command that was never sent](bug-recorded-change-plain-error.md)
-- [A region did not catch up through a third region](bug-partial-partition-never-catches-up.md)
-- [A region of 40 voters returns slowly on a machine that is short of CPU](bug-large-region-returns-slowly.md)
-- [A region on a thin link can recover late (open)](bug-thin-link-recovers-late.md)
-- [A region on a thin link did not recover from an outage of 3 s](bug-thin-link-never-recovers.md)
-- [A region whose 13 voters all restarted had no receipt for 13 s](bug-slow-restart-of-a-region.md)
-- [A region with an unknown engine name halted the network](bug-unknown-engine.md)
-- [A rejected UETR was later reported as another UETR's payment](bug-rejected-uetr-reported-settled.md)
-- [A removed auditor read a balance from after its removal](bug-read-after-removal.md)
-- [A repeat during an outage rejected paid rows, and replaced their result](bug-outage-rerun-rejects-paid-rows.md)
-- [A replaced voter that was killed just after its release never reported `can_be_switched_off` again](bug-killed-former-voter-never-released.md)
-- [A replacement that had taken effect was reported as cancelled](bug-resubmitted-proposal-reported-cancelled.md)
-- [A replica dialed only the first address of a peer's name](bug-only-first-address-dialed.md)
-- [A replica of 0.2.0 that missed the activation of rules 3 exits with a decoding error (open)](bug-late-replica-fails-on-snapshot.md)
-- [A replica that had left could not repeat its handover to new voters](bug-retired-replica-never-released.md)
-- [A replica without a responsive peer never asked a retired region](bug-lone-replica-skips-retired-region.md)
-- [A resend is paid again if 0.2.0 added its UETR after the upgrade (open)](bug-second-release-runs-after-upgrade.md)
-- [A resend of a payment of 0.1.0 was paid again after another transaction reused its TxId](bug-added-uetr-claim-ignores-details.md)
-- [A resend that added a UETR paid a rejected transaction](bug-failed-payment-paid-by-resend.md)
-- [A resend that kept only an added UETR was paid again](bug-added-uetr-paid-twice.md)
-- [A resend with its UETR and a new TxId was rejected, and then paid again](bug-resend-with-other-txid-rejected.md)
-- [A resend with only the ID that 0.2.0 had seen in a resend was paid again](bug-released-added-uetr-paid-twice.md)
-- [A resent request that was already recorded waited 220 ms for its receipt](bug-resent-request-waits.md)
-- [A restart loop filled the disk](bug-failed-starts-grow-log.md)
-- [A restarted TypeScript client refused an ID that it had settled](bug-typescript-restart-refuses.md)
-- [A restored quorum gave no receipts until the returning voter had backfilled](bug-returning-voter-abstains.md)
-- [A retired home's proof of absence hid a payment at its successor](bug-absence-masks-later-send.md)
-- [A retired region confirmed reads as current](bug-retired-region-current-read.md)
-- [A retired region that ran again kept its banks from the successor](bug-retired-region-holds-banks.md)
-- [A retired region's replicas kept reading the ledger](bug-retired-region-still-served.md)
-- [A retired region's successor answered and acted in its name](bug-status-of-retired-region.md)
-- [A retired replica waits for regions that were retired after it (open)](bug-second-retirement-blocks-release.md)
-- [A retirement counted a region that had just failed as live](bug-retirement-counts-dead-region.md)
-- [A returning region could not join a region that was added during its outage](bug-returning-region-stranded.md)
-- [A rolling restart made a returned region refuse writes until its backfill ended](bug-restart-after-return-refuses-writes.md)
-- [A row added to a batch paid another invoice twice](bug-batch-reference-paid-twice.md)
-- [A saved and extended batch paid an old row again](bug-batch-saved-and-extended-paid-twice.md)
-- [A second UETR counts as paid if 0.2.0 added the first (open)](bug-second-uetr-after-upgrade.md)
-- [A second UETR for a `TxId` that 0.1.0 paid was reported as paid](bug-second-uetr-of-first-release-payment.md)
-- [A second UETR was reported as settled, and never paid](bug-two-uetrs-one-payment.md)
-- [A short pause of the old voter made `member replace` say to wipe its disk](bug-pause-skips-handover.md)
-- [A state file behind a symbolic link was not shared](bug-symlinked-state-file-not-shared.md)
-- [A submission whose wait was not recorded was sent after another process had refused its ID](bug-unrecorded-wait-sent-after-refusal.md)
-- [A suspended bank's settled transfers were refused in large batches](bug-suspended-batch-refused.md)
-- [A transaction that failed under 0.2.0 was paid by a resend with a new TxId](bug-released-failure-paid-by-resend.md)
-- [A transaction that was rejected for its TxId is paid once a resend adds a UETR (open)](bug-rejected-txid-paid-by-resend.md)
-- [A transfer without an ID stopped all submissions of its connection](bug-null-id-hangs-connection.md)
-- [A truncated ledger_reference was recorded](bug-truncated-reference-recorded.md)
-- [A valid `open_accounts` command stopped each replica that received it](bug-accounts-exhaust-heap.md)
-- [A voter rejected a correct leader's barrier](bug-rejected-barrier.md)
-- [A voter that was removed and added again handed over nothing](bug-second-removal-skips-handover.md)
-- [A voter with packet loss drained too late](bug-late-drain-after-packet-loss.md)
-- [A wrong clock and one lost disk stopped a region](bug-wrong-clock-and-lost-disk.md)
-- [A zero-padded UUID was paid again without its hyphens](bug-numeric-uuid-paid-twice.md)
-- [After a conflict of its TxId, a resend that added a UETR was paid again](bug-conflict-then-resend-paid-twice.md)
-- [After a crash, a resend without UETRs rejected unpaid transactions](bug-interrupted-resend-rejected-unpaid.md)
-- [After a power loss, a backfill from a retired region never continued](bug-lost-nodes-block-backfill.md)
-- [After a power loss, a client refused an ID that it had sent](bug-power-loss-forgets-sent-id.md)
-- [After a region's clocks had been ahead, new commands were rejected as expired](bug-clock-step-expires-commands.md)
-- [After an outage over midnight, new transfers were booked to the previous day](bug-morning-transfers-booked-yesterday.md)
-- [After other regions' clocks had been ahead, a region dropped every command](bug-network-time-drops-commands.md)
-- [After two pauses of a region, a hung leader cost 3 s and failed transfers](bug-pauses-delay-leader-change.md)
-- [After two regions failed, the others never pruned their logs](bug-dead-regions-pin-log.md)
-- [An ID was refused after a process had saved it at the successor](bug-sent-before-retirement-verified.md)
-- [An accepted removal waited without end after a cancellation or an addition](bug-cancelled-removal-strands-next.md)
-- [An added region became active without the history, and lost its only source](bug-stale-complete-region.md)
-- [An audit could miss a repeated ID after its temporary files were deleted](bug-audit-temporary-files.md)
-- [An edited batch row of an earlier release was paid again](bug-released-batch-edit-paid-twice.md)
-- [An edited batch row was paid again beside a row that differs in trailing zeros](bug-batch-edit-with-trailing-zero-paid-twice.md)
-- [An edited batch row was paid again if a new row had its old amount](bug-batch-edited-row-paid-twice.md)
-- [An edited row was paid again if 0.1.0 had paid only the second of two equal rows](bug-interrupted-first-release-paid-twice.md)
-- [An entry that changed between its hash and its checksum stayed on disk](bug-entry-changed-before-checksum.md)
-- [An epoch end that version 0.1.0 certified could stop every replica](bug-withdrawn-final-decision.md)
-- [An event failed while its region was restarting](bug-bench-finds-no-leader.md)
-- [An impaired region stalled the healthy ones, and made them replace their coordinator](bug-impaired-region-moves-coordinator.md)
-- [An old view of the membership hid a new region from `status`](bug-old-view-hides-region.md)
-- [An outage during a resend rejected paid transactions](bug-failed-lookup-rejects-paid-rows.md)
-- [An unquoted 1,250.00 EUR was paid as 1.00](bug-unquoted-amount-misread.md)
-- [An unreadable file of older sent IDs stopped every payment](bug-unreadable-archive-stops-payments.md)
-- [Banks rejected a joiner's signatures in a run that overlapped the previous one](bug-overlapping-runs-share-keys.md)
-- [Batch rows had wrong statuses after an outage, a kill or a delayed request](bug-batch-statuses-under-faults.md)
-- [Callers that left early used up the connections of a gateway or a metrics port](bug-reset-connections-block-http.md)
-- [Chain time fell behind while one voter was down and another reported a wrong clock](bug-chain-time-falls-behind.md)
-- [Concurrent statements of large entries exhaust a gateway's heap](bug-statements-exhaust-gateway-heap.md)
-- [Damage to the log's last sector went unreported](bug-last-log-sector-damage.md)
-- [During a slow sync, one gateway refused an ID that another then paid](bug-stalled-sync-hides-queued-id.md)
-- [Earlier CSV payments made a new pacs.008 message pending](bug-csv-history-blocks-message.md)
-- [Eight banks within their read quotas exhausted a replica's heap](bug-queued-reads-exhaust-heap.md)
-- [Fault runs on a slow machine stopped regions for good, and did not say why](bug-lost-disks-before-key-renewal.md)
-- [For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal (open)](bug-released-period-compares-equal.md)
-- [Four memory limits had no test](bug-untested-memory-limits.md)
-- [Hosts without a key share the handshake limit with banks](bug-shared-handshake-limit.md)
-- [IDs with a French month were paid in two spellings](bug-month-name-ids-paid-twice.md)
-- [Idle connections exhausted a gateway's heap](bug-idle-connections-exhaust-heap.md)
-- [Incomplete requests without the token exhaust a gateway's heap](bug-incomplete-requests-exhaust-gateway-heap.md)
-- [Large entries stopped every replica at each start](bug-oversized-segment.md)
-- [Leaders handed over for a request that no quorum could check](bug-handover-without-attesters.md)
-- [Learners that had once been complete were all promoted while they backfilled](bug-stale-complete-learners.md)
-- [Liars can use up a correct voter's budget at the leader (not reproduced)](bug-liars-use-up-voter-budget.md)
-- [Native memory grows by 4 to 45 MiB in ten minutes under load](bug-native-memory-grows.md)
-- [Nested JSON arrays exhaust a gateway's heap](bug-json-bodies-exhaust-gateway-heap.md)
-- [Nothing limits the disk space of an index compaction](bug-compaction-space-unbounded.md)
-- [Of two gateways that started without a token file, one exited](bug-token-file-race.md)
-- [Old damage in the log erased the vote state at every start](bug-repaired-log-damage.md)
-- [On a busy machine, a failed read did not name its cause](bug-read-timeout-hides-cause.md)
-- [One bank's delayed receipts stall its region for a second](bug-delayed-receipts-stall-region.md)
-- [One bank's large entries blocked another bank's feed](bug-oversized-feed-scan.md)
-- [One faulty voter gave a stale read an age of 57 years](bug-stale-age-since-1970.md)
-- [One hung voter made a bootstrap address fail for some clients](bug-bootstrap-paused-voter.md)
-- [One lost disk kept a region pending for ever](bug-pending-region-lost-disk.md)
-- [One lying voter blocked feeds and the membership history](bug-long-page-blocks-reads.md)
-- [One lying voter executed a rotation that had been rejected as `new_key_unsigned`](bug-rejected-rotation-executes.md)
-- [One lying voter hid another region's outage from `kestrel status`](bug-false-view-hides-outage.md)
-- [One lying voter made `region cancel` cancel another region](bug-false-view-cancels-other-region.md)
-- [One lying voter made `status --json` fail with an internal error](bug-nested-details-break-status.md)
-- [One lying voter made a refused retirement take effect](bug-refused-retirement-executes.md)
-- [One lying voter made a replacement look cancelled or finished](bug-false-view-ends-replacement.md)
-- [One lying voter obtained a command for a future sequence number](bug-false-sequence-outlives-next-command.md)
-- [One lying voter slowed a live audit to ten entries a second](bug-short-pages-stall-audit.md)
-- [One member's requests stalled a joiner](bug-sync-requests-starve-joiner.md)
-- [One operator could read the balance of any account in debt](bug-operator-reads-debt.md)
-- [One paused process made every submission of its profile hang](bug-paused-lock-holder.md)
-- [One replacement waited 90 s for its learner (not reproduced)](bug-learner-never-ready.md)
-- [One short write hid all later sent IDs](bug-partial-sent-record.md)
-- [One unanswered poll failed a run on lossy links](bug-lost-leader-poll-fails-run.md)
-- [One unreadable sector stopped a replica at every start](bug-bad-sector-crash-loop.md)
-- [One valid read stopped every replica that it reached](bug-linked-entries-beyond-checkpoint.md)
-- [One voter could truncate the membership history](bug-truncated-member-history.md)
-- [Ordinary IDs were rejected as dates](bug-ordinary-ids-rejected-as-dates.md)
-- [Partial attestations halted a region's chain](bug-partial-attestations-halt-region.md)
-- [Peers that did not read their answers filled a replica's heap](bug-unknown-peer-queues.md)
-- [Repeating `member remove` during a handover released the disk](bug-repeated-removal-skips-handover.md)
-- [Replaced replicas made an alert accuse healthy voters](bug-alert-after-replacements.md)
-- [Resends that use another payment's TxId were rejected as duplicates](bug-shared-txid-resend-rejected.md)
-- [Six fixes had no test](bug-untested-fixes.md)
-- [Slow clocks of the coordinator fail a backup in another region (open)](bug-slow-coordinator-fails-backups.md)
-- [The SDK could retire the last region with the whole history](bug-retired-region-holds-last-copy.md)
-- [The SDK refused an ID, and then paid its earlier submission](bug-refused-then-saved.md)
-- [The SDK trusted damaged files of sent IDs](bug-damaged-sent-files-refuse-saved.md)
-- [The TypeScript client did not recover from an outage under load](bug-typescript-retry-storm.md)
-- [The TypeScript client refused IDs that it saved while its default state file was unwritable](bug-unwritable-default-state-refuses-saved.md)
-- [The TypeScript client refused saved IDs after its state file was recreated](bug-recreated-state-file-refuses-saved.md)
-- [The TypeScript client sent nothing after a directory had held its state file's path](bug-directory-taken-for-truncation.md)
-- [The TypeScript client trusted a damaged index](bug-damaged-index-refuses-saved.md)
-- [The TypeScript client trusted the shape and the size of its input](bug-typescript-unchecked-input.md)
-- [The balance index kept the sums of refuted entries](bug-diverged-balance-index.md)
-- [The command line of 0.2.0 still released a disk early in an upgraded network](bug-old-tool-skips-handover.md)
-- [The dashboard shows a cut-off region's replicas as in sync (open)](bug-dashboard-ignores-other-regions.md)
-- [The details 2027.1 and 2027.10 compared as equal](bug-period-details-compare-equal.md)
-- [The divergence test compared the disk with a stale root](bug-divergence-test-stale-root.md)
-- [The durability checker forgot a batch's synced copy](bug-checker-forgets-synced-copy.md)
-- [The durability checker took an older snapshot for the restored one](bug-checker-takes-older-snapshot.md)
-- [The gateway answered a refusal with the status of an unknown outcome](bug-refusal-with-status-504.md)
-- [The gateway could not create its token on a file system without hard links](bug-token-file-needs-hard-links.md)
-- [The independent checker crashed on a workload without a name](bug-checker-needs-optional-keys.md)
-- [The ledger of an empty feed page was not saved](bug-feed-end-not-saved.md)
-- [The limit on all send queues disconnects healthy peers](bug-queue-limit-drops-healthy-peers.md)
-- [The memory limits do not shrink with the heap (open)](bug-limits-exceed-small-heap.md)
-- [The memory limits together exceed the default heap](bug-limits-exceed-default-heap.md)
-- [The rejection of a resend did not name its payment by 0.1.0](bug-conflict-hides-first-release-payment.md)
-- [The replacement of a failed transaction gets the advice to remove it](bug-failed-candidate-advice.md)
-- [The resend of a corrected payment was rejected](bug-corrected-payment-resend-rejected.md)
-- [The resend of a correction that 0.2.0 paid was reported as failed](bug-released-correction-reported-failed.md)
-- [The resend of a payment that 0.2.0 made with a reused TxId was rejected](bug-released-shared-txid-resend-rejected.md)
-- [The result of payments.002 replaced that of payments.001](bug-result-file-overwritten.md)
-- [The scrub quarantines an intact file](bug-scrub-quarantines-intact-file.md)
-- [The survivors of a region without a quorum never pruned their logs](bug-lost-quorum-pins-log.md)
-- [Two additions that were submitted in the other order left both regions pending](bug-swapped-region-ids.md)
-- [Two concurrent `kestrel dev up` could choose the same port](bug-concurrent-sandboxes-share-a-port.md)
-- [Two concurrent commands bypassed the checks before ordering](bug-concurrent-commands-bypass-checks.md)
-- [Two concurrent runs both reported a row as settled (open)](bug-concurrent-runs-both-settled.md)
-- [Two gateways rotated the log of sent IDs twice, and forgot a generation](bug-sent-log-rotation-race.md)
-- [Two invalid frames on one stream stopped a replica](bug-stream-close-race.md)
-- [Two runs of a file corrupted its result](bug-concurrent-runs-corrupt-result.md)
-- [Two submissions of one new ID kept each other from being refused](bug-concurrent-duplicates-not-refused.md)
-- [Under rules version 1, a new command got the receipt of an earlier one](bug-new-command-gets-old-receipt.md)
-- [Under rules version 1, a voter that was down lost its vote](bug-voter-without-epoch-key.md)
-- [Unfinished calls in small HTTP/2 frames exhausted a replica's heap](bug-small-data-frames.md)
-- [Voters of a returning region rejected a correct leader's imports](bug-returning-voter-rejects-imports.md)
-- [While chain time was ahead, the backup of a replica that had left counted as current](bug-stale-backup-after-fast-clocks.md)
-- [With a custom store, a restarted client refused an ID that it had settled](bug-custom-store-forgets-ids.md)
-- [With no genesis region left, no region could be added](bug-region-add-without-genesis.md)
-- [Withholding voters stopped receipts for seconds](bug-withholding-source-blocks-repair.md)
-- [`--unchanged` was implied for an edited file](bug-unchanged-implied-for-edited-file.md)
-- [`audit --json` printed totals from 2⁵³ on as JSON numbers](bug-audit-total-not-string.md)
-- [`audit` passed a segment with a wrong Merkle node, or without its trailer](bug-audit-ignores-stored-nodes.md)
-- [`audit` reported a finding after a replica was killed](bug-audit-after-crash.md)
-- [`backup create` succeeded with an outdated ledger](bug-backup-of-stale-replica.md)
-- [`backup restore` refused a first voter's directory of 0.1.0](bug-unlabelled-first-voter-refuses-restore.md)
-- [`backup verify` accepted a forged configuration proof](bug-backup-with-false-proof.md)
-- [`backup verify` cannot check a snapshot's chain positions](bug-forged-chain-positions.md)
-- [`bank accounts --json` printed large account numbers as numbers](bug-account-list-number-not-string.md)
-- [`evidence export` exited with 0 when it could ask no voter](bug-evidence-export-without-answers.md)
-- [`genesis` accepted four voters with one address](bug-genesis-accepts-shared-address.md)
-- [`kestrel bench` failed while it copied a disk](bug-old-disk-copy-races.md)
-- [`kestrel bench` passed a run in which regions gave no receipts](bug-bench-passes-stalled-run.md)
-- [`kestrel bootstrap` stopped following the membership without a word](bug-bootstrap-stale-after-key-rotation.md)
-- [`kestrel dev up` succeeded although a replica could not start](bug-dev-up-ignores-failed-start.md)
-- [`ledger export` wrote a part of a ledger and succeeded](bug-export-of-incomplete-backup.md)
-- [`member history` printed a stale answer as if it were current](bug-stale-member-history.md)
-- [`operator list` showed the operators of retired and cancelled regions](bug-former-operators-listed.md)
-- [`operator rotate --of-region` and `status --region` timed out for a pending region](bug-pending-region-times-out.md)
-- [`proposal submit` through another region skipped the handover](bug-proposal-skips-handover.md)
-- [`proposal withdraw HASH` succeeded without voiding a region's proposal](bug-withdraw-voids-nothing.md)
-- [`proposal withdraw` succeeded for a command that had executed under rules version 1](bug-withdrawal-of-executed-command.md)
-- [`receipt verify` accepted a genuine file with a forged one appended](bug-appended-receipt-ignored.md)
-- [`status --wait` did not wait for the balance index](bug-status-ignores-balance-index.md)
-- [`status --wait` succeeded for a region that lacked saved entries](bug-status-wait-after-pause.md)
-- [`transfer submit` ended without an outcome on a busy machine](bug-submit-without-outcome.md)
+- [A TypeScript call with a cancelled and a saved ID waited for its timeout](bugs/partly-cancelled-call-waits.md)
+- [A backup can fail a replica's start](bugs/backup-check-fails-start.md)
+- [A backup lacked every configuration proof after a torn one](bugs/backup-omits-proofs.md)
+- [A backup of another history left entries and IDs in the restored replica](bugs/refuted-backup-leaves-data.md)
+- [A backup on a SquashFS image could not be read](bugs/backup-on-read-only-image.md)
+- [A batch could be paid by version 0.1.0 and again in an edited form](bugs/first-release-pays-again.md)
+- [A batch row for 2027.10 took the entry of the row for 2027.1](bugs/batch-period-row-misassigned.md)
+- [A batch that 0.1.0 left half paid could not be finished](bugs/first-release-batch-cannot-resume.md)
+- [A batch whose references quote other files' tags reported paid rows as conflicts](bugs/tag-reference-blocks-batch.md)
+- [A cancelled `region add` was reported as active once another region had its name](bugs/resubmitted-region-reported-active.md)
+- [A change that was queued under rules version 1 kept waiting under version 2](bugs/activation-leaves-change-undecided.md)
+- [A client that knew only retired regions never found their successor](bugs/only-retired-regions-known.md)
+- [A command exited with 0 although its output was lost](bugs/statement-write-error-exit-zero.md)
+- [A command never reached the second address of a name](bugs/first-address-blocks-commands.md)
+- [A command that was rejected as expired executed later](bugs/expired-command-executes.md)
+- [A command whose session closed early kept its operator's read quota](bugs/command-quota-leak.md)
+- [A conflict names a claim's position as that of a payment](bugs/conflict-claim-described-as-payment.md)
+- [A conflict of the TxId consumes the new UETR (open)](bugs/conflict-consumes-new-uetr.md)
+- [A copy of a payment that 0.2.0 made with a reused TxId was paid again](bugs/released-shared-txid-paid-twice.md)
+- [A correct sender was replaced after an outage, or as its link filled](bugs/sender-replaced-for-its-link.md)
+- [A crash during a start lost the Merkle nodes of a jump](bugs/crash-at-start-loses-nodes.md)
+- [A current read could be shorter than a receipt of another process](bugs/current-read-behind-unsaved-receipt.md)
+- [A custom store's filter turns refusals of new IDs into unknown (open)](bugs/custom-store-filter-fills.md)
+- [A damaged configuration proof was never fetched again](bugs/damaged-configuration-proof.md)
+- [A day was reported as open after other voters had closed it](bugs/lagging-day-not-closed.md)
+- [A decided learner that lost its disk under rules version 1 was never promoted](bugs/reopened-decision-lost-key.md)
+- [A delayed report activated a pending region that had fallen behind](bugs/delayed-ready-report.md)
+- [A disk error at the start exited with the code of a usage error](bugs/read-only-volume-exit-code.md)
+- [A diverged replica excluded all its correct peers](bugs/diverged-replica-excludes-peers.md)
+- [A failed transaction was a duplicate when resent without its UETR](bugs/failed-resend-reported-duplicate.md)
+- [A feed failed on a slow link where other banks had many entries](bugs/feed-gap-times-out.md)
+- [A feed never arrived over a slow link](bugs/slow-link-feed-never-completes.md)
+- [A feed skipped entries after a cancelled call](bugs/cancelled-feed-read.md)
+- [A file saved as Windows-1252 had false conflicts](bugs/windows-1252-false-conflict.md)
+- [A file with references exited with 0 although another file had paid it](bugs/subset-file-reported-paid.md)
+- [A follower's padded bundles exhausted its peers' heaps](bugs/padded-bundles-exhaust-heap.md)
+- [A gateway served retained feed entries after its key was revoked](bugs/feed-cache-after-revocation.md)
+- [A gateway signed an expired submission again after another had refused its ID](bugs/expired-request-resent.md)
+- [A held-back resend is paid again once it drops its UETR](bugs/pending-resend-drops-uetr.md)
+- [A held-back transaction named only one of its possible payments](bugs/result-names-one-candidate.md)
+- [A joiner serves the ledger to a retired region](bugs/joiner-serves-retired-region.md)
+- [A large file stayed pending on a slow link](bugs/slow-link-file-stays-pending.md)
+- [A liar beside two backfilling voters delays other regions (open)](bugs/withheld-attestations-delay-regions.md)
+- [A liar can get a correct peer penalized (open)](bugs/liar-gets-correct-peer-penalized.md)
+- [A log can hold a genuine batch that no peer can prove](bugs/unprovable-logged-batch.md)
+- [A long statement timed out on a link that could carry it](bugs/slow-link-statement-times-out.md)
+- [A look-up of many IDs never completed on a slow link](bugs/slow-link-lookup-never-completes.md)
+- [A lost region's DNS timeouts delayed the dials between healthy regions](bugs/dns-timeouts-block-dials.md)
+- [A lying leader blocked its own replacement while another region's clocks were ahead](bugs/key-reports-block-replacement.md)
+- [A lying leader can ignore the back-pressure windows (open)](bugs/leader-ignores-windows.md)
+- [A lying leader has correct voters charge each other](bugs/late-leader-vote-unverified.md)
+- [A lying voter can replay the command of an ended process (open)](bugs/replayed-command-of-ended-process.md)
+- [A member that floods its peers slows them](bugs/flooding-member-slows-peers.md)
+- [A member's identity key was accepted for a bank or an auditor](bugs/member-key-as-bank-key.md)
+- [A mistyped currency was recorded if the limit was 0](bugs/unknown-currency-accepted-with-zero-limit.md)
+- [A moved bank's requests stalled its successor's other banks](bugs/moved-bank-stalls-successor.md)
+- [A network that was short of CPU gave no receipts](bugs/cpu-shortage-collapse.md)
+- [A new ID with a short timeout ended as unknown beside its duplicate](bugs/short-timeout-duplicate-unknown.md)
+- [A new connection missed its home's successor while one other region was down](bugs/successor-never-found.md)
+- [A new connection's first stale read could have an age of 57 years](bugs/overtaken-read-age-since-1970.md)
+- [A newer configuration proof made a returning region ignore every snapshot](bugs/newer-proof-blocks-snapshot.md)
+- [A pacs.002 omitted most of a transaction's possible payments](bugs/result-truncates-candidates.md)
+- [A paid file cannot be repeated at 256 kbit/s (open)](bugs/slow-link-rerun-fails.md)
+- [A paused process paid an ID that another had refused meanwhile](bugs/inbox-submission-paid-after-refusal.md)
+- [A process missed a generation of sent IDs that began like the previous one](bugs/sent-log-generations-confused.md)
+- [A process read behind a receipt of another process of its state file](bugs/shared-state-read-behind.md)
+- [A profile that had listed a retirement still trusted the retired keys](bugs/retirement-not-kept.md)
+- [A proposed activation of rules stopped a region that had been rolled back](bugs/activation-after-rollback.md)
+- [A quorum with two backfilling voters refuses writes (open)](bugs/two-returning-voters-stall.md)
+- [A read through another region was current without the bank's own payment](bugs/other-region-read-current.md)
+- [A read with a valid key failed after another key was revoked](bugs/rotated-key-read.md)
+- [A recorded change ended with the error of a command that was never sent](bugs/recorded-change-plain-error.md)
+- [A region did not catch up through a third region](bugs/partial-partition-never-catches-up.md)
+- [A region of 40 voters returns slowly on a machine that is short of CPU](bugs/large-region-returns-slowly.md)
+- [A region on a thin link can recover late (open)](bugs/thin-link-recovers-late.md)
+- [A region on a thin link did not recover from an outage of 3 s](bugs/thin-link-never-recovers.md)
+- [A region whose 13 voters all restarted had no receipt for 13 s](bugs/slow-restart-of-a-region.md)
+- [A region with an unknown engine name halted the network](bugs/unknown-engine.md)
+- [A rejected UETR was later reported as another UETR's payment](bugs/rejected-uetr-reported-settled.md)
+- [A removed auditor read a balance from after its removal](bugs/read-after-removal.md)
+- [A repeat during an outage rejected paid rows, and replaced their result](bugs/outage-rerun-rejects-paid-rows.md)
+- [A replaced voter that was killed just after its release never reported `can_be_switched_off` again](bugs/killed-former-voter-never-released.md)
+- [A replacement that had taken effect was reported as cancelled](bugs/resubmitted-proposal-reported-cancelled.md)
+- [A replica dialed only the first address of a peer's name](bugs/only-first-address-dialed.md)
+- [A replica of 0.2.0 that missed the activation of rules 3 exits with a decoding error (open)](bugs/late-replica-fails-on-snapshot.md)
+- [A replica that had left could not repeat its handover to new voters](bugs/retired-replica-never-released.md)
+- [A replica without a responsive peer never asked a retired region](bugs/lone-replica-skips-retired-region.md)
+- [A resend is paid again if 0.2.0 added its UETR after the upgrade (open)](bugs/second-release-runs-after-upgrade.md)
+- [A resend of a payment of 0.1.0 was paid again after another transaction reused its TxId](bugs/added-uetr-claim-ignores-details.md)
+- [A resend that added a UETR paid a rejected transaction](bugs/failed-payment-paid-by-resend.md)
+- [A resend that kept only an added UETR was paid again](bugs/added-uetr-paid-twice.md)
+- [A resend with its UETR and a new TxId was rejected, and then paid again](bugs/resend-with-other-txid-rejected.md)
+- [A resend with only the ID that 0.2.0 had seen in a resend was paid again](bugs/released-added-uetr-paid-twice.md)
+- [A resent request that was already recorded waited 220 ms for its receipt](bugs/resent-request-waits.md)
+- [A restart loop filled the disk](bugs/failed-starts-grow-log.md)
+- [A restarted TypeScript client refused an ID that it had settled](bugs/typescript-restart-refuses.md)
+- [A restored quorum gave no receipts until the returning voter had backfilled](bugs/returning-voter-abstains.md)
+- [A retired home's proof of absence hid a payment at its successor](bugs/absence-masks-later-send.md)
+- [A retired region confirmed reads as current](bugs/retired-region-current-read.md)
+- [A retired region that ran again kept its banks from the successor](bugs/retired-region-holds-banks.md)
+- [A retired region's replicas kept reading the ledger](bugs/retired-region-still-served.md)
+- [A retired region's successor answered and acted in its name](bugs/status-of-retired-region.md)
+- [A retired replica waits for regions that were retired after it (open)](bugs/second-retirement-blocks-release.md)
+- [A retirement counted a region that had just failed as live](bugs/retirement-counts-dead-region.md)
+- [A returning region could not join a region that was added during its outage](bugs/returning-region-stranded.md)
+- [A rolling restart made a returned region refuse writes until its backfill ended](bugs/restart-after-return-refuses-writes.md)
+- [A row added to a batch paid another invoice twice](bugs/batch-reference-paid-twice.md)
+- [A saved and extended batch paid an old row again](bugs/batch-saved-and-extended-paid-twice.md)
+- [A second UETR counts as paid if 0.2.0 added the first (open)](bugs/second-uetr-after-upgrade.md)
+- [A second UETR for a `TxId` that 0.1.0 paid was reported as paid](bugs/second-uetr-of-first-release-payment.md)
+- [A second UETR was reported as settled, and never paid](bugs/two-uetrs-one-payment.md)
+- [A short pause of the old voter made `member replace` say to wipe its disk](bugs/pause-skips-handover.md)
+- [A state file behind a symbolic link was not shared](bugs/symlinked-state-file-not-shared.md)
+- [A submission whose wait was not recorded was sent after another process had refused its ID](bugs/unrecorded-wait-sent-after-refusal.md)
+- [A suspended bank's settled transfers were refused in large batches](bugs/suspended-batch-refused.md)
+- [A transaction that failed under 0.2.0 was paid by a resend with a new TxId](bugs/released-failure-paid-by-resend.md)
+- [A transaction that was rejected for its TxId is paid once a resend adds a UETR (open)](bugs/rejected-txid-paid-by-resend.md)
+- [A transfer without an ID stopped all submissions of its connection](bugs/null-id-hangs-connection.md)
+- [A truncated ledger_reference was recorded](bugs/truncated-reference-recorded.md)
+- [A valid `open_accounts` command stopped each replica that received it](bugs/accounts-exhaust-heap.md)
+- [A voter rejected a correct leader's barrier](bugs/rejected-barrier.md)
+- [A voter that was removed and added again handed over nothing](bugs/second-removal-skips-handover.md)
+- [A voter with packet loss drained too late](bugs/late-drain-after-packet-loss.md)
+- [A wrong clock and one lost disk stopped a region](bugs/wrong-clock-and-lost-disk.md)
+- [A zero-padded UUID was paid again without its hyphens](bugs/numeric-uuid-paid-twice.md)
+- [After a conflict of its TxId, a resend that added a UETR was paid again](bugs/conflict-then-resend-paid-twice.md)
+- [After a crash, a resend without UETRs rejected unpaid transactions](bugs/interrupted-resend-rejected-unpaid.md)
+- [After a power loss, a backfill from a retired region never continued](bugs/lost-nodes-block-backfill.md)
+- [After a power loss, a client refused an ID that it had sent](bugs/power-loss-forgets-sent-id.md)
+- [After a region's clocks had been ahead, new commands were rejected as expired](bugs/clock-step-expires-commands.md)
+- [After an outage over midnight, new transfers were booked to the previous day](bugs/morning-transfers-booked-yesterday.md)
+- [After other regions' clocks had been ahead, a region dropped every command](bugs/network-time-drops-commands.md)
+- [After two pauses of a region, a hung leader cost 3 s and failed transfers](bugs/pauses-delay-leader-change.md)
+- [After two regions failed, the others never pruned their logs](bugs/dead-regions-pin-log.md)
+- [An ID was refused after a process had saved it at the successor](bugs/sent-before-retirement-verified.md)
+- [An accepted removal waited without end after a cancellation or an addition](bugs/cancelled-removal-strands-next.md)
+- [An added region became active without the history, and lost its only source](bugs/stale-complete-region.md)
+- [An audit could miss a repeated ID after its temporary files were deleted](bugs/audit-temporary-files.md)
+- [An edited batch row of an earlier release was paid again](bugs/released-batch-edit-paid-twice.md)
+- [An edited batch row was paid again beside a row that differs in trailing zeros](bugs/batch-edit-with-trailing-zero-paid-twice.md)
+- [An edited batch row was paid again if a new row had its old amount](bugs/batch-edited-row-paid-twice.md)
+- [An edited row was paid again if 0.1.0 had paid only the second of two equal rows](bugs/interrupted-first-release-paid-twice.md)
+- [An entry that changed between its hash and its checksum stayed on disk](bugs/entry-changed-before-checksum.md)
+- [An epoch end that version 0.1.0 certified could stop every replica](bugs/withdrawn-final-decision.md)
+- [An event failed while its region was restarting](bugs/bench-finds-no-leader.md)
+- [An impaired region stalled the healthy ones, and made them replace their coordinator](bugs/impaired-region-moves-coordinator.md)
+- [An old view of the membership hid a new region from `status`](bugs/old-view-hides-region.md)
+- [An outage during a resend rejected paid transactions](bugs/failed-lookup-rejects-paid-rows.md)
+- [An unquoted 1,250.00 EUR was paid as 1.00](bugs/unquoted-amount-misread.md)
+- [An unreadable file of older sent IDs stopped every payment](bugs/unreadable-archive-stops-payments.md)
+- [Banks rejected a joiner's signatures in a run that overlapped the previous one](bugs/overlapping-runs-share-keys.md)
+- [Batch rows had wrong statuses after an outage, a kill or a delayed request](bugs/batch-statuses-under-faults.md)
+- [Callers that left early used up the connections of a gateway or a metrics port](bugs/reset-connections-block-http.md)
+- [Chain time fell behind while one voter was down and another reported a wrong clock](bugs/chain-time-falls-behind.md)
+- [Concurrent statements of large entries exhaust a gateway's heap](bugs/statements-exhaust-gateway-heap.md)
+- [Damage to the log's last sector went unreported](bugs/last-log-sector-damage.md)
+- [During a slow sync, one gateway refused an ID that another then paid](bugs/stalled-sync-hides-queued-id.md)
+- [Earlier CSV payments made a new pacs.008 message pending](bugs/csv-history-blocks-message.md)
+- [Eight banks within their read quotas exhausted a replica's heap](bugs/queued-reads-exhaust-heap.md)
+- [Fault runs on a slow machine stopped regions for good, and did not say why](bugs/lost-disks-before-key-renewal.md)
+- [For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal (open)](bugs/released-period-compares-equal.md)
+- [Four memory limits had no test](bugs/untested-memory-limits.md)
+- [Hosts without a key share the handshake limit with banks](bugs/shared-handshake-limit.md)
+- [IDs with a French month were paid in two spellings](bugs/month-name-ids-paid-twice.md)
+- [Idle connections exhausted a gateway's heap](bugs/idle-connections-exhaust-heap.md)
+- [Incomplete requests without the token exhaust a gateway's heap](bugs/incomplete-requests-exhaust-gateway-heap.md)
+- [Large entries stopped every replica at each start](bugs/oversized-segment.md)
+- [Leaders handed over for a request that no quorum could check](bugs/handover-without-attesters.md)
+- [Learners that had once been complete were all promoted while they backfilled](bugs/stale-complete-learners.md)
+- [Liars can use up a correct voter's budget at the leader (not reproduced)](bugs/liars-use-up-voter-budget.md)
+- [Native memory grows by 4 to 45 MiB in ten minutes under load](bugs/native-memory-grows.md)
+- [Nested JSON arrays exhaust a gateway's heap](bugs/json-bodies-exhaust-gateway-heap.md)
+- [Nothing limits the disk space of an index compaction](bugs/compaction-space-unbounded.md)
+- [Of two gateways that started without a token file, one exited](bugs/token-file-race.md)
+- [Old damage in the log erased the vote state at every start](bugs/repaired-log-damage.md)
+- [On a busy machine, a failed read did not name its cause](bugs/read-timeout-hides-cause.md)
+- [One bank's delayed receipts stall its region for a second](bugs/delayed-receipts-stall-region.md)
+- [One bank's large entries blocked another bank's feed](bugs/oversized-feed-scan.md)
+- [One faulty voter gave a stale read an age of 57 years](bugs/stale-age-since-1970.md)
+- [One hung voter made a bootstrap address fail for some clients](bugs/bootstrap-paused-voter.md)
+- [One lost disk kept a region pending for ever](bugs/pending-region-lost-disk.md)
+- [One lying voter blocked feeds and the membership history](bugs/long-page-blocks-reads.md)
+- [One lying voter executed a rotation that had been rejected as `new_key_unsigned`](bugs/rejected-rotation-executes.md)
+- [One lying voter hid another region's outage from `kestrel status`](bugs/false-view-hides-outage.md)
+- [One lying voter made `region cancel` cancel another region](bugs/false-view-cancels-other-region.md)
+- [One lying voter made `status --json` fail with an internal error](bugs/nested-details-break-status.md)
+- [One lying voter made a refused retirement take effect](bugs/refused-retirement-executes.md)
+- [One lying voter made a replacement look cancelled or finished](bugs/false-view-ends-replacement.md)
+- [One lying voter obtained a command for a future sequence number](bugs/false-sequence-outlives-next-command.md)
+- [One lying voter slowed a live audit to ten entries a second](bugs/short-pages-stall-audit.md)
+- [One member's requests stalled a joiner](bugs/sync-requests-starve-joiner.md)
+- [One operator could read the balance of any account in debt](bugs/operator-reads-debt.md)
+- [One paused process made every submission of its profile hang](bugs/paused-lock-holder.md)
+- [One replacement waited 90 s for its learner (not reproduced)](bugs/learner-never-ready.md)
+- [One short write hid all later sent IDs](bugs/partial-sent-record.md)
+- [One unanswered poll failed a run on lossy links](bugs/lost-leader-poll-fails-run.md)
+- [One unreadable sector stopped a replica at every start](bugs/bad-sector-crash-loop.md)
+- [One valid read stopped every replica that it reached](bugs/linked-entries-beyond-checkpoint.md)
+- [One voter could truncate the membership history](bugs/truncated-member-history.md)
+- [Ordinary IDs were rejected as dates](bugs/ordinary-ids-rejected-as-dates.md)
+- [Partial attestations halted a region's chain](bugs/partial-attestations-halt-region.md)
+- [Peers that did not read their answers filled a replica's heap](bugs/unknown-peer-queues.md)
+- [Repeating `member remove` during a handover released the disk](bugs/repeated-removal-skips-handover.md)
+- [Replaced replicas made an alert accuse healthy voters](bugs/alert-after-replacements.md)
+- [Resends that use another payment's TxId were rejected as duplicates](bugs/shared-txid-resend-rejected.md)
+- [Six fixes had no test](bugs/untested-fixes.md)
+- [Slow clocks of the coordinator fail a backup in another region (open)](bugs/slow-coordinator-fails-backups.md)
+- [The SDK could retire the last region with the whole history](bugs/retired-region-holds-last-copy.md)
+- [The SDK refused an ID, and then paid its earlier submission](bugs/refused-then-saved.md)
+- [The SDK trusted damaged files of sent IDs](bugs/damaged-sent-files-refuse-saved.md)
+- [The TypeScript client did not recover from an outage under load](bugs/typescript-retry-storm.md)
+- [The TypeScript client refused IDs that it saved while its default state file was unwritable](bugs/unwritable-default-state-refuses-saved.md)
+- [The TypeScript client refused saved IDs after its state file was recreated](bugs/recreated-state-file-refuses-saved.md)
+- [The TypeScript client sent nothing after a directory had held its state file's path](bugs/directory-taken-for-truncation.md)
+- [The TypeScript client trusted a damaged index](bugs/damaged-index-refuses-saved.md)
+- [The TypeScript client trusted the shape and the size of its input](bugs/typescript-unchecked-input.md)
+- [The balance index kept the sums of refuted entries](bugs/diverged-balance-index.md)
+- [The command line of 0.2.0 still released a disk early in an upgraded network](bugs/old-tool-skips-handover.md)
+- [The dashboard shows a cut-off region's replicas as in sync (open)](bugs/dashboard-ignores-other-regions.md)
+- [The details 2027.1 and 2027.10 compared as equal](bugs/period-details-compare-equal.md)
+- [The divergence test compared the disk with a stale root](bugs/divergence-test-stale-root.md)
+- [The durability checker forgot a batch's synced copy](bugs/checker-forgets-synced-copy.md)
+- [The durability checker took an older snapshot for the restored one](bugs/checker-takes-older-snapshot.md)
+- [The gateway answered a refusal with the status of an unknown outcome](bugs/refusal-with-status-504.md)
+- [The gateway could not create its token on a file system without hard links](bugs/token-file-needs-hard-links.md)
+- [The independent checker crashed on a workload without a name](bugs/checker-needs-optional-keys.md)
+- [The ledger of an empty feed page was not saved](bugs/feed-end-not-saved.md)
+- [The limit on all send queues disconnects healthy peers](bugs/queue-limit-drops-healthy-peers.md)
+- [The memory limits do not shrink with the heap (open)](bugs/limits-exceed-small-heap.md)
+- [The memory limits together exceed the default heap](bugs/limits-exceed-default-heap.md)
+- [The rejection of a resend did not name its payment by 0.1.0](bugs/conflict-hides-first-release-payment.md)
+- [The replacement of a failed transaction gets the advice to remove it](bugs/failed-candidate-advice.md)
+- [The resend of a corrected payment was rejected](bugs/corrected-payment-resend-rejected.md)
+- [The resend of a correction that 0.2.0 paid was reported as failed](bugs/released-correction-reported-failed.md)
+- [The resend of a payment that 0.2.0 made with a reused TxId was rejected](bugs/released-shared-txid-resend-rejected.md)
+- [The result of payments.002 replaced that of payments.001](bugs/result-file-overwritten.md)
+- [The scrub quarantines an intact file](bugs/scrub-quarantines-intact-file.md)
+- [The survivors of a region without a quorum never pruned their logs](bugs/lost-quorum-pins-log.md)
+- [Two additions that were submitted in the other order left both regions pending](bugs/swapped-region-ids.md)
+- [Two concurrent `kestrel dev up` could choose the same port](bugs/concurrent-sandboxes-share-a-port.md)
+- [Two concurrent commands bypassed the checks before ordering](bugs/concurrent-commands-bypass-checks.md)
+- [Two concurrent runs both reported a row as settled (open)](bugs/concurrent-runs-both-settled.md)
+- [Two gateways rotated the log of sent IDs twice, and forgot a generation](bugs/sent-log-rotation-race.md)
+- [Two invalid frames on one stream stopped a replica](bugs/stream-close-race.md)
+- [Two runs of a file corrupted its result](bugs/concurrent-runs-corrupt-result.md)
+- [Two submissions of one new ID kept each other from being refused](bugs/concurrent-duplicates-not-refused.md)
+- [Under rules version 1, a new command got the receipt of an earlier one](bugs/new-command-gets-old-receipt.md)
+- [Under rules version 1, a voter that was down lost its vote](bugs/voter-without-epoch-key.md)
+- [Unfinished calls in small HTTP/2 frames exhausted a replica's heap](bugs/small-data-frames.md)
+- [Voters of a returning region rejected a correct leader's imports](bugs/returning-voter-rejects-imports.md)
+- [While chain time was ahead, the backup of a replica that had left counted as current](bugs/stale-backup-after-fast-clocks.md)
+- [With a custom store, a restarted client refused an ID that it had settled](bugs/custom-store-forgets-ids.md)
+- [With no genesis region left, no region could be added](bugs/region-add-without-genesis.md)
+- [Withholding voters stopped receipts for seconds](bugs/withholding-source-blocks-repair.md)
+- [`--unchanged` was implied for an edited file](bugs/unchanged-implied-for-edited-file.md)
+- [`audit --json` printed totals from 2⁵³ on as JSON numbers](bugs/audit-total-not-string.md)
+- [`audit` passed a segment with a wrong Merkle node, or without its trailer](bugs/audit-ignores-stored-nodes.md)
+- [`audit` reported a finding after a replica was killed](bugs/audit-after-crash.md)
+- [`backup create` succeeded with an outdated ledger](bugs/backup-of-stale-replica.md)
+- [`backup restore` refused a first voter's directory of 0.1.0](bugs/unlabelled-first-voter-refuses-restore.md)
+- [`backup verify` accepted a forged configuration proof](bugs/backup-with-false-proof.md)
+- [`backup verify` cannot check a snapshot's chain positions](bugs/forged-chain-positions.md)
+- [`bank accounts --json` printed large account numbers as numbers](bugs/account-list-number-not-string.md)
+- [`evidence export` exited with 0 when it could ask no voter](bugs/evidence-export-without-answers.md)
+- [`genesis` accepted four voters with one address](bugs/genesis-accepts-shared-address.md)
+- [`kestrel bench` failed while it copied a disk](bugs/old-disk-copy-races.md)
+- [`kestrel bench` passed a run in which regions gave no receipts](bugs/bench-passes-stalled-run.md)
+- [`kestrel bootstrap` stopped following the membership without a word](bugs/bootstrap-stale-after-key-rotation.md)
+- [`kestrel dev up` succeeded although a replica could not start](bugs/dev-up-ignores-failed-start.md)
+- [`ledger export` wrote a part of a ledger and succeeded](bugs/export-of-incomplete-backup.md)
+- [`member history` printed a stale answer as if it were current](bugs/stale-member-history.md)
+- [`operator list` showed the operators of retired and cancelled regions](bugs/former-operators-listed.md)
+- [`operator rotate --of-region` and `status --region` timed out for a pending region](bugs/pending-region-times-out.md)
+- [`proposal submit` through another region skipped the handover](bugs/proposal-skips-handover.md)
+- [`proposal withdraw HASH` succeeded without voiding a region's proposal](bugs/withdraw-voids-nothing.md)
+- [`proposal withdraw` succeeded for a command that had executed under rules version 1](bugs/withdrawal-of-executed-command.md)
+- [`receipt verify` accepted a genuine file with a forged one appended](bugs/appended-receipt-ignored.md)
+- [`status --wait` did not wait for the balance index](bugs/status-ignores-balance-index.md)
+- [`status --wait` succeeded for a region that lacked saved entries](bugs/status-wait-after-pause.md)
+- [`transfer submit` ended without an outcome on a busy machine](bugs/submit-without-outcome.md)

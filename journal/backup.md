@@ -13,7 +13,7 @@ direction. It needed no new recovery code: a replica without a log or keys alrea
 The price is that every backup is a full copy.
 
 A checksum says nothing about a snapshot that somebody rewrote, so `verify` also compares its ledger state, byte for byte, with a replay of the entries.
-The snapshot's chain positions cannot be derived from entries. A restore [leaves them out](bug-forged-chain-positions.md).
+The snapshot's chain positions cannot be derived from entries. A restore [leaves them out](bugs/forged-chain-positions.md).
 
 **Found on the way.** The segment scanner stopped silently if the growing file was sealed during the scan. A long copy under load could have ended short.
 It now continues in the sealed file.

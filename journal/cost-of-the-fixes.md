@@ -1,7 +1,7 @@
 # What the correctness fixes cost
 
 Release 0.2.0 (`93a7e523`) is compared with `38d745d7`, `05da0581` and `bf69c5fa`, which are 68, 155 and 247 commits later and hold the fixes
-made until then for 0.3.0. Between the first two of these, replicas began to [verify every live batch's certificate](bug-unprovable-logged-batch.md),
+made until then for 0.3.0. Between the first two of these, replicas began to [verify every live batch's certificate](bugs/unprovable-logged-batch.md),
 and their maximum heap grew from 592 MiB to at most 2,496. Commits after `bf69c5fa` were not measured.
 
 At the offered rates, the runs show no cost in throughput, CPU time or memory. At peak, the p50 of `bf69c5fa` is 20 to 50 ms (6 to 19%)

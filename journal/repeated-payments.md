@@ -1,6 +1,6 @@
 # Telling a repeated payment from another one
 
-This is the design of 0.2.0. The `bug-` entries on payment files, such as [this one](bug-batch-reference-paid-twice.md), change parts of it.
+This is the design of 0.2.0. The `bug-` entries on payment files, such as [this one](bugs/batch-reference-paid-twice.md), change parts of it.
 
 Version 0.1.0 reported February's rent as settled if it had January's ID and amount, and paid both versions of an edited `--batch` row.
 Its tests ran the same file twice, or changed the amount under an `id`. None ran two files that differ only in what stays off the ledger.

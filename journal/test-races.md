@@ -34,13 +34,13 @@ A model-run review read the new tests that use threads, sockets, processes or wa
 | --- | --- | --- | --- |
 | `ApiEndpointTest`, eviction | One principal holds the most. But an arriving call is metered three times, so both held 52 MB. | 11 of 25 runs | 3b1ff661 keeps their sizes apart. |
 | `bank-client.test.ts` | The state file answers within 1 s. Otherwise `refused` becomes `unknown`. | In most runs with random pauses of up to 2 s; in none of 18 afterwards | Tests extend that timeout, except the one for a hung sync. |
-| `conformance.test.ts` | A directory is no larger than the state file. | 1 of 1 | [The client was wrong](bug-directory-taken-for-truncation.md). |
+| `conformance.test.ts` | A directory is no larger than the state file. | 1 of 1 | [The client was wrong](bugs/directory-taken-for-truncation.md). |
 | `conformance.test.ts` | A new JVM connects within 15 s. | 1 of 3, on 4 cores beside other networks | It repeats only that refusal, up to three times, and not where it tests paying at once. |
 | `conformance.test.ts` | A saved transfer takes under 7 s; the test failed on its null `detail`. | 1 of 1, on 2 cores | It accepts null. |
-| `conformance.test.ts` | The SDK starts a read within 1 s. | 1 of 1, on 2 cores | [The command was wrong](bug-read-timeout-hides-cause.md). |
+| `conformance.test.ts` | The SDK starts a read within 1 s. | 1 of 1, on 2 cores | [The command was wrong](bugs/read-timeout-hides-cause.md). |
 | `conformance.test.ts` | A region certifies a batch every 2 s, and a new JVM reaches three voters within 2.5 s. | on shared cores | None. Repeating slow stale reads, and refusals after a logged stall, was undone by a model-run review: every read that misses its quorum is slow, and a bug can cause the stall. |
 | both conformance files | No concurrent Java test takes a stopped replica's port. | no | They hold the locks of `PortReservations`. |
-| every test with `dev up` | Its ports stay free while the replicas start. | no | [The command was wrong](bug-concurrent-sandboxes-share-a-port.md). |
+| every test with `dev up` | Its ports stay free while the replicas start. | no | [The command was wrong](bugs/concurrent-sandboxes-share-a-port.md). |
 | `TcpForwarderTest` | The test answers within 750 ms. | no | It answers the attempt that has no timeout. |
 | `ThreadPriorityTest` | A started thread already has its native name. | no | It waits for the names. |
 | `GatewayTest` | A new gateway connects before its first submission is refused. | no | It waits for `/readyz`. |

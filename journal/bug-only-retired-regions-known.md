@@ -1,19 +1,0 @@
-# A client that knew only retired regions never found their successor
-
-**Found by** a model-run search for siblings of [a missed successor](bug-successor-never-found.md).
-
-**Symptom.** After an added region had replaced every region of the genesis, a new client was refused with `unreachable`, although a seed of that region answered.
-
-**Cause.** The SDK took changes of topology only from a cluster that it trusted. The replicas held [proofs of additions](bug-returning-region-stranded.md), which the client API did not serve.
-
-**Fix.** `GetAdditionProofs` serves them. While no known cluster accepts writes, `SuccessorSearch` lets each seed that claims a later topology prove it, back to a cluster that the client trusts.
-A proof may be of an epoch that the client has left behind, so its chain can start at the genesis.
-
-The result counts only if it retires every known cluster. Accepting it whenever the known ones are down was rejected: the client would miss their receipt of the addition for good, and with it the export of receipts.
-
-**Cost.** A new call, which replicas of 0.2.0 reject as malformed. In an outage, a seed that claims a later topology delays a new connection's first refusal to 3.8 s.
-
-**Open.** Such a client exports no receipt, because a receipt file needs an older cluster's receipt of the addition. A new version of that format could hold the proof instead.
-`HomeSearchTest.exportsAReceiptOfASuccessorThatNoKnownRegionHasProved` is expected to fail.
-
-**Tests.** `HomeSearchTest` and `RetiredGenesisClientTest`.

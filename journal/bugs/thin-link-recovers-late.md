@@ -1,0 +1,11 @@
+# A region on a thin link can recover late (open)
+
+**Found by** 50 seeds of `ThinLinkTest` on both transports, on commit `244449cf`. The other 99 runs passed.
+
+**Symptom.** With seed 5 and datagrams, the returning region's receipts still took 1.3 s after the 20 allowed periods of 2 s. They were in time after 23.
+
+**Cause.** Not traced. After [the earlier fix](thin-link-never-recovers.md), four runs already needed 16 to 19 periods, and later changes have shifted each seed's schedule.
+
+**Fix.** Not tried.
+
+**Test.** `ThinLinkTest.regionRecoversInTimeWithSeed5` is expected to fail. A change of the protocol may move the failure to another seed.
