@@ -37,6 +37,7 @@ class ArchitectureTest {
           "compact",
           "acceptance",
           "proposal",
+          "failover",
           "exchange",
           "membership",
           "sync",

@@ -2,13 +2,13 @@ package io.kestrel.core.api;
 
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.failover.CoordinatorMonitor;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.WriteAvailability;
-import io.kestrel.core.proposal.CoordinatorMonitor;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LocalAgreement;

@@ -1,6 +1,6 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.proposal.CoordinatorMonitor;
+import io.kestrel.core.failover.CoordinatorMonitor;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.Environment;

@@ -228,7 +228,7 @@ public final class BatchBuilder {
   /**
    * Returns when the oldest waiting request or control record arrived, or {@link Long#MAX_VALUE}.
    */
-  long getOldestRecordNanos(Chain chain) {
+  public long getOldestRecordNanos(Chain chain) {
     return Math.min(getOldestRequestNanos(chain), controlRecords.getOldestArrivalNanos(chain));
   }
 
@@ -246,26 +246,26 @@ public final class BatchBuilder {
   }
 
   /** Returns the time after which a batch imports every chain again. */
-  long getFullImportIntervalNanos() {
+  public long getFullImportIntervalNanos() {
     return settings.heartbeatIntervalNanos() / 2;
   }
 
-  long getBaseIntervalNanos() {
+  public long getBaseIntervalNanos() {
     return pacer.getBaseIntervalNanos();
   }
 
   /** Returns whether a leader with this replica's chains would make a batch at each heartbeat. */
-  boolean isProgressExpected(Chain chain) {
+  public boolean isProgressExpected(Chain chain) {
     return !isIsolated(chain)
         && !isBlocked(chain)
         && ledger.getTopology().clusterIds().contains(chain.getClusterId());
   }
 
-  boolean isChainTimeBehind(Chain chain) {
+  public boolean isChainTimeBehind(Chain chain) {
     return clock.isChainTimeBehind(chain);
   }
 
-  boolean isBlocked(Chain chain) {
+  public boolean isBlocked(Chain chain) {
     return protocol.isChildBlocked(chain.getTip().header());
   }
 
@@ -287,7 +287,7 @@ public final class BatchBuilder {
   }
 
   /** Returns the imports that a leader with this replica's chains would choose, or null. */
-  @Nullable MergePlan createFullPlan(Chain chain) {
+  public @Nullable MergePlan createFullPlan(Chain chain) {
     return protocol.createPlan(chain.getTip().header(), 0, true);
   }
 

@@ -65,11 +65,11 @@ public final class BatchPacer {
     fastestAgreementNanos = Math.min(sampleNanos, fastestAgreementNanos + MINIMUM_DRIFT_NANOS);
   }
 
-  long getEventLoopLagNanos() {
+  public long getEventLoopLagNanos() {
     return directory.getEventLoopLagNanos();
   }
 
-  long getBaseIntervalNanos() {
+  public long getBaseIntervalNanos() {
     return directory.scaleInterval(configuredIntervalNanos);
   }
 

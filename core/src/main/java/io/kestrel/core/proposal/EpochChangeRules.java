@@ -98,7 +98,7 @@ public final class EpochChangeRules implements ChainListener {
   }
 
   /** Returns whether a correct leader with this replica's proofs would end the epoch now. */
-  boolean isDue(Chain chain) {
+  public boolean isDue(Chain chain) {
     return findDue(chain) != null;
   }
 
@@ -106,7 +106,7 @@ public final class EpochChangeRules implements ChainListener {
    * Sends the proofs of a due change to {@code leader}, from which a liar may have withheld its
    * own.
    */
-  void forwardDueProofs(Chain chain, PublicKey leader) {
+  public void forwardDueProofs(Chain chain, PublicKey leader) {
     Activation due = findDue(chain);
     if (due != null) {
       pool.sendProofs(List.of(leader), due.getProofs());

@@ -62,7 +62,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private final ProposalValidator validator;
   private final AcceptanceGate acceptanceGate;
   private final EpochKeys epochKeys;
-  private final LeaderMonitor leaderMonitor;
+  private final LeaderObserver leaderObserver;
   private final EvidenceRecorder evidence;
   private final VerificationBudgets budgets;
   private final Network network;
@@ -102,7 +102,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       BatchBuilder builder,
       ProposalValidator validator,
       AcceptanceGate acceptanceGate,
-      LeaderMonitor leaderMonitor,
+      LeaderObserver leaderObserver,
       EpochKeys epochKeys,
       EvidenceRecorder evidence,
       VerificationBudgets budgets,
@@ -118,7 +118,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     this.builder = builder;
     this.validator = validator;
     this.acceptanceGate = acceptanceGate;
-    this.leaderMonitor = leaderMonitor;
+    this.leaderObserver = leaderObserver;
     this.epochKeys = epochKeys;
     this.engineFactory = engineFactory;
     this.network = environment.network();
@@ -423,7 +423,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     if (!leader.equals(lastLeader)) {
       lastLeader = leader;
       leaderHeight = 0;
-      leaderMonitor.onLeaderChanged();
+      leaderObserver.onLeaderChanged();
       requests.onLeaderChanged();
     }
     boolean wasRequestUnproposable = requestUnproposable;
@@ -491,7 +491,8 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     AgreementStatus status = engine.getStatus();
     if (status.voting() && !status.leader().equals(directory.getIdentityKey())) {
       String reason =
-          leaderMonitor.sampleLeader(chain, status.leader(), lastSyncNanos, getEventLoopLagNanos());
+          leaderObserver.sampleLeader(
+              chain, status.leader(), lastSyncNanos, getEventLoopLagNanos());
       if (reason != null) {
         engine.suspectLeader(reason);
       }

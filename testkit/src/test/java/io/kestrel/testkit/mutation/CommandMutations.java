@@ -38,7 +38,7 @@ final class CommandMutations {
             "to be less than"),
         new Mutation(
             "chain time that stalls unsuspected",
-            "core.proposal.LeaderMonitor",
+            "core.failover.LeaderMonitor",
             "isChainTimeStalled(chain, nowNanos)",
             "false",
             Detector.create(

@@ -1,4 +1,4 @@
-package io.kestrel.core.proposal;
+package io.kestrel.core.failover;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;

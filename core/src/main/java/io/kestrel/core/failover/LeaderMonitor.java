@@ -1,7 +1,10 @@
-package io.kestrel.core.proposal;
+package io.kestrel.core.failover;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.merge.MergePlan;
+import io.kestrel.core.proposal.BatchBuilder;
+import io.kestrel.core.proposal.EpochChangeRules;
+import io.kestrel.core.proposal.LeaderObserver;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An overloaded cluster looks like one with a slow leader. The limits therefore double with each
  * leader that is suspected, and return to normal after a quiet period.
  */
-public final class LeaderMonitor {
+public final class LeaderMonitor implements LeaderObserver {
 
   private static final int WINDOW_SAMPLE_COUNT = 30;
   private static final int SLOW_BATCH_INTERVAL_COUNT = 12;
@@ -68,7 +71,8 @@ public final class LeaderMonitor {
     this.scheduler = scheduler;
   }
 
-  void onLeaderChanged() {
+  @Override
+  public void onLeaderChanged() {
     leaderStartNanos = scheduler.getMonotonicNanos();
     if (leaderSuspected) {
       backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
@@ -79,12 +83,8 @@ public final class LeaderMonitor {
     slowSampleCount = 0;
   }
 
-  /**
-   * Takes one sample, and returns the reason to replace the leader, or null.
-   *
-   * @param ownSyncNanos the time of this voter's sync, by which any leader's batch would be late
-   */
-  @Nullable String sampleLeader(
+  @Override
+  public @Nullable String sampleLeader(
       Chain chain, PublicKey leader, long ownSyncNanos, long eventLoopLagNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (backoffExponent > 0 && nowNanos - backoffChangeNanos > BACKOFF_DECAY_NANOS) {

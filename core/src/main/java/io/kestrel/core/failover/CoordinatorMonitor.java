@@ -1,4 +1,4 @@
-package io.kestrel.core.proposal;
+package io.kestrel.core.failover;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
@@ -7,6 +7,8 @@ import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.WriteAvailability;
+import io.kestrel.core.proposal.BatchPacer;
+import io.kestrel.core.proposal.EpochKeys;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.ledger.Ledger;
