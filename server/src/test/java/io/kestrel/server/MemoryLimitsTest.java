@@ -111,7 +111,7 @@ class MemoryLimitsTest {
         readLimit("core.exchange.ChainVerifier.MAX_BUFFERED_BYTES")
             + messageBytes
             + readLimit("core.exchange.EarlyBatches.MAX_BYTES");
-    long reservedCount = readLimit("core.sync.ResponseQueue.RESERVED_PENDING_COUNT");
+    long reservedCount = readLimit("core.sync.request.ResponseQueue.RESERVED_PENDING_COUNT");
     long unknownPeerMessageCount =
         TRAFFIC_CLASS_COUNT * readTransportLimit("maxUnknownPeerCount")
             + readLimit("core.sync.SyncServer.MAX_UNKNOWN_PEER_PENDING_COUNT")

@@ -5,7 +5,7 @@ import io.kestrel.cli.common.GenesisOption;
 import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.cli.common.ProgressBar;
 import io.kestrel.cli.common.ReplicaOption;
-import io.kestrel.core.sync.Snapshot;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.GenesisFile;

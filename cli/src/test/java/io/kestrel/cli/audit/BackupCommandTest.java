@@ -14,7 +14,7 @@ import io.kestrel.client.RegionConnection;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.ExecutionPoint.ChainPoint;
-import io.kestrel.core.sync.Snapshot;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.ConfigurationProof;

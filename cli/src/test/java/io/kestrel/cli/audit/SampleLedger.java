@@ -3,7 +3,7 @@ package io.kestrel.cli.audit;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.core.sync.Snapshot;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;

@@ -3,8 +3,8 @@ package io.kestrel.core.divergence;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.SnapshotStore;
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.sync.IndexGaps;
-import io.kestrel.core.sync.Snapshot;
+import io.kestrel.core.sync.index.IndexGaps;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.CutId;
 import org.jspecify.annotations.Nullable;
 

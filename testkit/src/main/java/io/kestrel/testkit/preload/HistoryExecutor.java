@@ -5,7 +5,7 @@ import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.merge.TermHistory;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.core.sync.Snapshot;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.CommandError;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;

@@ -1,7 +1,7 @@
 package io.kestrel.testkit.preload;
 
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.sync.IndexGaps;
+import io.kestrel.core.sync.index.IndexGaps;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.kestrel.testkit.preload;
 
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.core.sync.Snapshot;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.transfer.Request;

@@ -1,9 +1,9 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.sync.SyncFrame;
-import io.kestrel.core.sync.SyncMessage;
-import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.core.sync.message.SyncFrame;
+import io.kestrel.core.sync.message.SyncMessage;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.time.Duration;

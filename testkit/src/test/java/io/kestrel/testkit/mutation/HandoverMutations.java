@@ -28,14 +28,14 @@ final class HandoverMutations {
             "progress"),
         new Mutation(
             "an earlier handover releases a disk",
-            "core.sync.HistoryHandover",
+            "core.sync.history.HistoryHandover",
             "complete = false;",
             "",
             CAMPAIGN,
             TOO_FEW_COPIES),
         new Mutation(
             "old confirmations release a disk",
-            "core.sync.Confirmations",
+            "core.sync.history.Confirmations",
             "&& scheduler.getMonotonicNanos() - requestNanos <= maxAgeNanos",
             "",
             createDetector("confirmationsAtDifferentTimesAreNoHandover"),
@@ -78,7 +78,7 @@ final class HandoverMutations {
             "PENDING"),
         new Mutation(
             "a damaged proof starts no backfill",
-            "core.sync.ProofBackfill",
+            "core.sync.history.ProofBackfill",
             "|| importer.store().getDamageCount() != scannedDamageCount",
             "",
             createDetector("damagedProofEndsCompletenessUntilItIsFetchedAgain", false),

@@ -12,14 +12,14 @@ final class JumpMutations {
     return List.of(
         new Mutation(
             "jump that drops the skipped IDs",
-            "core.sync.SkippedIdIndex",
+            "core.sync.index.SkippedIdIndex",
             "union.addAll(keys);",
             "",
             createDetector("retryOfASkippedTransferIsNotRecordedAgain"),
             ID_MISSING),
         new Mutation(
             "jump that covers an earlier gap",
-            "core.sync.HistoryIndexer",
+            "core.sync.index.HistoryIndexer",
             ".filter(this::holdsAllIds).toList();",
             ".toList();",
             createDetector("voterWithoutStoredSkippedIdsChecksNoIdsUntilItsBackfillEnds"),

@@ -292,21 +292,21 @@ long getAcceptedHeight(int clusterId, CutId term) {
     return List.of(
         new Mutation(
             "log pruned above the newest snapshot",
-            "core.sync.SnapshotArchive",
+            "core.sync.snapshot.SnapshotArchive",
             "executor.pruneLog(oldest.point);",
             "executor.pruneLog(executor.getExecutionPoint());",
             Detector.create("campaign.CampaignTest", "runOutageSeeds", 5),
             TOO_FEW_COPIES),
         new Mutation(
             "jump drops accepted cuts",
-            "core.sync.SnapshotRestorer",
+            "core.sync.snapshot.SnapshotRestorer",
             "executor.executeHeldCuts(snapshot.point());",
             "",
             coordinator,
             TOO_FEW_COPIES),
         new Mutation(
             "jump before the entries are flushed",
-            "core.sync.SnapshotRestorer",
+            "core.sync.snapshot.SnapshotRestorer",
             "writer.flushStores(",
             "environment.scheduler().schedule(0,",
             coordinator,
@@ -335,7 +335,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
             TOO_FEW_COPIES),
         new Mutation(
             "removed voter leaves without a handover",
-            "core.sync.HistoryHandover",
+            "core.sync.history.HistoryHandover",
             "hasLeft() && (complete ||",
             "hasLeft() && (true ||",
             Detector.create(
@@ -448,7 +448,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
             "P[13]: "),
         new Mutation(
             "snapshot chunk not verified",
-            "core.sync.SnapshotDownload",
+            "core.sync.snapshot.SnapshotDownload",
             "!manifest.isValidChunk(chunkIndex, chunk)",
             "false",
             Detector.create(

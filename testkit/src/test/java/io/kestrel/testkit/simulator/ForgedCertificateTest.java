@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.disk.SimulatedDisk;

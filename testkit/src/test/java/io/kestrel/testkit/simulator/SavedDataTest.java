@@ -7,7 +7,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.SnapshotStore;
-import io.kestrel.core.sync.Snapshot;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;

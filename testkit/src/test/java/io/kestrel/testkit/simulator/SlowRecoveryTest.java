@@ -6,7 +6,7 @@ import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.sync.SyncRequest;
+import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.sync.SyncResponse;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import java.time.Duration;

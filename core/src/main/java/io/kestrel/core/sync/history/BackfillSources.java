@@ -1,0 +1,175 @@
+package io.kestrel.core.sync.history;
+
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.pool.LeaderLocator;
+import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.core.sync.request.BackfillThrottle;
+import io.kestrel.core.sync.request.PeerSelector;
+import io.kestrel.core.sync.request.RequestOutcome;
+import io.kestrel.core.sync.request.ResponseQueue;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when, and from whom, history is fetched: from the own region's followers first, since a
+ * busy leader delays every batch; at the throttle's rate; and only while ordering keeps up. Used on
+ * the replica thread.
+ */
+public final class BackfillSources {
+  /** Four heartbeats without a cut: the backfill may be what delays the live chains. */
+  private static final long YIELD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MICROS_PER_SECOND = 1_000_000;
+
+  private final BackfillThrottle throttle;
+
+  /** Counts the microseconds that the responses take at the throttle's rate. */
+  private final TokenBucket budget;
+
+  private final PeerDirectory directory;
+  private final LeaderLocator leaderLocator;
+  private final Ledger ledger;
+  private final ChainStore chains;
+  private final CutExecutor executor;
+  private final Scheduler scheduler;
+  private final Runnable onCapacityAvailable;
+  private int inFlightCount;
+
+  /** {@code onCapacityAvailable} is called when a request has ended and its bytes are paid for. */
+  public BackfillSources(
+      BackfillThrottle throttle,
+      PeerDirectory directory,
+      LeaderLocator leaderLocator,
+      Ledger ledger,
+      ChainStore chains,
+      CutExecutor executor,
+      Scheduler scheduler,
+      Runnable onCapacityAvailable) {
+
+    this.throttle = throttle;
+    this.budget = new TokenBucket(scheduler, MICROS_PER_SECOND, ResponseQueue.BURST_NANOS);
+    this.directory = directory;
+    this.leaderLocator = leaderLocator;
+    this.ledger = ledger;
+    this.chains = chains;
+    this.executor = executor;
+    this.scheduler = scheduler;
+    this.onCapacityAvailable = onCapacityAvailable;
+  }
+
+  /** Returns whether a request may be sent now. */
+  boolean hasCapacity() {
+    boolean orderingLags =
+        scheduler.getMonotonicNanos() - executor.getLastProgressNanos() > YIELD_AFTER_NANOS;
+    return budget.getDelayNanos() <= 0 && !(orderingLags && inFlightCount > 0);
+  }
+
+  /** Divides the segments among the responsive followers, or returns null if there is none. */
+  @Nullable SegmentAssignment assignSegments(int segmentEntryCount) {
+    PublicKey leader = leaderLocator.findLeader();
+    List<PublicKey> followers =
+        directory.getVoters(chains.getOwnClusterId()).stream()
+            .filter(voter -> directory.isResponsive(voter) && !voter.equals(leader))
+            .toList();
+    return followers.isEmpty()
+        ? null
+        : new SegmentAssignment(
+            followers, directory.getIdentityKey(), segmentEntryCount, scheduler);
+  }
+
+  /** Returns the peer for the next request, or null if none may be sent now. */
+  @Nullable PublicKey selectPeer(PeerSelector peers) {
+    if (!hasCapacity()) {
+      return null;
+    }
+    PublicKey leader = leaderLocator.findLeader();
+    List<PublicKey> localPeers = listResponsiveLocalPeers();
+    List<PublicKey> remoteVoters = listRemoteVoters();
+    List<PublicKey> leaders =
+        chains.getChains().stream().map(chain -> chain.getTip().getExpectedLeader()).toList();
+    return peers.selectPeer(
+        List.of(
+            localPeers.stream().filter(peer -> !peer.equals(leader)).toList(),
+            localPeers.stream().filter(peer -> peer.equals(leader)).toList(),
+            remoteVoters.stream().filter(voter -> !leaders.contains(voter)).toList(),
+            remoteVoters.stream().filter(leaders::contains).toList()));
+  }
+
+  private List<PublicKey> listResponsiveLocalPeers() {
+    return directory.getLocalPeers().stream().filter(directory::isResponsive).toList();
+  }
+
+  private List<PublicKey> listRemoteVoters() {
+    return ledger.getTopology().clusterIds().stream()
+        .flatMap(clusterId -> directory.getVoters(clusterId).stream())
+        .filter(voter -> !directory.isLocalPeer(voter))
+        .filter(voter -> !voter.equals(directory.getIdentityKey()))
+        .toList();
+  }
+
+  /** Returns whether the peers of {@link #selectPeer} keep failing, or there is none to ask. */
+  boolean needsRetiredPeer(long consecutiveFailureCount) {
+    return consecutiveFailureCount >= EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT
+        || (listResponsiveLocalPeers().isEmpty() && listRemoteVoters().isEmpty());
+  }
+
+  /** Returns a voter of a retired region for the next request, or null. */
+  @Nullable PublicKey selectRetiredPeer(PeerSelector peers) {
+    return hasCapacity() ? peers.selectPeer(List.of(directory.listRetiredSources())) : null;
+  }
+
+  /** Returns the ledger size at the latest retirement of a region; 0 if there was none. */
+  long getRetiredSize() {
+    return ledger.getClusters().stream()
+        .filter(cluster -> cluster.getStatus() == ClusterStatus.RETIRED)
+        .mapToLong(cluster -> cluster.getRetirementPosition() + 1)
+        .reduce(0, Math::max);
+  }
+
+  boolean isLocal(PublicKey peer) {
+    return directory.isLocalPeer(peer);
+  }
+
+  /**
+   * Sends a request as {@link PeerSelector#sendRequest} does, and charges its response.
+   *
+   * @param sharerCount how many replicas divide the rate, because they fetch over the same links
+   */
+  <T> void sendRequest(
+      PeerSelector peers,
+      PublicKey peer,
+      int sharerCount,
+      SyncRequest request,
+      Function<SyncResponse, T> verifier,
+      Consumer<RequestOutcome<T>> onOutcome) {
+    inFlightCount++;
+    peers.sendRequest(
+        peer,
+        request,
+        verifier,
+        outcome -> {
+          inFlightCount--;
+          if (outcome instanceof RequestOutcome.Verified<T> verified) {
+            budget.charge(
+                (int)
+                    (verified.sizeBytes()
+                        / throttle.getBytesPerSecond()
+                        * MICROS_PER_SECOND
+                        * sharerCount));
+          }
+          onOutcome.accept(outcome);
+          scheduler.schedule(budget.getDelayNanos(), onCapacityAvailable);
+        });
+  }
+}

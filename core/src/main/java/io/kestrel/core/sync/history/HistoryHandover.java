@@ -1,0 +1,156 @@
+package io.kestrel.core.sync.history;
+
+import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberRole;
+import io.kestrel.ledger.MemberState;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Finds out when a replica that has left is no longer needed for its history. Its successors may
+ * have jumped over entries of which it holds the last copies. Used on the replica thread.
+ *
+ * <p>A cluster stores a history once f + 1 of its current voters confirm it at the same time. A
+ * removed member needs that of its own cluster, and a replica of a retired cluster needs it of a
+ * majority of the others. Each departure needs its own handover.
+ */
+public final class HistoryHandover {
+
+  /**
+   * Peers stop serving a member that is not listed, so its ledger ends soon after its last epoch.
+   */
+  private static final int RECENT_PROOF_COUNT = 64;
+
+  private final int ownClusterId;
+  private final PublicKey identityKey;
+  private final Ledger ledger;
+  private final ConfigurationProofStore proofs;
+  private final Confirmations confirmations;
+
+  /** Returns a cluster's newest proved configuration, which may be beyond the end of the ledger. */
+  private final IntFunction<Configuration> newestConfigurations;
+
+  /** The ledger size that must be confirmed; 0 until this replica has left. */
+  private long requiredSize;
+
+  private boolean wasMember;
+  private boolean complete;
+
+  public HistoryHandover(
+      int ownClusterId,
+      PublicKey identityKey,
+      Ledger ledger,
+      ConfigurationProofStore proofs,
+      Confirmations confirmations,
+      IntFunction<Configuration> newestConfigurations) {
+    this.ownClusterId = ownClusterId;
+    this.identityKey = identityKey;
+    this.ledger = ledger;
+    this.proofs = proofs;
+    this.confirmations = confirmations;
+    this.newestConfigurations = newestConfigurations;
+  }
+
+  /** Returns whether this replica has left, and its successors have confirmed its history since. */
+  public boolean isComplete() {
+    return hasLeft() && (complete || getOwnCluster().getStatus() == ClusterStatus.CANCELLED);
+  }
+
+  /** Called after each cut, which may drop this replica before its handover, or admit it again. */
+  public void recordRole() {
+    MemberState member = ledger.findMember(ownClusterId, identityKey);
+    wasMember |= member != null;
+    if (member != null && member.getRole() != MemberRole.RETIRING) {
+      complete = false;
+      requiredSize = 0;
+      confirmations.clear();
+    }
+  }
+
+  /** A snapshot may be from after this replica's departure, which only configurations then show. */
+  public void onRestored() {
+    recordRole();
+    ClusterState own = ledger.findCluster(ownClusterId);
+    if (wasMember || own == null || own.findConfiguration() == null) {
+      return;
+    }
+    long firstEpoch = Math.max(0, own.getConfiguration().epoch() - RECENT_PROOF_COUNT);
+    int proofCount = (int) (own.getConfiguration().epoch() - firstEpoch);
+    wasMember =
+        Stream.concat(
+                Stream.ofNullable(own.findFirstConfiguration()),
+                proofs.read(ownClusterId, firstEpoch, proofCount).stream()
+                    .map(ConfigurationProof::nextConfiguration))
+            .anyMatch(configuration -> configuration.findVoter(identityKey) != null);
+  }
+
+  public void requestConfirmations() {
+    if (!hasLeft() || isComplete()) {
+      return;
+    }
+    if (requiredSize == 0) {
+      ClusterState own = getOwnCluster();
+      requiredSize = own.isListed() ? ledger.getSize() : own.getRetirementPosition() + 1;
+    }
+    SyncRequest request =
+        usesEpochRequest()
+            ? new SyncRequest.ConfirmEpochStored(ledger.getConfiguration(ownClusterId).epoch())
+            : new SyncRequest.ConfirmStored(requiredSize);
+    listSuccessorIds().stream()
+        .flatMap(this::streamVoters)
+        .forEach(
+            voter -> confirmations.renewConfirmation(voter, request, this::countConfirmations));
+  }
+
+  private void countConfirmations() {
+    List<Integer> successorIds = listSuccessorIds();
+    complete |= successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2;
+  }
+
+  private boolean hasLeft() {
+    MemberState member = ledger.findMember(ownClusterId, identityKey);
+    return member == null ? wasMember : member.getRole() == MemberRole.RETIRING;
+  }
+
+  /**
+   * A former member that its cluster no longer lists is an unknown peer to its successors, and may
+   * ask only by epoch. Its own ledger may end before that entry. Under rules version 1 a voter may
+   * run Kestrel 0.1.0, which lacks that request.
+   */
+  private boolean usesEpochRequest() {
+    return getOwnCluster().isListed()
+        && (ledger.getRulesVersion() >= RulesVersions.V2
+            || ledger.findMember(ownClusterId, identityKey) == null);
+  }
+
+  private List<Integer> listSuccessorIds() {
+    return getOwnCluster().isListed() ? List.of(ownClusterId) : ledger.getTopology().clusterIds();
+  }
+
+  private boolean hasConfirmed(int clusterId) {
+    return streamVoters(clusterId).filter(confirmations::hasConfirmed).count()
+        >= newestConfigurations.apply(clusterId).getWeakQuorumSize();
+  }
+
+  private ClusterState getOwnCluster() {
+    return ledger.getClusters().get(ownClusterId);
+  }
+
+  /** Is empty if this replica is a voter again, which the ledger of an old disk does not show. */
+  private Stream<PublicKey> streamVoters(int clusterId) {
+    Configuration configuration = newestConfigurations.apply(clusterId);
+    return configuration.findVoter(identityKey) != null
+        ? Stream.empty()
+        : configuration.voters().stream().map(Voter::getIdentityKey);
+  }
+}

@@ -1,0 +1,146 @@
+package io.kestrel.core.sync.history;
+
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.request.PeerSelector;
+import io.kestrel.core.sync.request.RequestOutcome;
+import io.kestrel.core.sync.trust.ProofImporter;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.runtime.Diagnostics;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fetches the configuration proofs that a snapshot skipped or that are damaged, of every cluster
+ * that ever existed. Used on the replica thread.
+ */
+public final class ProofBackfill {
+  private final Ledger ledger;
+  private final ProofImporter importer;
+  private final BackfillSources sources;
+  private final PeerSelector peers;
+  private final Workers workers;
+  private final Diagnostics diagnostics;
+
+  /** For each cluster with a gap, the configuration whose proof is the first that is missing. */
+  private final ArrayDeque<Configuration> gaps = new ArrayDeque<>();
+
+  private boolean scanPending = true;
+  private boolean busy;
+  private long consecutiveFailureCount;
+
+  /** How many damaged proofs the store had found when the last scan began. */
+  private long scannedDamageCount;
+
+  public ProofBackfill(
+      Ledger ledger,
+      ProofImporter importer,
+      BackfillSources sources,
+      PeerSelector peers,
+      Workers workers,
+      Diagnostics diagnostics) {
+    this.ledger = ledger;
+    this.importer = importer;
+    this.sources = sources;
+    this.peers = peers;
+    this.workers = workers;
+    this.diagnostics = diagnostics;
+  }
+
+  public void onRestored() {
+    scanPending = true;
+  }
+
+  public boolean isComplete() {
+    return !isScanDue() && !busy && gaps.isEmpty();
+  }
+
+  /** Starts the next step, unless one is running. */
+  public void requestProofs() {
+    if (busy) {
+      return;
+    }
+    if (isScanDue()) {
+      scanStore();
+    } else if (!gaps.isEmpty()) {
+      PublicKey retiredPeer =
+          sources.needsRetiredPeer(consecutiveFailureCount)
+              ? sources.selectRetiredPeer(peers)
+              : null;
+      if (retiredPeer != null) {
+        // If it fails, the other regions get the next request.
+        consecutiveFailureCount = EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT - 2;
+      }
+      PublicKey peer = retiredPeer != null ? retiredPeer : sources.selectPeer(peers);
+      if (peer != null) {
+        requestPage(peer, gaps.remove());
+      }
+    }
+  }
+
+  private boolean isScanDue() {
+    return scanPending || importer.store().getDamageCount() != scannedDamageCount;
+  }
+
+  private void scanStore() {
+    long damageCount = importer.store().getDamageCount();
+    if (damageCount != scannedDamageCount) {
+      diagnostics.recordRejection(
+          "stored_proofs_damaged",
+          "proofCount=%d configuration proofs are unreadable, and are fetched again",
+          damageCount - scannedDamageCount);
+    }
+    scannedDamageCount = damageCount;
+    scanPending = false;
+    busy = true;
+    List<ClusterState> clusters = ledger.getClusters();
+    workers.submit(
+        Workers.Pool.MAINTENANCE,
+        () -> findGaps(clusters),
+        found -> {
+          busy = false;
+          gaps.clear();
+          gaps.addAll(found);
+          requestProofs();
+        });
+  }
+
+  /** Runs on a worker. */
+  private List<Configuration> findGaps(List<ClusterState> clusters) {
+    List<Configuration> found = new ArrayList<>();
+    for (ClusterState cluster : clusters) {
+      Configuration first = cluster.findFirstConfiguration();
+      if (first != null) {
+        Configuration reached = importer.followStoredProofs(first);
+        if (reached.epoch() < cluster.getConfiguration().epoch()) {
+          found.add(reached);
+        }
+      }
+    }
+    return found;
+  }
+
+  private void requestPage(PublicKey peer, Configuration configuration) {
+    busy = true;
+    sources.sendRequest(
+        peers,
+        peer,
+        /* sharerCount= */ 1,
+        new SyncRequest.GetProofs(configuration.clusterId(), configuration.epoch()),
+        response -> importer.importSequentially(configuration, response),
+        outcome -> {
+          busy = false;
+          if (outcome instanceof RequestOutcome.Verified<Configuration>) {
+            scanPending = true;
+            consecutiveFailureCount = 0;
+          } else {
+            consecutiveFailureCount++;
+            gaps.add(configuration);
+          }
+        });
+  }
+}

@@ -1,0 +1,67 @@
+package io.kestrel.core.sync.message;
+
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+
+/**
+ * The wire form of a {@link SyncMessage}.
+ *
+ * @param requestId chosen by the requester and repeated in the response
+ */
+public record SyncFrame(long requestId, SyncMessage message) implements Encodable {
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 2 + Long.BYTES;
+  private static final SyncMessage.Type[] TYPES = SyncMessage.Type.values();
+
+  /** The start of a frame, which is enough to route it without decoding a large response. */
+  public record Header(long requestId, SyncMessage.Type type) {
+    public static Header decode(ByteReader reader) {
+      reader.expectVersion("sync frame", VERSION);
+      return new Header(reader.readLong(), reader.readEnum(TYPES));
+    }
+  }
+
+  public static SyncFrame fromBytes(byte[] bytes) {
+    return ByteReader.decode(bytes, SyncFrame::decode);
+  }
+
+  private static SyncFrame decode(ByteReader reader) {
+    Header header = Header.decode(reader);
+    SyncMessage message =
+        switch (header.type()) {
+          case GET_PROOFS -> SyncRequest.GetProofs.decode(reader);
+          case GET_OFFER -> SyncRequest.GetOffer.decode(reader);
+          case GET_CHUNK -> SyncRequest.GetChunk.decode(reader);
+          case GET_ENTRIES -> SyncRequest.GetEntries.decode(reader);
+          case CONFIRM_STORED -> SyncRequest.ConfirmStored.decode(reader);
+          case CONFIRM_EPOCH_STORED -> SyncRequest.ConfirmEpochStored.decode(reader);
+          case PROOFS -> SyncResponse.Proofs.decode(reader);
+          case OFFER -> SyncResponse.Offer.decode(reader);
+          case CHUNK -> SyncResponse.Chunk.decode(reader);
+          case ENTRIES -> SyncResponse.Entries.decode(reader);
+          case ADDITIONS -> SyncResponse.Additions.decode(reader);
+          case STORED -> new SyncResponse.Stored();
+          case UNAVAILABLE -> new SyncResponse.Unavailable();
+        };
+    return new SyncFrame(header.requestId(), message);
+  }
+
+  /** Sizes the buffer for entries, which would otherwise be copied at each doubling. */
+  @Override
+  public byte[] toBytes() {
+    ByteWriter writer =
+        message instanceof SyncResponse.Entries entries
+            ? new ByteWriter(HEADER_BYTES + entries.computeSizeBytes())
+            : new ByteWriter();
+    writer.write(this);
+    return writer.getSize() == writer.getBuffer().length
+        ? writer.getBuffer()
+        : writer.toByteArray();
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.writeByte(VERSION).writeLong(requestId).writeEnum(message.getType()).write(message);
+  }
+}

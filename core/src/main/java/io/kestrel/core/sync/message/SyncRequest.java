@@ -1,0 +1,166 @@
+package io.kestrel.core.sync.message;
+
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
+
+/** What a replica that is behind asks of a peer. */
+public sealed interface SyncRequest extends SyncMessage {
+  /** Asks for the proofs that end {@code firstEpoch} and later epochs. Anyone may ask. */
+  record GetProofs(int clusterId, long firstEpoch) implements SyncRequest {
+    /**
+     * Two epochs that no cluster reaches stand for the requests about additions. Kestrel 0.2.0
+     * answers those as unavailable, whereas it reports an unknown type as an invalid message.
+     */
+    static SyncRequest decode(ByteReader reader) {
+      int clusterId = reader.readShort();
+      long firstEpoch = reader.readNonNegativeLong("firstEpoch");
+      if (firstEpoch == SignAddition.RESERVED_EPOCH) {
+        return new SignAddition(clusterId);
+      }
+      return firstEpoch == GetAdditions.RESERVED_EPOCH
+          ? new GetAdditions(clusterId)
+          : new GetProofs(clusterId, firstEpoch);
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_PROOFS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeShort(clusterId).writeLong(firstEpoch);
+    }
+  }
+
+  /** Asks a voter for its signature on the addition of {@code clusterId}. */
+  record SignAddition(int clusterId) implements SyncRequest {
+    private static final long RESERVED_EPOCH = 1L << 62;
+
+    @Override
+    public Type getType() {
+      return Type.GET_PROOFS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(new GetProofs(clusterId, RESERVED_EPOCH));
+    }
+  }
+
+  /**
+   * Asks for the proofs of the first added cluster from {@code firstClusterId} on. Anyone may ask.
+   */
+  record GetAdditions(int firstClusterId) implements SyncRequest {
+    private static final long RESERVED_EPOCH = SignAddition.RESERVED_EPOCH + 1;
+
+    @Override
+    public Type getType() {
+      return Type.GET_PROOFS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(new GetProofs(firstClusterId, RESERVED_EPOCH));
+    }
+  }
+
+  /** Asks a voter to sign the manifests of its snapshots after {@code afterSequence}. */
+  record GetOffer(long afterSequence) implements SyncRequest {
+    static GetOffer decode(ByteReader reader) {
+      return new GetOffer(reader.readNonNegativeLong("afterSequence"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_OFFER;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(afterSequence);
+    }
+  }
+
+  /** Asks for one chunk of the snapshot {@code sequence}. */
+  record GetChunk(long sequence, int chunkIndex) implements SyncRequest {
+    static GetChunk decode(ByteReader reader) {
+      return new GetChunk(
+          reader.readNonNegativeLong("sequence"), reader.readNonNegativeInt("chunkIndex"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_CHUNK;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(sequence).writeInt(chunkIndex);
+    }
+  }
+
+  /** Asks for a prefix of {@code range}, with its proof in the tree of {@code treeSize}. */
+  record GetEntries(PositionRange range, long treeSize) implements SyncRequest {
+    static GetEntries decode(ByteReader reader) {
+      long start = reader.readNonNegativeLong("start");
+      long end = reader.readLong();
+      long treeSize = reader.readLong();
+      if (start >= end || end > treeSize) {
+        throw new DecodeException(
+            "entry request has start=%d end=%d treeSize=%d, expected start < end <= treeSize"
+                .formatted(start, end, treeSize));
+      }
+      return new GetEntries(new PositionRange(start, end), treeSize);
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_ENTRIES;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(range.start()).writeLong(range.end()).writeLong(treeSize);
+    }
+  }
+
+  /**
+   * Asks a voter to confirm that it durably stores the history up to the start of its cluster's
+   * {@code epoch}. Anyone may ask, since the answer reveals no ledger size.
+   */
+  record ConfirmEpochStored(long epoch) implements SyncRequest {
+    static ConfirmEpochStored decode(ByteReader reader) {
+      return new ConfirmEpochStored(reader.readNonNegativeLong("epoch"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.CONFIRM_EPOCH_STORED;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(epoch);
+    }
+  }
+
+  /** Asks a voter to confirm that it durably stores the first {@code ledgerSize} entries. */
+  record ConfirmStored(long ledgerSize) implements SyncRequest {
+    static ConfirmStored decode(ByteReader reader) {
+      return new ConfirmStored(reader.readNonNegativeLong("ledgerSize"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.CONFIRM_STORED;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(ledgerSize);
+    }
+  }
+}

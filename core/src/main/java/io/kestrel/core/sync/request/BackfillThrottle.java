@@ -1,0 +1,74 @@
+package io.kestrel.core.sync.request;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The rate at which a backfill may fetch. Like delay-based congestion control, it compares a delay
+ * with its recent minimum: here the time from a cut's timestamp to its execution, which rises when
+ * the backfill takes cores, disks or links from ordering. A clock's offset cancels out, and a lying
+ * coordinator can only hold the rate at its minimum. Used on the replica thread.
+ */
+public final class BackfillThrottle {
+  /** Enough to finish while ordering is slow for another reason. */
+  static final double MIN_BYTES_PER_SECOND = 32e6;
+
+  /** A joiner's first seconds go to compiling its code, so it starts below the minimum. */
+  static final double INITIAL_BYTES_PER_SECOND = 8e6;
+
+  static final long MAX_EXCESS_DELAY_MILLIS = 15;
+
+  /** The minimum covers one or two of these, so it follows a new coordinator or a clock's step. */
+  static final long WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final double GROWTH_PER_TICK = 1.15;
+  private static final double DECAY_PER_TICK = 0.7;
+
+  private final double maxBytesPerSecond;
+  private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private double delaySumMillis;
+  private int cutCount;
+  private long windowIndex;
+  private double minDelayMillis = Double.POSITIVE_INFINITY;
+  private double previousMinDelayMillis = Double.POSITIVE_INFINITY;
+
+  public BackfillThrottle(long maxBytesPerSecond) {
+    this.maxBytesPerSecond = (double) maxBytesPerSecond;
+  }
+
+  public double getBytesPerSecond() {
+    return Math.min(maxBytesPerSecond, bytesPerSecond);
+  }
+
+  /** Returns to the initial rate, after the installation of a snapshot. */
+  public void restart() {
+    bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  }
+
+  /** Records a cut with entries. An empty one may have waited for a heartbeat. */
+  public void recordCutDelay(long delayMillis) {
+    delaySumMillis += (double) delayMillis;
+    cutCount++;
+  }
+
+  /** Adjusts the rate to the cuts since the last tick. */
+  public void onTick(long nowNanos) {
+    if (nowNanos / WINDOW_NANOS != windowIndex) {
+      windowIndex = nowNanos / WINDOW_NANOS;
+      previousMinDelayMillis = minDelayMillis;
+      minDelayMillis = Double.POSITIVE_INFINITY;
+    }
+    boolean isDelayed = false;
+    if (cutCount > 0) {
+      double delayMillis = delaySumMillis / cutCount;
+      minDelayMillis = Math.min(minDelayMillis, delayMillis);
+      isDelayed =
+          delayMillis - Math.min(minDelayMillis, previousMinDelayMillis) > MAX_EXCESS_DELAY_MILLIS;
+    }
+    bytesPerSecond =
+        isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND
+            ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECAY_PER_TICK)
+            : Math.min(maxBytesPerSecond, bytesPerSecond * GROWTH_PER_TICK);
+    delaySumMillis = 0;
+    cutCount = 0;
+  }
+}

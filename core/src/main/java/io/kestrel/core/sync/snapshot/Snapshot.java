@@ -1,0 +1,83 @@
+package io.kestrel.core.sync.snapshot;
+
+import io.kestrel.core.merge.DayHistory;
+import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.merge.TermHistory;
+import io.kestrel.ledger.LedgerSnapshot;
+import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import java.util.List;
+
+/**
+ * All that a replica needs to continue after a cut. Its encoding is the same on every replica.
+ * Nobody changes it after its creation, so a worker may encode it.
+ *
+ * @param sequence counts the network's snapshots from 1
+ * @param timestampMillis the timestamp of the cut
+ */
+public record Snapshot(
+    long sequence,
+    long timestampMillis,
+    ExecutionPoint point,
+    MerkleFrontier frontier,
+    LedgerSnapshot ledgerState)
+    implements Encodable {
+
+  /** The encoding starts with its own version and that of the ledger state. */
+  public static final int FORMAT_PREFIX_BYTES = 2;
+
+  /** The sequence of a snapshot from {@link #removeChainPositions}. */
+  public static final long BACKUP_SEQUENCE = 0;
+
+  /**
+   * Version 1 has no history of terms or days, and is written until the term history starts. Only
+   * version 3 has the network time, and may lack the chain positions.
+   */
+  private static final int VERSION = 3;
+
+  public static Snapshot fromBytes(byte[] bytes) {
+    return ByteReader.decode(bytes, Snapshot::decode);
+  }
+
+  private static Snapshot decode(ByteReader reader) {
+    int version = reader.readVersion("snapshot", VERSION);
+    LedgerSnapshot ledgerState = LedgerSnapshot.decode(reader);
+    return new Snapshot(
+        reader.readNonNegativeLong("sequence"),
+        reader.readNonNegativeLong("timestampMillis"),
+        ExecutionPoint.decode(reader, version),
+        MerkleFrontier.decode(reader),
+        ledgerState);
+  }
+
+  /** Returns only what an audit of the entries verifies. No replica can continue from it. */
+  public Snapshot removeChainPositions() {
+    ExecutionPoint empty =
+        new ExecutionPoint(
+            CutId.GENESIS, CutId.GENESIS, List.of(), TermHistory.EMPTY, DayHistory.EMPTY);
+    return new Snapshot(BACKUP_SEQUENCE, timestampMillis, empty, frontier, ledgerState);
+  }
+
+  /** The ledger state comes first, so that its offsets, and its unchanged chunks, stay the same. */
+  @Override
+  public void encode(ByteWriter writer) {
+    int version = selectVersion();
+    writer.writeByte(version).write(ledgerState);
+    writer.writeLong(sequence).writeLong(timestampMillis);
+    point.encode(writer, version);
+    writer.write(frontier);
+  }
+
+  private int selectVersion() {
+    if (sequence == BACKUP_SEQUENCE || ledgerState.getRulesVersion() >= RulesVersions.V3) {
+      return VERSION;
+    }
+    return ledgerState.getRulesVersion() >= RulesVersions.V2 || !point.termHistory().isEmpty()
+        ? 2
+        : 1;
+  }
+}

@@ -1,0 +1,151 @@
+package io.kestrel.core.sync.snapshot;
+
+import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.history.EntryBackfill;
+import io.kestrel.core.sync.index.HistoryIndexer;
+import io.kestrel.core.sync.message.SnapshotManifest;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import org.jspecify.annotations.Nullable;
+
+/** Restores a snapshot from the disk or from a download. Used on the replica thread. */
+public final class SnapshotRestorer {
+  private final ReplicaStorage storage;
+  private final Ledger ledger;
+  private final CutExecutor executor;
+  private final SnapshotSchedule schedule;
+  private final SnapshotArchive archive;
+  private final SnapshotWriter writer;
+  private final HistoryIndexer indexer;
+  private final Environment environment;
+
+  public SnapshotRestorer(
+      ReplicaStorage storage,
+      Ledger ledger,
+      CutExecutor executor,
+      SnapshotSchedule schedule,
+      SnapshotArchive archive,
+      SnapshotWriter writer,
+      HistoryIndexer indexer,
+      Environment environment) {
+    this.storage = storage;
+    this.ledger = ledger;
+    this.executor = executor;
+    this.schedule = schedule;
+    this.archive = archive;
+    this.writer = writer;
+    this.indexer = indexer;
+    this.environment = environment;
+  }
+
+  /** Restores the newest intact snapshot, or else starts from {@code initialPoint}. Blocks. */
+  public void restoreAtStart(ExecutionPoint initialPoint) {
+    long indexedSize = indexer.loadCoverage();
+    for (long sequence : storage.snapshots().listSequences().reversed()) {
+      if (sequence == Snapshot.BACKUP_SEQUENCE) {
+        break;
+      }
+      byte[] bytes = storage.snapshots().read(sequence);
+      if (bytes != null) {
+        Snapshot snapshot = Snapshot.fromBytes(bytes);
+        restore(
+            snapshot,
+            SnapshotManifest.compute(sequence, snapshot.frontier().getSize(), bytes, bytes.length),
+            indexedSize);
+        indexer.loadSkippedIds();
+        archive.addPredecessorIfOverdue(sequence);
+        return;
+      }
+      environment.diagnostics().recordEvent("snapshot_damaged", "sequence=%d", sequence);
+    }
+    storage.entries().reset(new MerkleFrontier());
+    indexer.recordJump(indexedSize, 0);
+    executor.restore(initialPoint);
+  }
+
+  /** Returns the state of the backup that filled the data directory, until it is pruned. Blocks. */
+  public @Nullable LedgerSnapshot readBackupState() {
+    byte[] bytes = storage.snapshots().read(Snapshot.BACKUP_SEQUENCE);
+    return bytes == null ? null : Snapshot.fromBytes(bytes).ledgerState();
+  }
+
+  /**
+   * Jumps to a finished download, unless execution reaches it first. A restart never executes what
+   * precedes its newest snapshot, so the cuts that the log holds become durable entries before the
+   * snapshot is stored.
+   *
+   * @param isOptional whether execution advances without the jump. It is then made only if this
+   *     replica can go on checking IDs.
+   */
+  void install(SnapshotDownload download, boolean isOptional, Runnable onFinished) {
+    environment
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> Snapshot.fromBytes(download.assembleSnapshot()),
+            snapshot -> {
+              if (isOptional && !indexer.holdsOwnBatches(snapshot.point())) {
+                onFinished.run();
+                return;
+              }
+              executor.executeHeldCuts(snapshot.point());
+              writer.flushStores(() -> storeAndRestore(snapshot, download, onFinished));
+            });
+  }
+
+  private void storeAndRestore(Snapshot snapshot, SnapshotDownload download, Runnable onFinished) {
+    if (snapshot.sequence() <= schedule.getSequence()) {
+      onFinished.run();
+      return;
+    }
+    environment
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> {
+              quarantineConflicts(snapshot.frontier());
+              storage.proofs().flush();
+              storage.snapshots().write(snapshot.sequence(), download.assembleSnapshot());
+              return download.getManifest();
+            },
+            manifest -> {
+              if (snapshot.sequence() > schedule.getSequence()) {
+                indexer.retainSkippedIds(executor, snapshot.point());
+                restore(snapshot, manifest, storage.entries().getSize());
+                indexer.flush(() -> {});
+                environment
+                    .diagnostics()
+                    .recordEvent(
+                        "snapshot_installed",
+                        "sequence=%d ledgerSize=%d sizeBytes=%d",
+                        snapshot.sequence(),
+                        snapshot.frontier().getSize(),
+                        manifest.sizeBytes());
+              }
+              onFinished.run();
+            });
+  }
+
+  /** Once restored, the nodes of {@code certified} would hide what a diverged execution stored. */
+  private void quarantineConflicts(MerkleFrontier certified) {
+    if (indexer.quarantineConflicts(certified::forEachNode, () -> {})) {
+      EntryBackfill.recordConflict(environment.diagnostics(), certified.getSize());
+    }
+  }
+
+  private void restore(Snapshot snapshot, SnapshotManifest manifest, long indexedSize) {
+    long ledgerSize = snapshot.frontier().getSize();
+    storage.entries().reset(snapshot.frontier());
+    ledger.restore(snapshot.ledgerState());
+    schedule.resetTo(snapshot.sequence(), snapshot.timestampMillis(), ledgerSize);
+    // Before the executor's listeners run, so that none takes the index to be complete.
+    indexer.recordJump(indexedSize, ledgerSize);
+    executor.restore(snapshot.point());
+    archive.add(manifest, snapshot.point());
+  }
+}

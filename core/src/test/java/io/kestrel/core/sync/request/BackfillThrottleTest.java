@@ -1,0 +1,64 @@
+package io.kestrel.core.sync.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class BackfillThrottleTest {
+  private static final Duration TICK = Duration.ofMillis(200);
+  private static final long MAX_BYTES_PER_SECOND = 250_000_000;
+  private static final Duration RAMP = Duration.ofSeconds(6);
+
+  private final BackfillThrottle throttle = new BackfillThrottle(MAX_BYTES_PER_SECOND);
+  private long nowNanos;
+
+  @Test
+  void reachesTheWholeBudgetWithoutAnyCut() {
+    for (long tick = 0; tick < RAMP.dividedBy(TICK); tick++) {
+      throttle.onTick(0);
+    }
+
+    assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void neverExceedsABudgetBelowItsOwnMinimum() {
+    BackfillThrottle limited = new BackfillThrottle(1_000);
+    assertThat(limited.getBytesPerSecond()).isEqualTo(1_000);
+
+    limited.onTick(0);
+
+    assertThat(limited.getBytesPerSecond()).isEqualTo(1_000);
+  }
+
+  @Test
+  void yieldsWhileCutsAreDelayedAndRecoversAfterwards() {
+    runWithDelay(RAMP, 200);
+    runWithDelay(RAMP, 200 + BackfillThrottle.MAX_EXCESS_DELAY_MILLIS);
+    assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
+
+    runWithDelay(RAMP, 240);
+    assertThat(throttle.getBytesPerSecond()).isEqualTo(BackfillThrottle.MIN_BYTES_PER_SECOND);
+
+    runWithDelay(RAMP, 200);
+    assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void acceptsALastingDelayAsTheNewMinimum() {
+    runWithDelay(RAMP, -30_000);
+
+    runWithDelay(Duration.ofNanos(2 * BackfillThrottle.WINDOW_NANOS), 200);
+
+    assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
+  }
+
+  private void runWithDelay(Duration duration, long delayMillis) {
+    for (long tick = 0; tick < duration.dividedBy(TICK); tick++) {
+      throttle.recordCutDelay(delayMillis);
+      nowNanos += TICK.toNanos();
+      throttle.onTick(nowNanos);
+    }
+  }
+}
