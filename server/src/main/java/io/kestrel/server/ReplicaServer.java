@@ -241,7 +241,10 @@ public final class ReplicaServer implements AutoCloseable {
                           .put("software_version", SoftwareVersion.getVersion()));
             });
     created.setHostProbe(
-        new HostProbe(ReplicaMetrics::getCollectorNanos, network::takePacketCounts));
+        new HostProbe(
+            ReplicaMetrics::getCollectorNanos,
+            network::takePacketCounts,
+            network::getMismatchedPeers));
     hooks.onReplicaCreated(created);
     if (repair != null) {
       created.applyRepair(repair);

@@ -134,11 +134,24 @@ public record RegionStatus(
               details);
     }
 
-    /** Returns the diagnosis and the problem; empty if it has neither. */
+    /** Returns its mismatched peers, its diagnosis and its problem; empty if it has none. */
     public String describeProblems() {
-      return Stream.of(diagnosis.description(), problem)
+      return Stream.of(describeMismatchedPeers(), diagnosis.description(), problem)
           .filter(text -> !text.isEmpty())
           .collect(Collectors.joining("; "));
+    }
+
+    private String describeMismatchedPeers() {
+      if (details == null) {
+        return "";
+      }
+      JsonNode names = details.at("/health/mismatched_peers");
+      return names.isEmpty()
+          ? ""
+          : "protocol mismatch with %s%s: run the same release on every replica"
+              .formatted(
+                  Failures.sanitizeText(names.path(0).asString("")),
+                  names.size() > 1 ? " and " + (names.size() - 1) + " more" : "");
     }
 
     private String describeRules() {

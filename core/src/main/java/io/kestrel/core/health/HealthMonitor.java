@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +122,12 @@ public final class HealthMonitor {
     return new HealthStatus(
         own,
         voters.stream().map(voter -> describeVoter(voter.member(), own)).toList(),
-        lastSlowSecond);
+        lastSlowSecond,
+        hostProbe.mismatchedPeers().get().stream()
+            .flatMap(key -> Stream.ofNullable(directory.findPeer(key)))
+            .map(peer -> peer.member().name())
+            .sorted()
+            .toList());
   }
 
   private HealthStatus.VoterHealth describeVoter(Member member, Diagnosis own) {

@@ -7,8 +7,13 @@ import java.util.List;
  *
  * @param voters includes the replica itself if it is a voter
  * @param lastSlowSecond the detail of the latest {@code slow_second} event, or empty
+ * @param mismatchedPeers the names of the peers that have another version of the peer protocol
  */
-public record HealthStatus(Diagnosis diagnosis, List<VoterHealth> voters, String lastSlowSecond) {
+public record HealthStatus(
+    Diagnosis diagnosis,
+    List<VoterHealth> voters,
+    String lastSlowSecond,
+    List<String> mismatchedPeers) {
   /** A voter's own diagnosis, and the measurements of the connection to it. */
   public record VoterHealth(
       String name, Diagnosis diagnosis, long roundTripMicros, long lossPerMillion) {}

@@ -1,18 +1,30 @@
 package io.kestrel.core.health;
 
 import io.kestrel.protocol.crypto.PublicKey;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * What only the operating system and the JVM can measure. Used on the replica thread.
+ * What only the operating system, the JVM and the transport can measure. Used on the replica
+ * thread.
  *
  * @param collectorPauseNanos returns the total time for which the collector stopped the process
  * @param packetCounter returns the packets to a peer since the previous call for that peer
+ * @param mismatchedPeers returns the peers that have another version of the peer protocol
  */
 public record HostProbe(
-    LongSupplier collectorPauseNanos, Function<PublicKey, PacketCounts> packetCounter) {
+    LongSupplier collectorPauseNanos,
+    Function<PublicKey, PacketCounts> packetCounter,
+    Supplier<Set<PublicKey>> mismatchedPeers) {
   static final HostProbe NONE = new HostProbe(() -> 0, _ -> PacketCounts.ZERO);
+
+  /** Creates the probe of a host whose peers all have its version of the peer protocol. */
+  public HostProbe(
+      LongSupplier collectorPauseNanos, Function<PublicKey, PacketCounts> packetCounter) {
+    this(collectorPauseNanos, packetCounter, Set::of);
+  }
 
   /** The packets that were sent on a connection, and those that had to be sent again. */
   public record PacketCounts(long sentCount, long retransmittedCount) {

@@ -115,19 +115,7 @@ public final class ReadinessProver {
   boolean areFirstVotersReady(ClusterState cluster) {
     return isAwaitingFirstEpoch(cluster)
         && reachedMembers.size() == cluster.getMembers().size() - 1
-        && cluster.getMembers().stream()
-            .allMatch(member -> hasRecentFirstKeyProof(member) || hasUndatedFirstKeyProof(member))
-        && cluster.getMembers().stream().filter(this::hasUndatedFirstKeyProof).count()
-            <= Configuration.computeFaultTolerance(cluster.getMembers().size());
-  }
-
-  /**
-   * Such a proof, from release 0.2.0, says nothing about the member's history, so it counts toward
-   * f.
-   */
-  private boolean hasUndatedFirstKeyProof(MemberState member) {
-    ReadinessProof proof = pool.findProof(createFirstKeyClaim(member));
-    return proof != null && proof.timestampMillis() == 0;
+        && cluster.getMembers().stream().allMatch(this::hasRecentFirstKeyProof);
   }
 
   /** A member that is far behind may yet jump to a snapshot, and then lacks history. */
@@ -166,7 +154,7 @@ public final class ReadinessProver {
     publishedClaims = claims;
     repeatAtNanos = nowNanos + REPEAT_INTERVAL_NANOS;
     long timestampMillis =
-        chains.findOwnChain() == null ? Math.max(1, cutTimeMillis) : chains.getChainTimeMillis();
+        chains.findOwnChain() == null ? cutTimeMillis : chains.getChainTimeMillis();
     List<ReadinessProof> proofs = new ArrayList<>();
     for (Claim claim : claims) {
       PrivateKey key = keyStore.findPrivateKey(claim.signingKey());

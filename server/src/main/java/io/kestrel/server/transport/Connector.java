@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class Connector {
   private final Diagnostics diagnostics;
   private final HostResolver resolver;
   private final AddressSelector addressSelector = new AddressSelector();
+  private final MismatchedPeers mismatchedPeers = new MismatchedPeers();
   private final int maxInboundHandshakeCount = OpenFileLimit.computePeerHandshakeLimit();
   private final SequencedSet<Channel> inboundHandshakes = new LinkedHashSet<>();
 
@@ -65,6 +67,10 @@ final class Connector {
 
   PublicKey getIdentityKey() {
     return tls.getIdentityKey();
+  }
+
+  Set<PublicKey> getMismatchedPeers() {
+    return mismatchedPeers.getPeers();
   }
 
   /** Binds {@code address}. The returned channel accepts connections once it is set to read. */
@@ -98,6 +104,12 @@ final class Connector {
       Consumer<Connection> onConnected,
       Consumer<String> onFailed) {
     Promise<Connection> result = createResult(onConnected, onFailed);
+    result.addListener(
+        _ -> {
+          if (expectedPeer != null && result.cause() instanceof ProtocolMismatchException) {
+            mismatchedPeers.addPeer(expectedPeer);
+          }
+        });
     openChannel(
         address,
         result,
@@ -187,6 +199,7 @@ final class Connector {
     return result.addListener(
         _ -> {
           if (result.isSuccess()) {
+            mismatchedPeers.removePeer(result.getNow().getPeer());
             TcpCongestionControl.selectAlgorithm(result.getNow().getChannel(), diagnostics);
             onConnected.accept(result.getNow());
           } else if (!result.isCancelled()) {

@@ -9,7 +9,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Promise;
 import java.security.cert.CertificateException;
-import java.util.Arrays;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +58,12 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
   private Connection authenticatePeer(Channel channel) throws SSLException, CertificateException {
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
-    TrafficClass trafficClass = getTrafficClass(tlsHandler.applicationProtocol());
     PublicKey peer = tls.verifyPeer(tlsHandler.engine().getSession());
     if (peer.equals(tls.getIdentityKey())) {
       throw new SSLException("the peer has this replica's own identityKey=" + peer);
     }
     IdentityTrustManager.checkIdentity(peer, expectedPeer);
+    TrafficClass trafficClass = getTrafficClass(tlsHandler.applicationProtocol());
     return new Connection(channel, peer, trafficClass, tlsHandler.engine().getUseClientMode());
   }
 
@@ -74,9 +73,6 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         return trafficClass;
       }
     }
-    throw new SSLException(
-        "no common protocol version, expected one of %s; check that the peer is newer than Kestrel 0.1.0, and that the address is its peer address"
-            .formatted(
-                Arrays.stream(TrafficClass.values()).map(TrafficClass::getProtocolName).toList()));
+    throw new ProtocolMismatchException();
   }
 }

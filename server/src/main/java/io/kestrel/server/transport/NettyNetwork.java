@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +155,11 @@ public final class NettyNetwork implements Network {
   /** Returns the number of peers with an ordering connection. Thread-safe. */
   public int getConnectedPeerCount() {
     return orderingLinks.getConnectedPeerCount();
+  }
+
+  /** Returns the peers that have another version of the peer protocol. Thread-safe. */
+  public Set<PublicKey> getMismatchedPeers() {
+    return connector.getMismatchedPeers();
   }
 
   /** Returns the size of all send queues. Thread-safe. */

@@ -6,18 +6,20 @@ import io.kestrel.core.runtime.Topic;
  * What a connection carries. The dialer names it in the TLS handshake (ALPN), together with the
  * version of the peer protocol, so neither costs a round trip.
  *
- * <p>Kestrel 0.1.0 has version 1. A release that adds a version keeps offering the one before, so
- * that replicas can be upgraded one at a time.
+ * <p>A replica offers one version, so peers with different message formats never exchange one.
  */
 enum TrafficClass {
-  ORDERING("kestrel-ordering/2"),
-  BULK("kestrel-bulk/2"),
-  TUNNEL("kestrel-tunnel/2");
+  ORDERING("kestrel-ordering"),
+  BULK("kestrel-bulk"),
+  TUNNEL("kestrel-tunnel");
+
+  /** Increment this in a release that changes any peer message. */
+  static final int PROTOCOL_VERSION = 3;
 
   private final String protocolName;
 
-  TrafficClass(String protocolName) {
-    this.protocolName = protocolName;
+  TrafficClass(String name) {
+    this.protocolName = name + "/" + PROTOCOL_VERSION;
   }
 
   static TrafficClass forTopic(Topic topic) {

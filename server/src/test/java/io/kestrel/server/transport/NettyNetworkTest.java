@@ -14,8 +14,12 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.server.runtime.EventLoops;
 import io.kestrel.server.transport.TestPeer.Received;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -187,13 +191,50 @@ class NettyNetworkTest {
   }
 
   @Test
+  void reportsADialedPeerWithAnotherProtocolUntilItIsUpgraded() throws Exception {
+    TestPeer dialer = startPeer();
+    PrivateKey privateKey = PrivateKey.generate(random);
+    TlsContexts tls = new TlsContexts(SIGNING, privateKey);
+    PublicKey key = tls.getIdentityKey();
+    SslContext otherProtocol = tls.createApiContext();
+    ChannelFactory<ServerChannel> channelFactory = EventLoops::createServerSocketChannel;
+    Channel listener =
+        new ServerBootstrap()
+            .group(dialer.loops.getBackgroundLoop())
+            .channelFactory(channelFactory)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(otherProtocol.newHandler(channel.alloc()));
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .sync()
+            .channel();
+    dialer.addresses.put(
+        key, "localhost:" + ((InetSocketAddress) listener.localAddress()).getPort());
+
+    dialer.thread.execute(() -> dialer.network.send(key, Topic.AGREEMENT, new byte[1]));
+
+    assertThat(dialer.diagnostics.awaitEvent("peer_dial_failed")).contains("protocol mismatch");
+    waitUntil(() -> dialer.network.getMismatchedPeers().contains(key));
+
+    TestPeer upgraded = startPeer(SIGNING, privateKey, 0);
+    upgraded.addAddressOf(dialer);
+    upgraded.send(dialer, Topic.AGREEMENT);
+    takeNext(dialer.received);
+    assertThat(dialer.network.getMismatchedPeers()).isEmpty();
+  }
+
+  @Test
   void refusesAnotherProtocolVersion() throws Exception {
     TestPeer receiver = startPeer();
 
-    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/1", new byte[4]);
+    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", new byte[4]);
 
     assertThat(receiver.diagnostics.awaitEvent("peer_handshake_failed"))
-        .contains("no common protocol version", "kestrel-ordering/2");
+        .contains("protocol mismatch", "version=3");
     waitUntil(() -> !channel.isOpen());
   }
 
@@ -217,8 +258,8 @@ class NettyNetworkTest {
           """
           true  | 0x00500001 | messageBytes=5242881, expected at most 5242880
           false | 0x00000401 | messageBytes=1025, expected at most 1024
-          true  | 0x7f000000 | topic=127, expected a topic of kestrel-ordering/2
-          true  | 0x06000001 | topic=6, expected a topic of kestrel-ordering/2
+          true  | 0x7f000000 | topic=127, expected a topic of kestrel-ordering/3
+          true  | 0x06000001 | topic=6, expected a topic of kestrel-ordering/3
           """)
   void closesConnectionOnInvalidFrame(boolean isKnownPeer, int header, String expectedError)
       throws Exception {
@@ -226,7 +267,7 @@ class NettyNetworkTest {
     TestPeer sender = isKnownPeer ? startPeerKnownTo(receiver) : startPeer();
     byte[] frame = ByteBuffer.allocate(8).putInt(header).array();
 
-    Channel channel = writeRawBytes(sender, receiver, "kestrel-ordering/2", frame);
+    Channel channel = writeRawBytes(sender, receiver, "kestrel-ordering/3", frame);
 
     assertThat(receiver.diagnostics.awaitEvent("peer_frame_invalid")).contains(expectedError);
     waitUntil(() -> !channel.isOpen());
@@ -310,7 +351,7 @@ class NettyNetworkTest {
     int messageCount = 2 * UnknownPeerThrottle.MAX_MESSAGES_PER_TICK;
     byte[] emptyFrames = new byte[messageCount * FrameFormat.HEADER_BYTES];
 
-    writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", emptyFrames);
+    writeRawBytes(startPeer(), receiver, "kestrel-ordering/3", emptyFrames);
     receiver.diagnostics.awaitEvent("unknown_peer_throttled");
     for (int count = 0; count < messageCount; count++) {
       knownSender.send(receiver, Topic.SYNC);
@@ -374,7 +415,7 @@ class NettyNetworkTest {
 
   /** Sends more than the queue and the sockets hold, on a connection that is not read. */
   private static void fillSendQueue(TestPeer replica, TestPeer stalledPeer) throws Exception {
-    writeRawBytes(stalledPeer, replica, "kestrel-ordering/2", new byte[FrameFormat.HEADER_BYTES])
+    writeRawBytes(stalledPeer, replica, "kestrel-ordering/3", new byte[FrameFormat.HEADER_BYTES])
         .config()
         .setAutoRead(false);
     takeNext(replica.connected);
@@ -388,7 +429,7 @@ class NettyNetworkTest {
   @Test
   void resumesThrottledUnknownPeerInLaterTick() throws Exception {
     TestPeer receiver = startPeer();
-    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", new byte[1 << 16]);
+    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/3", new byte[1 << 16]);
     receiver.diagnostics.awaitEvent("unknown_peer_throttled");
     byte[] frame = ByteBuffer.allocate(4).putInt(FrameFormat.encodeHeader(Topic.SYNC, 0)).array();
 

@@ -104,8 +104,8 @@ class HandoverTest extends MembershipScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,ACTIVE", "2,PENDING"})
-  void pendingRegionToleratesFUndatedProofs(int undatedCount, ClusterStatus expected) {
+  @CsvSource({"0,ACTIVE", "1,PENDING"})
+  void pendingRegionAcceptsNoUndatedProof(int undatedCount, ClusterStatus expected) {
     startQuietNetwork(4);
     var _ = simulation.getOperator().addRegion("nairobi", 4);
     for (SimulatedReplica member : simulation.getReplicas(1).subList(0, undatedCount)) {
