@@ -24,8 +24,13 @@
     <module>core</module>
     <module>storage</module>
     <module>client</module>
+    <module>support</module>
     <module>server</module>
     <module>testkit</module>
+    <module>command</module>
+    <module>gateway</module>
+    <module>payment-files</module>
+    <module>auditor</module>
     <module>cli</module>
     <module>tools</module>
   </modules>
@@ -108,6 +113,31 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-support</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-command</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-payment-files</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-auditor</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -25,43 +25,20 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-client</artifactId>
+      <artifactId>kestrel-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-payment-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-auditor</artifactId>
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-testkit</artifactId>
       <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-lang3</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.prowidesoftware</groupId>
-      <artifactId>pw-iso20022</artifactId>
-      <!-- The model classes need only JAXB and Commons Lang. -->
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>com.sun.xml.bind</groupId>
-      <artifactId>jaxb-impl</artifactId>
     </dependency>
   </dependencies>
 </project>

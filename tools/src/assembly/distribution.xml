@@ -40,7 +40,7 @@
         <include>CHANGELOG.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>cli/src/main/resources/**/openapi.json</include>
+        <include>gateway/src/main/resources/**/openapi.json</include>
         <include>clients/typescript/**</include>
         <include>examples/**</include>
         <include>protocol/src/main/proto/**</include>

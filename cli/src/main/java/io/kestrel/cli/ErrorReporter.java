@@ -2,11 +2,11 @@ package io.kestrel.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.KestrelException;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.ledger.UnsupportedRulesException;
-import io.kestrel.server.config.InputException;
 import io.kestrel.server.local.RunFailure;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -3,13 +3,13 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.server.ReplicaDirectory;
-import io.kestrel.server.config.GenesisFile;
-import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.config.ReplicaConfiguration;
+import io.kestrel.support.GenesisFile;
+import io.kestrel.support.InputException;
 import io.kestrel.testkit.fixture.ByteMutator;
 import io.kestrel.testkit.workload.WorkloadParser;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class AgreementEngines {
    */
   public static final String ALL_TO_ALL_NAME = "pbft";
 
-  public static final List<String> NAMES = List.of(DEFAULT_NAME, ALL_TO_ALL_NAME);
+  public static final List<String> NAMES = GenesisCluster.ENGINE_NAMES;
 
   private AgreementEngines() {}
 

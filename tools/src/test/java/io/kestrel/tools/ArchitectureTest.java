@@ -65,9 +65,15 @@ class ArchitectureTest {
     "core, protocol|consensus|ledger|core",
     "storage, protocol|ledger|core|storage",
     "client, protocol|client",
-    "server, protocol|consensus|ledger|core|storage|server",
-    "cli, protocol|consensus|ledger|core|storage|server|client|cli",
-    "testkit, protocol|consensus|ledger|core|storage|server|client|testkit"
+    "support, protocol|support",
+    // A bank's modules use no code of the replica.
+    "command, protocol|client|support|command",
+    "gateway, protocol|client|support|command|gateway",
+    "paymentfiles, protocol|client|support|command|paymentfiles",
+    "auditor, protocol|ledger|core|storage|support|server|client|command|auditor",
+    "server, protocol|consensus|ledger|core|storage|support|server",
+    "cli, protocol|consensus|ledger|core|storage|support|server|client|command|gateway|paymentfiles|auditor|cli",
+    "testkit, protocol|consensus|ledger|core|storage|support|server|client|testkit"
   })
   void moduleUsesOnlyLowerModules(String module, String allowedModules) {
     noClasses()
@@ -76,7 +82,6 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching("io\\.kestrel\\.(?!(" + allowedModules + ")\\.).*")
-        .allowEmptyShould(true)
         .check(CLASSES);
   }
 

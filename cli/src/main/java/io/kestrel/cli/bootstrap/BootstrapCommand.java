@@ -1,20 +1,20 @@
 package io.kestrel.cli.bootstrap;
 
-import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.cli.client.ProfileOptions;
-import io.kestrel.cli.common.AddressConverter;
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.command.AddressConverter;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.command.profile.ProfileOptions;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;

@@ -1,10 +1,13 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.DayStatement;
 import io.kestrel.client.Verified;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.Staleness;
+import io.kestrel.command.profile.ConnectionOptions;
+import io.kestrel.command.profile.ProfileConnection;
+import io.kestrel.command.view.BalanceView;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.concurrent.Callable;

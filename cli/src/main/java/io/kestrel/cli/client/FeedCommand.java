@@ -1,14 +1,18 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.Staleness;
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.PositionConverter;
+import io.kestrel.command.Staleness;
+import io.kestrel.command.profile.ConnectionOptions;
+import io.kestrel.command.profile.ProfileConnection;
+import io.kestrel.command.view.TransferView;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.io.IOException;
 import java.util.List;

@@ -2,8 +2,9 @@ package io.kestrel.cli.client;
 
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.protocol.file.PrivateFiles;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,14 +2,16 @@ package io.kestrel.cli.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.PrincipalClient;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClusterRecord;
 import io.kestrel.client.state.MembershipArchive;
 import io.kestrel.client.state.StateFile;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.TimeoutOption;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -20,7 +22,7 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Issuer;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -2,11 +2,14 @@ package io.kestrel.cli.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.ProofFiles;
-import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProofFiles;
+import io.kestrel.command.TimeoutOption;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.command.profile.ProfileOptions;
+import io.kestrel.command.view.TransferView;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
@@ -14,7 +17,7 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Issuer;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
-import io.kestrel.server.config.GenesisFile;
+import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.cli.common.Amounts;
-import io.kestrel.cli.common.Table;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.Amounts;
+import io.kestrel.command.Table;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Instant;

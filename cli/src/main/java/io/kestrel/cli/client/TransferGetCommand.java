@@ -1,14 +1,18 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.Staleness;
-import io.kestrel.cli.common.TransferIdConverter;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.PositionConverter;
+import io.kestrel.command.Staleness;
+import io.kestrel.command.TransferIdConverter;
+import io.kestrel.command.profile.ConnectionOptions;
+import io.kestrel.command.profile.ProfileConnection;
+import io.kestrel.command.view.LookupView;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.UUID;

@@ -1,15 +1,15 @@
 package io.kestrel.cli.dashboard;
 
-import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.cli.client.ProfileOptions;
-import io.kestrel.cli.common.AddressConverter;
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.cli.operator.RegionSessions;
+import io.kestrel.command.AddressConverter;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.TimeoutOption;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.command.profile.ProfileOptions;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.HostPort;
-import io.kestrel.server.config.GenesisFile;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.GenesisFile;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;

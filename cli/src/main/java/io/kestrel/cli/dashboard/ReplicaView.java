@@ -2,9 +2,9 @@ package io.kestrel.cli.dashboard;
 
 import io.kestrel.cli.operator.RegionStatus;
 import io.kestrel.client.admin.MembershipViews;
-import io.kestrel.core.api.LatencyHistogram;
 import io.kestrel.core.health.Cause;
 import io.kestrel.protocol.api.MemberStatus;
+import io.kestrel.protocol.runtime.LatencyHistogram;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

@@ -2,7 +2,7 @@ package io.kestrel.cli.genesis;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;

@@ -1,8 +1,8 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.AccountNumberSerializer;
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.Table;
+import io.kestrel.command.AccountNumberSerializer;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.Table;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.RegisteredAccount;
 import java.util.List;

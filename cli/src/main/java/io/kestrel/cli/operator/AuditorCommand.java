@@ -1,6 +1,6 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.PublicKeyConverter;
+import io.kestrel.command.PublicKeyConverter;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PublicKey;

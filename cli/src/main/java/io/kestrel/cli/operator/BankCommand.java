@@ -1,7 +1,7 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.Amounts;
-import io.kestrel.cli.common.PublicKeyConverter;
+import io.kestrel.command.Amounts;
+import io.kestrel.command.PublicKeyConverter;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;

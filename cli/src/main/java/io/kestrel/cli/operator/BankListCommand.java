@@ -1,7 +1,7 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.Table;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.Table;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.RegisteredBank;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.admin.MembershipViews;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.command.RegionOperation;

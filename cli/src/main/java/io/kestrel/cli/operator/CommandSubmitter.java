@@ -1,10 +1,10 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.DurationConverter;
 import io.kestrel.client.CommandReceipt;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.ChangeProgress;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.DurationConverter;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;

@@ -4,7 +4,7 @@ import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.RegistryPage;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.GenesisOption;
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.ProofFiles;
 import io.kestrel.client.ReplicaReport;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.GenesisOption;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProofFiles;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -17,7 +17,7 @@ import io.kestrel.protocol.evidence.Phase;
 import io.kestrel.protocol.evidence.SignedVote;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Member;
-import io.kestrel.server.config.GenesisFile;
+import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

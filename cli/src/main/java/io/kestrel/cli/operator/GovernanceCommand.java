@@ -1,8 +1,8 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.DurationConverter;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.RequiredSigners;
+import io.kestrel.command.DurationConverter;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
@@ -11,7 +11,7 @@ import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.Verified;
 import io.kestrel.client.admin.MembershipViews;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;

@@ -1,6 +1,6 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.Amounts;
+import io.kestrel.command.Amounts;
 import io.kestrel.protocol.command.RegistryOperation.LimitBank;
 
 /** Parses and formats limits, which unlike the amounts of transfers can be zero or absent. */

@@ -1,12 +1,12 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.Staleness;
-import io.kestrel.cli.common.Table;
 import io.kestrel.client.EntryReceipt;
+import io.kestrel.command.Staleness;
+import io.kestrel.command.Table;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.Table;
 import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.admin.MembershipViews;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.Table;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.RequestedChange;

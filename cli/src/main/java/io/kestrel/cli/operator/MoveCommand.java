@@ -1,8 +1,8 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.DurationConverter;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.DurationConverter;
+import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.protocol.api.ClusterMembership;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.Amounts;
+import io.kestrel.command.Amounts;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import picocli.CommandLine.Command;

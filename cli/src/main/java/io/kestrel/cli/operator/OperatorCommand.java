@@ -1,6 +1,6 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.Table;
+import io.kestrel.command.Table;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.Operators;

@@ -1,9 +1,9 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.cli.client.RegionOptions;
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.TimeoutOption;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.TimeoutOption;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.command.profile.RegionOptions;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 

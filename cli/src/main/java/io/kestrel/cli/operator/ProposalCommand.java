@@ -2,10 +2,10 @@ package io.kestrel.cli.operator;
 
 import static io.kestrel.protocol.command.Command.MAX_SEQUENCE_COUNT;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.OutputOptions;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.Administrator;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
@@ -15,7 +15,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.RulesVersions;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

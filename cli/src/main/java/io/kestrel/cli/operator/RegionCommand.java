@@ -1,14 +1,14 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.Table;
 import io.kestrel.client.admin.MembershipViews;
+import io.kestrel.command.Table;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.membership.Member;
-import io.kestrel.server.config.InputException;
 import io.kestrel.server.config.MemberFile;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

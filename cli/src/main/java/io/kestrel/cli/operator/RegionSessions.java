@@ -1,8 +1,8 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.cli.common.TimeoutOption;
 import io.kestrel.client.OperatorClient;
+import io.kestrel.command.TimeoutOption;
+import io.kestrel.command.profile.ClientProfile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;

@@ -1,14 +1,14 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.Table;
 import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.session.Failures;
+import io.kestrel.command.Table;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.RulesVersions;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.server.monitoring.Json;
+import io.kestrel.support.Json;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;

@@ -1,8 +1,8 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.api.ListRegistry;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.admin.Administrator;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.command.ActivateRules;

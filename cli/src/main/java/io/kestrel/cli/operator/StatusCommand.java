@@ -1,16 +1,16 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.cli.client.ClientProfile;
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.DurationConverter;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.ReplicaReport;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.DurationConverter;
+import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.server.config.GenesisFile;
+import io.kestrel.support.GenesisFile;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kestrel.cli.server;
 
-import io.kestrel.cli.common.AddressConverter;
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.AddressConverter;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;

@@ -1,7 +1,6 @@
 package io.kestrel.cli.server;
 
-import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.ReplicaOption;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.server.ReplicaProcess;
 import io.kestrel.server.ServerHooks;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.kestrel.cli.training;
 
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 
-import io.kestrel.cli.client.LibraryPreloader;
+import io.kestrel.command.profile.LibraryPreloader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

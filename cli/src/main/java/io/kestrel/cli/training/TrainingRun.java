@@ -1,6 +1,6 @@
 package io.kestrel.cli.training;
 
-import io.kestrel.cli.client.ClientProfile;
+import io.kestrel.command.profile.ClientProfile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.kestrel.cli.training;
 
-import io.kestrel.cli.client.ClientProfile;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.local.Polling;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.server.local.Polling;
-import io.kestrel.server.monitoring.Json;
+import io.kestrel.support.Json;
 import io.kestrel.testkit.fixture.KestrelProcess;
 import io.kestrel.testkit.network.LocalReplica;
 import java.io.IOException;

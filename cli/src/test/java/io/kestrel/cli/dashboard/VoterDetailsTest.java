@@ -10,7 +10,7 @@ import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Member;
-import io.kestrel.server.monitoring.Json;
+import io.kestrel.support.Json;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;

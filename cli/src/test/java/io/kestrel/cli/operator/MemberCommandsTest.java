@@ -9,7 +9,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.MemberFile;
 import io.kestrel.server.local.PortReservations;
-import io.kestrel.server.monitoring.Json;
+import io.kestrel.support.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

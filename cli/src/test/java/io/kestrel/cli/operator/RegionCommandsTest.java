@@ -17,7 +17,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.ServerHooks;
-import io.kestrel.server.config.GenesisFile;
+import io.kestrel.support.GenesisFile;
 import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.io.IOException;

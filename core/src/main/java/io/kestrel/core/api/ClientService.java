@@ -24,6 +24,7 @@ import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.runtime.LatencyHistogram;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

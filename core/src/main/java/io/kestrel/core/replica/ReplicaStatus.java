@@ -1,12 +1,12 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.api.LatencyHistogram;
 import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.sync.SyncStatus;
+import io.kestrel.protocol.runtime.LatencyHistogram;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -21,6 +21,9 @@ import java.util.Set;
 public record GenesisCluster(
     String name, String engineName, OperatorSet operators, List<GenesisVoter> voters)
     implements Encodable {
+  /** The agreement engines that a cluster can name. */
+  public static final List<String> ENGINE_NAMES = List.of("linear", "pbft");
+
   public GenesisCluster {
     voters = List.copyOf(voters);
     validateDefinition(name, engineName, voters.stream().map(GenesisVoter::member).toList());

@@ -4,7 +4,7 @@ import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.kestrel.core.api.HolderTable;
 import io.kestrel.protocol.runtime.Diagnostics;
-import io.kestrel.server.runtime.OpenFileLimit;
+import io.kestrel.support.OpenFileLimit;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;

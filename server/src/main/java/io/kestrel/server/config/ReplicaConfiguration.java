@@ -6,6 +6,8 @@ import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.membership.HostPort;
+import io.kestrel.support.InputException;
+import io.kestrel.support.TomlValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

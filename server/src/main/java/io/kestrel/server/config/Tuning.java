@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.WideAreaPayloads;
+import io.kestrel.support.InputException;
+import io.kestrel.support.TomlValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

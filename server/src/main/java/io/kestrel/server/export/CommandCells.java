@@ -4,7 +4,7 @@ import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
-import io.kestrel.server.monitoring.Json;
+import io.kestrel.support.Json;
 import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;

@@ -3,6 +3,7 @@ package io.kestrel.server.monitoring;
 import io.kestrel.core.health.Cause;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.proposal.OrderingStatus;
+import io.kestrel.support.PrometheusText;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;

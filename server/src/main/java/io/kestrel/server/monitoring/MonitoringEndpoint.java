@@ -6,7 +6,10 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.kestrel.core.replica.ReplicaStatus;
-import io.kestrel.server.monitoring.PageServer.Page;
+import io.kestrel.support.Json;
+import io.kestrel.support.PageServer;
+import io.kestrel.support.PageServer.Page;
+import io.kestrel.support.PrometheusText;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;

@@ -14,6 +14,7 @@ import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.DatagramStatistics;
 import io.kestrel.server.transport.NettyNetwork;
+import io.kestrel.support.PrometheusText;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.server.runtime.EventLoops;
-import io.kestrel.server.runtime.OpenFileLimit;
+import io.kestrel.support.OpenFileLimit;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

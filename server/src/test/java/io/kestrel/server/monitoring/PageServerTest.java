@@ -3,7 +3,8 @@ package io.kestrel.server.monitoring;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.server.runtime.OpenFileLimit;
+import io.kestrel.support.OpenFileLimit;
+import io.kestrel.support.PageServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

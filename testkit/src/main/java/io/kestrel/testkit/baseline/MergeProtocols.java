@@ -2,7 +2,7 @@ package io.kestrel.testkit.baseline;
 
 import io.kestrel.core.merge.CutMerge;
 import io.kestrel.core.merge.MergeProtocol;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import io.kestrel.testkit.workload.Action;
 import io.kestrel.testkit.workload.Event;
 import io.kestrel.testkit.workload.Workload;

@@ -1,8 +1,8 @@
 package io.kestrel.testkit.network;
 
-import io.kestrel.server.config.GenesisFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.RunFailure;
+import io.kestrel.support.GenesisFile;
 import io.kestrel.testkit.agent.Observation;
 import io.kestrel.testkit.agent.ReplicaMain;
 import java.io.IOException;

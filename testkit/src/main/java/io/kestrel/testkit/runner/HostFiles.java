@@ -1,9 +1,9 @@
 package io.kestrel.testkit.runner;
 
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.server.config.InputException;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
+import io.kestrel.support.InputException;
 import io.kestrel.testkit.history.SubmissionTable;
 import io.kestrel.testkit.history.SubmissionTable.Status;
 import java.io.BufferedInputStream;

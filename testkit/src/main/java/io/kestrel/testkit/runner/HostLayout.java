@@ -3,8 +3,8 @@ package io.kestrel.testkit.runner;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.membership.HostPort;
-import io.kestrel.server.config.InputException;
-import io.kestrel.server.config.TomlValue;
+import io.kestrel.support.InputException;
+import io.kestrel.support.TomlValue;
 import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.workload.Workload;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.kestrel.testkit.runner;
 
-import io.kestrel.server.config.InputException;
-import io.kestrel.server.runtime.OpenFileLimit;
+import io.kestrel.support.InputException;
+import io.kestrel.support.OpenFileLimit;
 import io.kestrel.testkit.history.LedgerTable;
 import io.kestrel.testkit.history.SubmissionTable;
 import io.kestrel.testkit.network.NetworkPlan;

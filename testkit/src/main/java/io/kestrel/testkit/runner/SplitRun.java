@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.crypto.Sha256;
-import io.kestrel.server.config.InputException;
 import io.kestrel.server.local.RunFailure;
+import io.kestrel.support.InputException;
 import io.kestrel.testkit.history.SubmissionTable;
 import io.kestrel.testkit.report.Report;
 import io.kestrel.testkit.runner.HostFiles.Manifest;

@@ -6,7 +6,7 @@ import static io.kestrel.testkit.workload.WorkloadParser.MAX_SECONDS;
 import static io.kestrel.testkit.workload.WorkloadParser.MIN_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.server.config.TomlValue;
+import io.kestrel.support.TomlValue;
 import io.kestrel.testkit.fixture.StateCorruption;
 import io.kestrel.testkit.workload.Action.Disk;
 import io.kestrel.testkit.workload.Action.Effect;

@@ -1,6 +1,6 @@
 package io.kestrel.testkit.workload;
 
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import java.util.List;
 
 /** A rate that is linear between its points and constant before the first and after the last. */

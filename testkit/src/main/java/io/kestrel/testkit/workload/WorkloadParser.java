@@ -1,8 +1,8 @@
 package io.kestrel.testkit.workload;
 
-import io.kestrel.server.config.InputException;
-import io.kestrel.server.config.TomlValue;
 import io.kestrel.server.config.Tuning;
+import io.kestrel.support.InputException;
+import io.kestrel.support.TomlValue;
 import io.kestrel.testkit.workload.Traffic.IdKind;
 import io.kestrel.testkit.workload.Traffic.Range;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.Outcome;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.server.ServerHooks;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import io.kestrel.testkit.simulator.SimulatedBanks;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;

@@ -1,6 +1,6 @@
 package io.kestrel.tools.local;
 
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.testkit.runner.PacketRun;
 import io.kestrel.testkit.runner.RunOptions;
 import io.kestrel.testkit.runner.WorkloadRunner;

@@ -1,6 +1,6 @@
 package io.kestrel.tools.local;
 
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.OutputOptions;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;

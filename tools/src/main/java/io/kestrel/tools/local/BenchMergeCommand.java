@@ -1,6 +1,6 @@
 package io.kestrel.tools.local;
 
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.OutputOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.kestrel.tools.local;
 
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.Table;
-import io.kestrel.server.config.InputException;
-import io.kestrel.server.config.TomlValue;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.Table;
 import io.kestrel.server.local.PortReservations;
+import io.kestrel.support.InputException;
+import io.kestrel.support.TomlValue;
 import io.kestrel.testkit.network.Sandbox;
 import io.kestrel.testkit.network.SandboxFiles;
 import io.kestrel.testkit.traffic.BankDirectory;

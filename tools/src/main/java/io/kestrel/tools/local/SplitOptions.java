@@ -1,6 +1,6 @@
 package io.kestrel.tools.local;
 
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.testkit.runner.HostLayout;
 import io.kestrel.testkit.runner.SplitRun;
 import io.kestrel.testkit.workload.Workload;

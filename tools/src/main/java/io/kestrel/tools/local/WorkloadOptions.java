@@ -1,8 +1,8 @@
 package io.kestrel.tools.local;
 
-import io.kestrel.cli.common.OutputOptions;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.consensus.AgreementEngines;
-import io.kestrel.server.config.InputException;
+import io.kestrel.support.InputException;
 import io.kestrel.testkit.baseline.MergeProtocols;
 import io.kestrel.testkit.report.Report;
 import io.kestrel.testkit.report.ReportTables;

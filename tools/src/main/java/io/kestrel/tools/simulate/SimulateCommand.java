@@ -1,7 +1,7 @@
 package io.kestrel.tools.simulate;
 
-import io.kestrel.cli.common.OutputOptions;
-import io.kestrel.cli.common.ProgressBar;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
 import io.kestrel.testkit.campaign.Campaign;
 import io.kestrel.testkit.campaign.ScenarioKind;
 import java.util.Map;

@@ -1,0 +1,71 @@
+package io.kestrel.auditor;
+
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.RequestSignature;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.storage.entries.SegmentScanner;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Ends a replica's entries at the last whole request. Above its newest snapshot, a crash may cut
+ * them anywhere, and the log holds the rest.
+ */
+final class CrashTailFilter implements SegmentScanner.EntryVisitor {
+  private final long snapshotSize;
+  private final SegmentScanner.EntryVisitor output;
+  private final List<byte[]> requestEntries = new ArrayList<>();
+  private int requestEntryCount;
+
+  CrashTailFilter(long snapshotSize, SegmentScanner.EntryVisitor output) {
+    this.snapshotSize = snapshotSize;
+    this.output = output;
+  }
+
+  /** Returns how many of the visited entries belong to an incomplete request. */
+  int getWithheldCount() {
+    return requestEntries.size();
+  }
+
+  @Override
+  public void visitEntry(long position, byte[] entry) {
+    if (position < snapshotSize) {
+      output.visitEntry(position, entry);
+      return;
+    }
+    if (requestEntries.isEmpty()) {
+      requestEntryCount = countRequestEntries(entry);
+    }
+    requestEntries.add(entry);
+    if (requestEntries.size() >= requestEntryCount) {
+      long firstPosition = position + 1 - requestEntries.size();
+      for (int index = 0; index < requestEntries.size(); index++) {
+        output.visitEntry(firstPosition + index, requestEntries.get(index));
+      }
+      requestEntries.clear();
+    }
+  }
+
+  @Override
+  public boolean verifiesDerivedData() {
+    return output.verifiesDerivedData();
+  }
+
+  @Override
+  public void visitUnreadableBytes(String fileName, long position, long byteCount) {
+    output.visitUnreadableBytes(fileName, position, byteCount);
+  }
+
+  @Override
+  public void visitTornBytes(String fileName, long position, long byteCount) {
+    if (position < snapshotSize) {
+      output.visitTornBytes(fileName, position, byteCount);
+    }
+  }
+
+  private static int countRequestEntries(byte[] firstEntry) {
+    RequestSignature request =
+        Entry.fromBytes(firstEntry) instanceof TransferEntry transfer ? transfer.request() : null;
+    return request == null ? 1 : request.getEntryCount();
+  }
+}

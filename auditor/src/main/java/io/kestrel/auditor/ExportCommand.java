@@ -1,0 +1,91 @@
+package io.kestrel.auditor;
+
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
+import io.kestrel.protocol.file.PrivateFiles;
+import io.kestrel.server.export.LedgerCsvWriter;
+import io.kestrel.storage.FileStorage;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code kestrel ledger export}. */
+@Command(
+    name = "export",
+    description = {
+      "Write every entry as a row of a CSV file.",
+      "The replica may be running; then its newest entries may not be on disk yet."
+    },
+    footer = "%nExample:%n  " + ExportCommand.EXAMPLE)
+final class ExportCommand implements Callable<Integer> {
+  static final String EXAMPLE =
+      "kestrel ledger export --genesis genesis.toml --data-directory data --output ledger.csv";
+
+  private record Result(Path file, long entryCount) {}
+
+  @Mixin private DataDirectoryOptions source;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "The CSV file to create.")
+  private Path outputFile;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    DirectorySource ledger = new DirectorySource(source.readGenesis(), source.getDataDirectory());
+    if (Files.exists(outputFile)) {
+      throw new FileAlreadyExistsException(outputFile.toString());
+    }
+    // A truncated export would pass for a shorter ledger, so only a whole one gets the name.
+    Path partialFile =
+        outputFile.resolveSibling(
+            outputFile.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+    OutputStream file = PrivateFiles.openOutputStream(partialFile, StandardOpenOption.CREATE_NEW);
+    partialFile.toFile().deleteOnExit();
+    long entryCount;
+    try (file;
+        FileChannel channel = FileChannel.open(partialFile);
+        ProgressBar progress = output.startProgressBar("export")) {
+      LedgerCsvWriter csv =
+          new LedgerCsvWriter(ledger.genesis(), file, /* hasCommandColumns= */ true);
+      entryCount = writeRows(ledger, csv, progress);
+      csv.flush();
+      channel.force(true);
+      Files.move(partialFile, outputFile);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+    output.print(
+        new Result(outputFile, entryCount),
+        "Wrote %d entries to %s.".formatted(entryCount, outputFile));
+    return ExitCode.OK;
+  }
+
+  private static long writeRows(DirectorySource ledger, LedgerCsvWriter csv, ProgressBar progress) {
+    long estimatedCount = FileStorage.estimateEntryCount(ledger.dataDirectory());
+    return ExportVerifier.scanEntries(
+        ledger,
+        (position, bytes) -> {
+          try {
+            csv.writeEntry(bytes);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+          progress.update(position, Math.max(position, estimatedCount));
+        });
+  }
+}

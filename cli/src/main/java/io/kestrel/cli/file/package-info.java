@@ -1,5 +1,0 @@
-/** Submits CSV and ISO 20022 pacs.008 payment files, and writes their results. */
-@NullMarked
-package io.kestrel.cli.file;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** An HTTP/JSON server that signs and verifies for one bank, on the SDK. */
-@NullMarked
-package io.kestrel.cli.gateway;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,176 @@
+package io.kestrel.auditor;
+
+import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.batch.MarkedRequest;
+import io.kestrel.protocol.batch.MergeFields;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegistryOperation.AdmitBank;
+import io.kestrel.protocol.command.RegistryOperation.OpenAccounts;
+import io.kestrel.protocol.command.ReplicaOperation.ReplaceEpochKeys;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.GenesisVoter;
+import io.kestrel.protocol.genesis.SnapshotInterval;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.storage.FileStorage;
+import io.kestrel.support.GenesisFile;
+import io.kestrel.testkit.fixture.SeededNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
+
+/**
+ * A ledger of one region and one bank, which may be extended with batches that voters would refuse.
+ */
+final class SampleLedger {
+  static final long TIMESTAMP_MILLIS = 1_800_000_000_000L;
+
+  final Genesis genesis;
+  final List<byte[]> entries = new ArrayList<>();
+  private final SeededNetwork network = new SeededNetwork(Ed25519.INSTANCE, 1);
+  private final PrivateKey bankKey = network.getBankKey(1);
+  private final SigningContext signing;
+  private final Ledger ledger;
+  private long nextId;
+
+  /** Creates a ledger whose one entry admits the bank and opens accounts 0 to 99. */
+  SampleLedger() {
+    SequencedMap<String, List<GenesisVoter>> voters = new LinkedHashMap<>();
+    voters.put(
+        "lagos",
+        IntStream.range(0, 4)
+            .mapToObj(index -> network.createMember("lagos-" + index, "peer:1", "api:1"))
+            .map(network::createVoter)
+            .toList());
+    genesis =
+        network.createGenesis(voters, AgreementEngines.DEFAULT_NAME, SnapshotInterval.DEFAULT);
+    signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    ledger =
+        new Ledger(
+            genesis,
+            Ed25519.INSTANCE,
+            (buffer, offset, length) ->
+                entries.add(Arrays.copyOfRange(buffer, offset, offset + length)));
+    List<Operation> setup =
+        List.of(
+            new AdmitBank(1, "bank-1", 0, Ed25519.INSTANCE.derivePublicKey(bankKey)),
+            new OpenAccounts(1, 0, 100, "EUR", 1000));
+    executeCommand(network.createCommandSigner(genesis).signCommand(Scope.NETWORK, setup));
+  }
+
+  /** Appends a request of transfers with new IDs. */
+  void addTransfers(int count) {
+    addRequest(LongStream.range(nextId, nextId + count).toArray(), TIMESTAMP_MILLIS);
+    nextId += count;
+  }
+
+  void addRequest(long[] ids, long expiryMillis) {
+    List<Transfer> transfers =
+        LongStream.of(ids)
+            .mapToObj(
+                id ->
+                    new Transfer(
+                        new UUID(0, id), id % 100, (id + 1) % 100, 5, "EUR", new byte[] {'=', '1'}))
+            .toList();
+    Request request =
+        Request.create(
+            0,
+            1,
+            0,
+            expiryMillis,
+            transfers,
+            message -> signing.sign(bankKey, Domain.REQUEST, message));
+    executeBatch(List.of(new MarkedRequest(request, new BitSet())), List.of(), null);
+  }
+
+  /** Appends a voter's request for a new key, and the change of epoch that follows. */
+  void changeEpoch() {
+    Member member = ledger.listMembers(0).getFirst();
+    Operation replacement =
+        new ReplaceEpochKeys(
+            List.of(Ed25519.INSTANCE.derivePublicKey(network.getAuditorKey())), true);
+    Command command =
+        new Command(new Scope.ReplicaScope(0, member.identityKey()), 0, List.of(replacement));
+    executeCommand(
+        SignedCommand.createSigned(
+            signing, command, List.of(network.getIdentityKey(member.name()))));
+    executeBatch(List.of(), List.of(), ledger.findDecidedConfiguration(0));
+  }
+
+  TreeHead computeTreeHead() {
+    MerkleFrontier frontier = new MerkleFrontier();
+    entries.forEach(frontier::append);
+    return frontier.getTreeHead();
+  }
+
+  /** Writes {@code genesis.toml} and the data directory {@code data}. */
+  void writeFiles(Path directory) throws IOException {
+    GenesisFile.write(directory.resolve("genesis.toml"), genesis);
+    try (FileStorage storage =
+        FileStorage.open(directory.resolve("data"), Runnable::run, Assertions::fail)) {
+      EntryStore store = storage.getStorage().entries();
+      store.reset(new MerkleFrontier());
+      Snapshot first =
+          new Snapshot(
+              1,
+              TIMESTAMP_MILLIS,
+              ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()),
+              new MerkleFrontier(),
+              new Ledger(genesis, Ed25519.INSTANCE, (_, _, _) -> {}).captureSnapshot());
+      storage.getStorage().snapshots().write(first.sequence(), first.toBytes());
+      entries.forEach(entry -> store.append(entry, 0, entry.length));
+    }
+  }
+
+  private void executeCommand(SignedCommand command) {
+    executeBatch(List.of(), List.of(command.toEncodedCommand()), null);
+  }
+
+  private void executeBatch(
+      List<MarkedRequest> requests, List<EncodedCommand> commands, @Nullable Configuration next) {
+    BatchHeader header =
+        new BatchHeader(
+            genesis.getNetworkId(),
+            0,
+            ledger.getConfiguration(0).epoch(),
+            Hash.ZERO,
+            1,
+            Hash.ZERO,
+            TIMESTAMP_MILLIS,
+            Hash.ZERO,
+            null,
+            ChainHeights.EMPTY,
+            MergeFields.INITIAL);
+    ledger.executeBatch(header, new Payload(requests, commands, List.of(), List.of(), next));
+  }
+}

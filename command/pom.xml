@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.kestrel</groupId>
+    <artifactId>kestrel</artifactId>
+    <version>0.4.0</version>
+  </parent>
+
+  <artifactId>kestrel-command</artifactId>
+  <description>The options, output formats and errors that all commands share.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-support</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

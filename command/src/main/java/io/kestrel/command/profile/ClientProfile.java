@@ -1,0 +1,97 @@
+package io.kestrel.command.profile;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.client.Signer;
+import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.genesis.BootstrapList;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.support.GenesisFile;
+import io.kestrel.support.InputException;
+import io.kestrel.support.TomlValue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A TOML file that says who a client is and where it connects. Paths are relative to the file.
+ *
+ * @param bankId null for an auditor or an operator
+ * @param stateFile by default beside the profile: each command is a new process, whose reads could
+ *     otherwise go backward
+ */
+public record ClientProfile(
+    Path genesisFile,
+    String region,
+    Path keyFile,
+    @Nullable Integer bankId,
+    int keyId,
+    List<String> seedAddresses,
+    Path stateFile) {
+  private static final int MAX_SEED_COUNT = 64;
+  private static final List<String> KEYS =
+      List.of("genesis", "region", "key_file", "bank_id", "key_id", "seed_addresses", "state_file");
+
+  /** Reads a profile, or throws {@link InputException} with the file and the key at fault. */
+  public static ClientProfile read(Path file) {
+    return TomlValue.readFile(file, root -> parse(root, file.toAbsolutePath()));
+  }
+
+  private static ClientProfile parse(TomlValue root, Path file) {
+    Path directory = requireNonNull(file.getParent());
+    root.requireKeysAmong(KEYS);
+    TomlValue bankId = root.getChild("bank_id");
+    TomlValue stateFile = root.getChild("state_file");
+    return new ClientProfile(
+        root.getChild("genesis").getPath(directory),
+        root.getChild("region").getString(),
+        root.getChild("key_file").getPath(directory),
+        bankId.isMissing() ? null : bankId.getInt(0, Integer.MAX_VALUE),
+        root.getChild("key_id").getInt(0, Integer.MAX_VALUE, 0),
+        root.getChild("seed_addresses")
+            .readOrDefault(
+                List.of(),
+                seeds ->
+                    seeds.getElements(0, MAX_SEED_COUNT).stream()
+                        .map(TomlValue::getAddress)
+                        .toList()),
+        stateFile.isMissing() ? Path.of(file + ".state") : stateFile.getPath(directory));
+  }
+
+  public ClientProfile withRegion(String regionName) {
+    return new ClientProfile(
+        genesisFile, regionName, keyFile, bankId, keyId, seedAddresses, stateFile);
+  }
+
+  public ClientProfile withMoreSeeds(List<String> addresses) {
+    List<String> seeds = Stream.concat(seedAddresses.stream(), addresses.stream()).toList();
+    return new ClientProfile(genesisFile, region, keyFile, bankId, keyId, seeds, stateFile);
+  }
+
+  public Signer readSigner() throws IOException {
+    return Signer.create(KeyFiles.readPrivateKey(keyFile));
+  }
+
+  /** Opens a connection to the profile's region, which the caller must close. */
+  public RegionConnection openConnection(ClientSettings settings) {
+    Genesis genesis = GenesisFile.read(genesisFile);
+    LibraryPreloader.waitUntilLoaded();
+    try {
+      return RegionConnection.builder(genesis, region)
+          .bootstrapList(BootstrapList.readBeside(genesisFile))
+          .seedAddresses(seedAddresses)
+          .settings(settings)
+          .stateFile(stateFile)
+          .open();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } catch (IllegalArgumentException exception) {
+      throw new InputException(exception);
+    }
+  }
+}

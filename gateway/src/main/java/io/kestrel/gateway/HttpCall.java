@@ -1,0 +1,103 @@
+package io.kestrel.gateway;
+
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.kestrel.command.DateConverter;
+import io.kestrel.command.TransferIdConverter;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.TypeConversionException;
+
+/** The parameters and the body of one request. Its accessors throw {@link HttpError}. */
+final class HttpCall {
+  static final int MAX_BODY_BYTES = 2 << 20;
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,19}");
+
+  private final HttpExchange exchange;
+  private final Map<String, String> parameters = new HashMap<>();
+
+  /** Rejects an unknown query parameter, which is usually a misspelled one. */
+  HttpCall(HttpExchange exchange, Route route, Matcher pathMatch) {
+    this.exchange = exchange;
+    pathMatch.namedGroups().keySet().forEach(name -> parameters.put(name, pathMatch.group(name)));
+    String query = exchange.getRequestURI().getQuery();
+    for (String pair : query == null || query.isEmpty() ? new String[0] : query.split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      if (parts.length != 2
+          || !route.queryNames().contains(parts[0])
+          || parameters.put(parts[0], parts[1]) != null) {
+        throw HttpError.createMalformed(
+            "query parameter \"%s\", expected NAME=VALUE at most once for each of %s"
+                .formatted(pair, route.queryNames()));
+      }
+    }
+  }
+
+  UUID getId(String name) {
+    String text = requireNonNull(parameters.get(name));
+    if (!TransferIdConverter.isUuid(text)) {
+      throw HttpError.createMalformed("%s=\"%s\", expected a UUID".formatted(name, text));
+    }
+    return UUID.fromString(text);
+  }
+
+  @Nullable LocalDate findDate(String name) {
+    String text = parameters.get(name);
+    try {
+      return text == null ? null : new DateConverter().convert(text.replace('+', ' '));
+    } catch (TypeConversionException exception) {
+      throw HttpError.createMalformed(name + "=" + exception.getMessage());
+    }
+  }
+
+  /** Rejects the parameter {@code name}, which is valid only under {@code condition}. */
+  void requireAbsent(String name, String condition) {
+    if (parameters.containsKey(name)) {
+      throw HttpError.createMalformed(
+          "query parameter \"%s\", expected only %s".formatted(name, condition));
+    }
+  }
+
+  /** Returns a number of the path. */
+  long getNumber(String name) {
+    return getNumber(name, 0, Long.MAX_VALUE, 0);
+  }
+
+  long getNumber(String name, long minimum, long maximum, long defaultValue) {
+    String text = parameters.get(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    long value = NUMBER.matcher(text).matches() ? Long.parseUnsignedLong(text) : -1;
+    if (value < minimum || value > maximum) {
+      throw HttpError.createMalformed(
+          "%s=\"%s\", expected an integer from %d to %d".formatted(name, text, minimum, maximum));
+    }
+    return value;
+  }
+
+  /** Returns the most that {@link #readBody} can return. */
+  int getMaxBodyBytes() {
+    String length = exchange.getRequestHeaders().getFirst("Content-Length");
+    return length == null ? MAX_BODY_BYTES : Math.clamp(Long.parseLong(length), 0, MAX_BODY_BYTES);
+  }
+
+  byte[] readBody() throws IOException {
+    byte[] body = exchange.getRequestBody().readNBytes(getMaxBodyBytes());
+    if (exchange.getRequestBody().read() >= 0) {
+      throw new HttpError(
+          HTTP_ENTITY_TOO_LARGE,
+          "too_large",
+          "the body has over %d bytes; split it".formatted(MAX_BODY_BYTES));
+    }
+    return body;
+  }
+}

@@ -1,0 +1,76 @@
+package io.kestrel.gateway;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.command.ErrorCodes;
+import io.kestrel.protocol.api.ErrorCode;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** A call that ends with an error status, a stable code and a message for the caller. */
+final class HttpError extends RuntimeException {
+  static final int HTTP_TOO_MANY_REQUESTS = 429;
+
+  record Body(String code, String detail) {}
+
+  private final int status;
+  private final String code;
+
+  HttpError(int status, String code, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.code = code;
+  }
+
+  static HttpError createMalformed(String detail) {
+    return new HttpError(HTTP_BAD_REQUEST, "malformed", detail);
+  }
+
+  static HttpError createOverloaded(String detail) {
+    return new HttpError(
+        HTTP_TOO_MANY_REQUESTS,
+        "overloaded",
+        detail + "; nothing was done, so repeat the call later");
+  }
+
+  /** Waits for a call of the SDK, which has its own deadline, and converts its failure. */
+  static <T> T awaitAnswer(CompletableFuture<T> call) {
+    try {
+      return call.join();
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof KestrelException cause) {
+        throw new HttpError(
+            selectStatus(cause.getCode()),
+            cause.getCode().name().toLowerCase(Locale.ROOT),
+            String.valueOf(cause.getMessage()));
+      }
+      throw exception;
+    }
+  }
+
+  static int selectStatus(ErrorCode code) {
+    return switch (code) {
+      case MALFORMED -> HTTP_BAD_REQUEST;
+      case NOT_FOUND -> HTTP_NOT_FOUND;
+      case DAY_NOT_CLOSED -> HTTP_CONFLICT;
+      case OVERLOADED, QUOTA_EXCEEDED -> HTTP_TOO_MANY_REQUESTS;
+      case DEADLINE_EXCEEDED -> HTTP_GATEWAY_TIMEOUT;
+      default -> ErrorCodes.isCallerError(code) ? HTTP_FORBIDDEN : HTTP_UNAVAILABLE;
+    };
+  }
+
+  int getStatus() {
+    return status;
+  }
+
+  Response toResponse() {
+    return Response.createJson(status, new Body(code, String.valueOf(getMessage())));
+  }
+}

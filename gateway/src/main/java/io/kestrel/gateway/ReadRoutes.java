@@ -1,0 +1,207 @@
+package io.kestrel.gateway;
+
+import static io.kestrel.gateway.HttpError.awaitAnswer;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.kestrel.client.AccountStatement;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.DayStatement;
+import io.kestrel.client.EntryReceipt;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.command.view.BalanceView;
+import io.kestrel.command.view.DayStatementView;
+import io.kestrel.command.view.LookupView;
+import io.kestrel.command.view.StatementView;
+import io.kestrel.command.view.TransferView;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.receipt.Checkpoint;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+
+/** The calls that read the ledger. Thread-safe. */
+final class ReadRoutes {
+  private static final int MAX_PAGE_COUNT = 4096;
+  private static final int DEFAULT_PAGE_COUNT = 100;
+  private static final int MAX_WAIT_SECONDS = 30;
+
+  /** The SDK ends a page with the answer that reaches 4 MiB of large entries. */
+  private static final int STATEMENT_BASE_BYTES = 5 << 20;
+
+  /** An entry of ordinary size with its proof, its view and the copies of its JSON. */
+  private static final int STATEMENT_ENTRY_BYTES = 6 << 10;
+
+  record LedgerHead(int bankId, long ledgerSize, Hash ledgerRoot, boolean stale, long ageMs) {}
+
+  record FeedPage(List<TransferView> entries, long nextPosition) {}
+
+  private final BankClient bank;
+  private final SharedFeed feed;
+  private final ConcurrencyLimit openReads = new ConcurrencyLimit("open reads", 128);
+  private final ConcurrencyLimit statementBytes =
+      new ConcurrencyLimit(
+          "bytes of statements being read",
+          Math.clamp(Runtime.getRuntime().maxMemory() / 4, 1, Integer.MAX_VALUE));
+
+  /** Each holds the region's whole membership history. */
+  private final ConcurrencyLimit openExports = new ConcurrencyLimit("self-contained receipts", 2);
+
+  ReadRoutes(BankClient bank) {
+    this.bank = bank;
+    this.feed = new SharedFeed(bank);
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        createRoute("/v1/transfers/{id}", call -> describeLookup(findById(call))),
+        createRoute(
+            "/v1/transfers/{id}/receipt",
+            call -> exportReceipt(call, findById(call)),
+            "self_contained"),
+        createRoute("/v1/entries/{position}", call -> describeLookup(findByPosition(call))),
+        createRoute(
+            "/v1/entries/{position}/receipt",
+            call -> exportReceipt(call, findByPosition(call)),
+            "self_contained"),
+        createRoute("/v1/accounts/{account}/balance", this::readBalance, "before", "date"),
+        createRoute(
+            "/v1/accounts/{account}/statement",
+            this::readStatement,
+            "before",
+            "count",
+            "date",
+            "from"),
+        createRoute("/v1/feed", this::readFeed, "from", "count", "wait_seconds"),
+        createRoute("/v1/checkpoint", _ -> readCheckpoint()));
+  }
+
+  private Route createRoute(String template, Route.Handler handler, String... queryNames) {
+    return Route.create(
+        "GET",
+        template,
+        call -> {
+          try (var _ = openReads.reserveUnits(1)) {
+            return handler.handleCall(call);
+          }
+        },
+        queryNames);
+  }
+
+  private Verified<Optional<TransferReceipt>> findById(HttpCall call) {
+    return awaitAnswer(bank.findTransfer(call.getId("id")));
+  }
+
+  private Verified<Optional<TransferReceipt>> findByPosition(HttpCall call) {
+    long position = call.getNumber("position");
+    Verified<EntryReceipt> entry = awaitAnswer(bank.getEntry(position));
+    if (entry.value() instanceof TransferReceipt receipt) {
+      return entry.withValue(Optional.of(receipt));
+    }
+    throw new HttpError(
+        HTTP_NOT_FOUND,
+        "not_found",
+        "the entry at position=%d is not a transfer".formatted(position));
+  }
+
+  private static Response describeLookup(Verified<Optional<TransferReceipt>> found) {
+    int absentStatus = found.freshness().isStale() ? HTTP_UNAVAILABLE : HTTP_NOT_FOUND;
+    return Response.createJson(
+        found.value().isPresent() ? HTTP_OK : absentStatus, LookupView.create(found));
+  }
+
+  private Response exportReceipt(HttpCall call, Verified<Optional<TransferReceipt>> found)
+      throws InterruptedException {
+    boolean isSelfContained = call.getNumber("self_contained", 0, 1, 0) == 1;
+    if (found.value().isEmpty()) {
+      return describeLookup(found);
+    }
+    TransferReceipt receipt = found.value().orElseThrow();
+    if (!isSelfContained) {
+      return createFileResponse(awaitAnswer(bank.exportCompactReceipt(receipt)).toBytes());
+    }
+    try (var _ = openExports.awaitUnits(1, bank.getTimeout())) {
+      return createFileResponse(awaitAnswer(bank.exportReceipt(receipt)).toBytes());
+    }
+  }
+
+  private static Response createFileResponse(byte[] content) {
+    return new Response(HTTP_OK, "application/octet-stream", content);
+  }
+
+  private Response readBalance(HttpCall call) {
+    LocalDate date = call.findDate("date");
+    return Response.createJson(
+        HTTP_OK,
+        date == null
+            ? BalanceView.create(readAccount(call, 0))
+            : BalanceView.createClosing(readDay(call, date, 0)));
+  }
+
+  private Response readStatement(HttpCall call) throws InterruptedException {
+    LocalDate date = call.findDate("date");
+    if (date == null) {
+      call.requireAbsent("from", "with date");
+    }
+    int maxCount = getPageCount(call);
+    int maxBytes = STATEMENT_BASE_BYTES + maxCount * STATEMENT_ENTRY_BYTES;
+    try (var _ = statementBytes.awaitUnits(maxBytes, bank.getTimeout())) {
+      return Response.createJson(
+          HTTP_OK,
+          date == null
+              ? StatementView.create(readAccount(call, maxCount))
+              : DayStatementView.create(readDay(call, date, maxCount)));
+    }
+  }
+
+  private Verified<DayStatement> readDay(HttpCall call, LocalDate date, int maxCount) {
+    call.requireAbsent("before", "without date");
+    return awaitAnswer(
+        bank.getDayStatement(
+            call.getNumber("account"),
+            date,
+            call.getNumber("from", 0, Long.MAX_VALUE, 0),
+            maxCount));
+  }
+
+  private Verified<AccountStatement> readAccount(HttpCall call, int maxCount) {
+    return awaitAnswer(
+        bank.getStatement(
+            call.getNumber("account"),
+            call.getNumber("before", 0, Long.MAX_VALUE, Long.MAX_VALUE),
+            maxCount));
+  }
+
+  private Response readFeed(HttpCall call) throws InterruptedException {
+    long firstPosition = call.getNumber("from", 0, Long.MAX_VALUE, 0);
+    Duration wait = Duration.ofSeconds(call.getNumber("wait_seconds", 0, MAX_WAIT_SECONDS, 0));
+    return feed.readEntries(
+        firstPosition,
+        getPageCount(call),
+        wait,
+        entries -> {
+          long nextPosition = entries.isEmpty() ? firstPosition : entries.getLast().position() + 1;
+          return Response.createJson(HTTP_OK, new FeedPage(entries, nextPosition));
+        });
+  }
+
+  private Response readCheckpoint() {
+    Verified<Checkpoint> answer = awaitAnswer(bank.getLedgerHead());
+    Checkpoint checkpoint = answer.value();
+    return Response.createJson(
+        HTTP_OK,
+        new LedgerHead(
+            bank.getBankId(),
+            checkpoint.size(),
+            checkpoint.root(),
+            answer.freshness().isStale(),
+            answer.freshness().age().toMillis()));
+  }
+
+  private static int getPageCount(HttpCall call) {
+    return (int) call.getNumber("count", 1, MAX_PAGE_COUNT, DEFAULT_PAGE_COUNT);
+  }
+}

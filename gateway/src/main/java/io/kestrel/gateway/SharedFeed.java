@@ -1,0 +1,148 @@
+package io.kestrel.gateway;
+
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Feed;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.command.Staleness;
+import io.kestrel.command.view.TransferView;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves polls from the one feed that a bank may have on a connection. It keeps the latest entries,
+ * so a repeated poll or a second consumer nearby does not reopen the feed. It keeps their views, of
+ * under 1 KiB, since a receipt can retain 37 KB. Thread-safe.
+ */
+final class SharedFeed {
+  // Above the most that the SDK returns at once, so no entry is dropped before it is served.
+  private static final int MAX_RETAINED_COUNT = 32_768;
+
+  /** How long a poll without entries keeps the others waiting. */
+  private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
+
+  /** The interval between two checks that the key is not revoked, and the timeout of each. */
+  private static final Duration ACCESS_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private final BankClient bank;
+  private final Lock lock = new ReentrantLock(true);
+
+  // Guarded by the lock. The map holds every entry of the bank from firstPosition to endPosition.
+  private final NavigableMap<Long, TransferView> retainedEntries = new TreeMap<>();
+  private long firstPosition;
+  private long endPosition;
+  private @Nullable Feed feed;
+  private long nextAccessCheckNanos = System.nanoTime();
+
+  SharedFeed(BankClient bank) {
+    this.bank = bank;
+  }
+
+  /**
+   * Returns the entries from {@code position} on, or none if the feed is up to date after {@code
+   * wait}. One {@code formatter} runs at a time, which bounds its memory.
+   */
+  Response readEntries(
+      long position, int maxCount, Duration wait, Function<List<TransferView>, Response> formatter)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + wait.toNanos();
+    while (true) {
+      if (!lock.tryLock(bank.getTimeout().toNanos(), TimeUnit.NANOSECONDS)) {
+        throw HttpError.createOverloaded("other calls are reading the feed");
+      }
+      try {
+        boolean isLastRead = System.nanoTime() - deadlineNanos >= 0;
+        List<TransferView> entries = readPage(position, maxCount, isLastRead);
+        if (!entries.isEmpty()) {
+          requireAccess();
+        }
+        if (!entries.isEmpty() || isLastRead) {
+          return formatter.apply(entries);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  /**
+   * Drops the retained entries once the replicas deny the key. An outage does not withhold them.
+   */
+  private void requireAccess() {
+    if (System.nanoTime() - nextAccessCheckNanos < 0) {
+      return;
+    }
+    try {
+      var _ = HttpError.awaitAnswer(bank.withTimeout(ACCESS_CHECK_INTERVAL).getLedgerHead());
+    } catch (HttpError error) {
+      if (error.getStatus() == HTTP_FORBIDDEN) {
+        closeFeed();
+        throw error;
+      }
+    }
+    nextAccessCheckNanos = System.nanoTime() + ACCESS_CHECK_INTERVAL.toNanos();
+  }
+
+  private void closeFeed() {
+    if (feed != null) {
+      feed.close();
+      feed = null;
+    }
+    retainedEntries.clear();
+  }
+
+  private List<TransferView> readPage(long position, int maxCount, boolean isLastRead) {
+    if (feed == null || position < firstPosition || position > endPosition) {
+      closeFeed();
+      feed = bank.openFeed(position);
+      firstPosition = position;
+      endPosition = position;
+    }
+    if (position == endPosition) {
+      List<TransferReceipt> entries =
+          isLastRead ? readAvailableEntries(feed) : waitForEntries(feed);
+      entries.forEach(this::retainEntry);
+    }
+    return retainedEntries.tailMap(position).values().stream().limit(maxCount).toList();
+  }
+
+  private static List<TransferReceipt> waitForEntries(Feed openFeed) {
+    try {
+      return HttpError.awaitAnswer(openFeed.readNext(READ_TIMEOUT));
+    } catch (HttpError error) {
+      if (error.getStatus() != HTTP_GATEWAY_TIMEOUT) {
+        throw error;
+      }
+      return List.of();
+    }
+  }
+
+  /** Returns no entries only at the end of a current ledger. */
+  private static List<TransferReceipt> readAvailableEntries(Feed openFeed) {
+    Verified<List<TransferReceipt>> page = HttpError.awaitAnswer(openFeed.readAvailable());
+    if (page.value().isEmpty() && page.freshness().isStale()) {
+      throw new HttpError(
+          HTTP_UNAVAILABLE, "stale", Staleness.describeStaleAnswer(page) + "; repeat the call");
+    }
+    return page.value();
+  }
+
+  private void retainEntry(TransferReceipt entry) {
+    retainedEntries.put(entry.getPosition(), TransferView.create(entry));
+    endPosition = entry.getPosition() + 1;
+    if (retainedEntries.size() > MAX_RETAINED_COUNT) {
+      firstPosition = retainedEntries.pollFirstEntry().getKey() + 1;
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.kestrel.gateway;
+
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.view.OutcomeView;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The calls that submit transfers. Thread-safe. */
+final class SubmissionRoutes {
+  private static final int HTTP_UNPROCESSABLE = 422;
+
+  record BatchResult(int settledCount, List<OutcomeView> outcomes) {}
+
+  /** What a response needs of an outcome, whose receipt can retain 256 KiB of entries. */
+  private record Answer(int status, OutcomeView view) {}
+
+  private final BankClient bank;
+  private final ResponseWriter responseWriter;
+  private final GatewayMetrics metrics;
+
+  /** As many as a replica's pool holds for one bank. */
+  private final ConcurrencyLimit openTransfers = new ConcurrencyLimit("open transfers", 32_768);
+
+  private final ConcurrencyLimit bodyBytes =
+      new ConcurrencyLimit("bytes of bodies being read", 16 * HttpCall.MAX_BODY_BYTES);
+
+  private final ConcurrencyLimit treeBytes =
+      new ConcurrencyLimit("bytes of bodies being parsed", 4 * TransferParser.MAX_TREE_BYTES);
+
+  SubmissionRoutes(BankClient bank, GatewayMetrics metrics, ResponseWriter responseWriter) {
+    this.responseWriter = responseWriter;
+    this.metrics = metrics;
+    this.bank = bank;
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.create("POST", "/v1/transfers", this::submitTransfer),
+        Route.create("POST", "/v1/batches", this::submitBatch));
+  }
+
+  private Response submitTransfer(HttpCall call) throws IOException, InterruptedException {
+    Answer answer = submitAll(List.of(parseBody(call, TransferParser::parseTransfer))).getFirst();
+    return Response.createJson(answer.status(), answer.view());
+  }
+
+  private Response submitBatch(HttpCall call) throws IOException, InterruptedException {
+    List<Answer> answers = submitAll(parseBody(call, TransferParser::parseBatch));
+    int settledCount = (int) answers.stream().filter(answer -> answer.status() == HTTP_OK).count();
+    return Response.createJson(
+        HTTP_OK, new BatchResult(settledCount, answers.stream().map(Answer::view).toList()));
+  }
+
+  private <T> T parseBody(HttpCall call, Function<byte[], T> parser)
+      throws IOException, InterruptedException {
+    try (var _ = bodyBytes.reserveUnits(call.getMaxBodyBytes())) {
+      return parseWithinLimit(call.readBody(), parser);
+    }
+  }
+
+  <T> T parseWithinLimit(byte[] body, Function<byte[], T> parser) throws InterruptedException {
+    try (var _ = treeBytes.awaitUnits(TransferParser.estimateTreeBytes(body), bank.getTimeout())) {
+      return parser.apply(body);
+    }
+  }
+
+  private List<Answer> submitAll(List<Transfer> transfers) {
+    // The limit may have been reached while the body arrived.
+    responseWriter.requireCapacity();
+    try (var _ = openTransfers.reserveUnits(transfers.size())) {
+      long startNanos = System.nanoTime();
+      metrics.startSubmission(transfers.size());
+      List<CompletableFuture<Answer>> futures =
+          transfers.stream().map(this::startTransfer).toList();
+      List<Answer> answers = futures.stream().map(CompletableFuture::join).toList();
+      metrics.finishSubmission(transfers.size(), System.nanoTime() - startNanos);
+      return answers;
+    }
+  }
+
+  private CompletableFuture<Answer> startTransfer(Transfer transfer) {
+    return bank.submit(transfer)
+        .thenApply(
+            outcome -> {
+              metrics.countOutcome(outcome);
+              return new Answer(selectStatus(outcome), OutcomeView.create(transfer.id(), outcome));
+            });
+  }
+
+  /** Only moved money is a success, so a caller that checks nothing but the status is safe. */
+  static int selectStatus(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Saved(TransferReceipt receipt) ->
+          receipt.getResult() == ResultCode.OK ? HTTP_OK : HTTP_UNPROCESSABLE;
+      case Outcome.Conflict _ -> HTTP_CONFLICT;
+      case Outcome.Refused(ErrorCode code, _) ->
+          code == ErrorCode.DEADLINE_EXCEEDED ? HTTP_UNAVAILABLE : HttpError.selectStatus(code);
+      case Outcome.Unknown _ -> HTTP_GATEWAY_TIMEOUT;
+    };
+  }
+}

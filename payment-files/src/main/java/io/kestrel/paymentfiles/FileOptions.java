@@ -1,0 +1,76 @@
+package io.kestrel.paymentfiles;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code transfer submit} for a payment file. */
+public final class FileOptions {
+  @Option(
+      names = "--file",
+      required = true,
+      paramLabel = "FILE",
+      description =
+          "A CSV file with the columns id, from, to, amount and currency, or a pacs.008.001.08"
+              + " message in *.xml.")
+  Path file;
+
+  @Option(
+      names = "--result-file",
+      paramLabel = "FILE",
+      description =
+          "Where to write the answer, CSV or pacs.002. Default: NAME.result.csv or .xml beside the"
+              + " file.")
+  @Nullable Path resultFile;
+
+  @Option(
+      names = "--receipt-directory",
+      paramLabel = "DIR",
+      description = "Write receipts that 'kestrel receipt verify' checks offline.")
+  @Nullable Path receiptDirectory;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "NAME",
+      description =
+          "For CSV without an id column: a name for this payment run. Under another name the rows"
+              + " are paid again.")
+  @Nullable String batchName;
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = "point|comma",
+      description = "For CSV with amounts that can be read in two ways, such as 1,000.")
+  SpreadsheetAmounts.@Nullable Separator decimalSeparator;
+
+  @Option(
+      names = "--control-total",
+      paramLabel = "DECIMAL",
+      description = "The expected sum of all amounts, whatever their currency, such as 1362.45.")
+  @Nullable BigDecimal controlTotal;
+
+  /** Saves the time of {@link HistorySearch}, and can pay twice (journal/repeated-payments.md). */
+  @Option(
+      names = "--skip-history",
+      description =
+          "State that versions 0.1.0 and 0.2.0 paid no form of this file. The bank's feed is then"
+              + " not searched for dropped or added UETRs, and faster for a --batch name.")
+  boolean skipsHistory;
+
+  @Option(
+      names = "--unchanged",
+      description =
+          "State that a --batch file begins with the rows that version 0.1.0 or 0.2.0 ran,"
+              + " unedited and in their order.")
+  boolean isUnchanged;
+
+  @Option(
+      names = "--dry-run",
+      description = "Validate the file and print its totals, with no connection.")
+  boolean isDryRun;
+
+  public boolean isDryRun() {
+    return isDryRun;
+  }
+}

@@ -1,0 +1,204 @@
+package io.kestrel.paymentfiles;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.command.Amounts;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.support.InputException;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a file's instructions in a temporary file between validation and submission. What is sent
+ * is thus what was validated, even if the user's file changes meanwhile.
+ */
+final class InstructionSpool implements Closeable {
+  static final int MAX_INSTRUCTION_COUNT = 10_000_000;
+  private static final int MAX_ERROR_COUNT = 20;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private final FileChannel channel =
+      FileChannel.open(
+          Files.createTempFile("kestrel-", ".spool"),
+          StandardOpenOption.READ,
+          StandardOpenOption.WRITE,
+          StandardOpenOption.DELETE_ON_CLOSE);
+  private final DataOutputStream output =
+      new DataOutputStream(
+          new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+  private DataInputStream input = new DataInputStream(InputStream.nullInputStream());
+  private final ByteWriter encoder = new ByteWriter();
+  private final TransferIdMap linesById = new TransferIdMap();
+  private final List<String> errors = new ArrayList<>();
+  private final TransferIdMap linesByAlias = new TransferIdMap();
+  private final SortedMap<String, BigDecimal> totals = new TreeMap<>();
+  private @Nullable Function<Instruction, UUID> idReplacement;
+  private int instructionCount;
+  private int readCount;
+  private long fileHash;
+
+  InstructionSpool() throws IOException {}
+
+  /**
+   * Adds the instruction that {@code parser} returns, or notes its IllegalArgumentException as an
+   * error.
+   */
+  void addInstruction(int line, Supplier<Instruction> parser) throws IOException {
+    if (instructionCount == MAX_INSTRUCTION_COUNT) {
+      throw createFailure(
+          line, "the file has over %d transfers; split it".formatted(MAX_INSTRUCTION_COUNT));
+    }
+    if (runCheck(line, () -> encodeInstruction(parser.get()))) {
+      output.writeInt(encoder.getSize());
+      output.write(encoder.getBuffer(), 0, encoder.getSize());
+      instructionCount++;
+    }
+  }
+
+  /** Returns whether {@code check} passed, and notes its IllegalArgumentException as an error. */
+  boolean runCheck(int line, Runnable check) {
+    try {
+      check.run();
+      return true;
+    } catch (IllegalArgumentException exception) {
+      if (errors.size() == MAX_ERROR_COUNT) {
+        throw createFailure(line, "more errors follow");
+      }
+      addError(line, exception.getMessage());
+      return false;
+    }
+  }
+
+  private void encodeInstruction(Instruction instruction) {
+    Transfer transfer = instruction.transfer();
+    validateTransfer(instruction.line(), transfer, instruction.alias());
+    encoder.reset().write(instruction);
+    fileHash = FileTag.addToFileHash(fileHash, transfer.id());
+    totals.merge(
+        transfer.currency(),
+        BigDecimal.valueOf(transfer.amount(), Amounts.getDecimalCount(transfer.currency())),
+        BigDecimal::add);
+  }
+
+  private void validateTransfer(int line, Transfer transfer, @Nullable Transfer alias) {
+    if (transfer.payerAccount() == transfer.payeeAccount()) {
+      throw new IllegalArgumentException(
+          "payer and payee are both account %d, expected two accounts"
+              .formatted(transfer.payerAccount()));
+    }
+    int earlierLine =
+        Math.max(linesById.putValue(transfer.id(), line), linesByAlias.getValue(transfer.id()));
+    if (alias != null) {
+      earlierLine = Math.max(earlierLine, linesById.getValue(alias.id()));
+      linesByAlias.putValue(alias.id(), line);
+    }
+    if (earlierLine != TransferIdMap.ABSENT) {
+      throw new IllegalArgumentException(
+          "the ID is that of line %d; remove the copy, or give it its own ID to pay both"
+              .formatted(earlierLine));
+    }
+  }
+
+  /** Returns the exception for an error that ends the validation, with the errors before it. */
+  InputException createFailure(int line, @Nullable String message) {
+    addError(line, message);
+    return new InputException(String.join("\n", errors));
+  }
+
+  private void addError(int line, @Nullable String message) {
+    errors.add(
+        "line %d: %s"
+            .formatted(line, String.valueOf(message).replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?")));
+  }
+
+  /** Throws {@link InputException} with the errors so far, if there are any. */
+  void requireNoErrors() {
+    if (!errors.isEmpty()) {
+      throw new InputException(String.join("\n", errors));
+    }
+  }
+
+  int getInstructionCount() {
+    return instructionCount;
+  }
+
+  long getFileHash() {
+    return fileHash;
+  }
+
+  boolean hasId(UUID id) {
+    return linesById.getValue(id) != TransferIdMap.ABSENT;
+  }
+
+  /** Returns the sum of the amounts in each currency. */
+  SortedMap<String, BigDecimal> getTotals() {
+    return totals;
+  }
+
+  /** Returns the sum of all amounts, whatever their currency. */
+  BigDecimal computeControlTotal() {
+    return totals.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+
+  /** Ends the writing, and goes to the first instruction. It may be called again. */
+  void startReading() throws IOException {
+    requireNoErrors();
+    if (instructionCount == 0) {
+      throw new InputException("the file has no transfers");
+    }
+    output.flush();
+    channel.position(0);
+    input =
+        new DataInputStream(
+            new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
+    readCount = 0;
+  }
+
+  boolean hasUnreadInstructions() {
+    return readCount < instructionCount;
+  }
+
+  /** Reads as many instructions as one look-up takes. */
+  List<Instruction> readPage() throws IOException {
+    List<Instruction> page = new ArrayList<>();
+    while (hasUnreadInstructions() && page.size() < BankClient.MAX_LOOKUP_COUNT) {
+      page.add(readInstruction());
+    }
+    return page;
+  }
+
+  /** Gives each instruction that is read from now on the ID that {@code replacement} returns. */
+  void replaceIds(Function<Instruction, UUID> replacement) {
+    idReplacement = replacement;
+  }
+
+  Instruction readInstruction() throws IOException {
+    readCount++;
+    Instruction row = ByteReader.decode(input.readNBytes(input.readInt()), Instruction::decode);
+    return idReplacement == null ? row : row.withId(idReplacement.apply(row));
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

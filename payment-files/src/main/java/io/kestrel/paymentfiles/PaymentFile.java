@@ -1,0 +1,235 @@
+package io.kestrel.paymentfiles;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.support.InputException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.io.FilenameUtils;
+import org.jspecify.annotations.Nullable;
+
+/** A payment file that has been validated to its end, and may be submitted once. */
+public final class PaymentFile implements Closeable {
+  /** Other characters depend on the locale and on normalization, and so would the transfer IDs. */
+  private static final Pattern BATCH_NAME = Pattern.compile(" *[!-~][ -~]*");
+
+  record Totals(int transferCount, Map<String, String> totals) {}
+
+  private final FileOptions options;
+  private final Path resultFile;
+  private final InstructionSpool spool;
+  private final @Nullable NamedBatch batch;
+  private final ResultWriter.Factory writerFactory;
+
+  private PaymentFile(
+      FileOptions options,
+      Path resultFile,
+      InstructionSpool spool,
+      @Nullable NamedBatch batch,
+      ResultWriter.Factory writerFactory) {
+    this.options = options;
+    this.resultFile = resultFile;
+    this.spool = spool;
+    this.batch = batch;
+    this.writerFactory = writerFactory;
+  }
+
+  /** Reads the file, or throws {@link InputException} with its errors. */
+  public static PaymentFile read(FileOptions options) throws IOException {
+    Path file = options.file;
+    if (Files.isDirectory(file)) {
+      throw new InputException(
+          "--file=%s is a directory, expected a CSV or pacs.008 file".formatted(file));
+    }
+    boolean isXml = FilenameUtils.getExtension(file.toString()).equalsIgnoreCase("xml");
+    if (isXml && (options.batchName != null || options.decimalSeparator != null)) {
+      throw new InputException(
+          "--batch and --decimal-separator are for CSV; omit them for " + file);
+    }
+    if (options.batchName != null && !BATCH_NAME.matcher(options.batchName).matches()) {
+      throw new InputException(
+          "--batch=\"%s\", expected a name of printable ASCII characters, such as payroll-2027-01"
+              .formatted(options.batchName));
+    }
+    NamedBatch batch =
+        options.batchName == null
+            ? null
+            : new NamedBatch(options.batchName, findLastChangeTime(options));
+    InstructionSpool spool = new InstructionSpool();
+    try (RecordLimitInputStream input = new RecordLimitInputStream(Files.newInputStream(file))) {
+      ResultWriter.Factory writerFactory =
+          isXml
+              ? new Pacs008Reader(input, spool, Clock.system(ZoneId.systemDefault()))
+                  .readInstructions()
+              : new CsvReader(batch, options.decimalSeparator, options.controlTotal != null)
+                  .readInstructions(input, spool);
+      spool.startReading();
+      if (options.controlTotal != null
+          && options.controlTotal.compareTo(spool.computeControlTotal()) != 0) {
+        throw new InputException(
+            "the amounts sum to %s, expected --control-total=%s"
+                .formatted(spool.computeControlTotal().toPlainString(), options.controlTotal));
+      }
+      Path defaultResultFile = ResultFile.deriveName(file, isXml ? "xml" : "csv");
+      return new PaymentFile(
+          options,
+          requireNonNullElse(options.resultFile, defaultResultFile),
+          spool,
+          batch,
+          writerFactory);
+    } catch (InputException exception) {
+      spool.close();
+      throw new InputException(
+          "%s is invalid, and nothing was sent:\n%s"
+              .formatted(file, String.valueOf(exception.getMessage()).indent(2).stripTrailing()),
+          exception);
+    } catch (IOException | RuntimeException exception) {
+      spool.close();
+      throw exception;
+    }
+  }
+
+  /**
+   * A partial result shows that an earlier version ran this very file, but not that it made the
+   * payments that precede the file's last change.
+   */
+  private static Instant findLastChangeTime(FileOptions options) throws IOException {
+    if (options.isUnchanged) {
+      return Instant.MIN;
+    }
+    Path resultFile =
+        requireNonNullElse(options.resultFile, ResultFile.deriveName(options.file, "csv"));
+    return ResultFile.hasLegacyPartialFile(resultFile, options.file)
+        ? ResultFile.readChangeTime(options.file).toInstant()
+        : Instant.MAX;
+  }
+
+  /** Prints the number of transfers and each currency's sum. */
+  public void printTotals(OutputOptions output) {
+    Map<String, String> totals = new TreeMap<>();
+    spool.getTotals().forEach((currency, sum) -> totals.put(currency, sum.toPlainString()));
+    output.print(
+        new Totals(spool.getInstructionCount(), totals),
+        "Valid, and not sent: %d transfers of %s"
+            .formatted(
+                spool.getInstructionCount(),
+                totals.entrySet().stream()
+                    .map(total -> total.getValue() + " " + total.getKey())
+                    .collect(Collectors.joining(", "))));
+  }
+
+  /**
+   * Submits every transfer, writes the result file, and returns whether this file paid every row.
+   */
+  public boolean submit(
+      BankClient bank,
+      Hash networkId,
+      Path stateFile,
+      boolean hasSelfContainedReceipts,
+      OutputOptions output)
+      throws IOException, InterruptedException {
+    validateResultFile();
+    ReceiptDirectory receipts =
+        options.receiptDirectory == null
+            ? null
+            : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
+    try (RunLock lock = new RunLock(stateFile, spool.getFileHash());
+        RunLock machineLock =
+            RunLock.createForMachine(networkId, bank.getBankId(), spool.getFileHash())) {
+      if (lock.waitForOtherRun(bank.getTimeout(), output)) {
+        machineLock.waitForOtherRun(bank.getTimeout(), output);
+      }
+      return submit(new SdkLedgerClient(bank, output), receipts, output);
+    }
+  }
+
+  boolean submit(LedgerClient bank, @Nullable ReceiptDirectory receipts, OutputOptions output)
+      throws IOException, InterruptedException {
+    SubmissionSummary summary;
+    Path writtenFile;
+    try (ResultFile result = new ResultFile(resultFile)) {
+      FileSubmission submission =
+          new FileSubmission(
+              bank,
+              spool,
+              batch,
+              new HistorySearch(bank, options.skipsHistory, output::printProgress));
+      summary = new SubmissionSummary(submission.getInitialLedgerSize());
+      try (ProgressBar progress = output.startProgressBar("Submitting")) {
+        writeResults(
+            submission,
+            writerFactory.createWriter(result.getWriter()),
+            receipts,
+            summary,
+            progress);
+        writtenFile = result.publishResult(summary.hasPendingRow());
+      } catch (IOException exception) {
+        throw new CommandFailure(
+            "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
+                .formatted(resultFile, exception.getMessage()),
+            exception);
+      }
+    }
+    if (!writtenFile.equals(resultFile)) {
+      output.printProgress(
+          "warning: this run has pending rows, so %s keeps the results of an earlier run"
+              .formatted(resultFile));
+    }
+    output.printOutcome(summary.getCounts(writtenFile), summary.formatText(writtenFile));
+    if (receipts != null && receipts.findFailure() != null) {
+      output.printProgress(
+          "warning: the results are complete, but receipts are missing: %s; run the same command again to write them"
+              .formatted(receipts.findFailure()));
+    }
+    return summary.isFullyPaid();
+  }
+
+  private void writeResults(
+      FileSubmission submission,
+      ResultWriter writer,
+      @Nullable ReceiptDirectory receipts,
+      SubmissionSummary summary,
+      ProgressBar progress)
+      throws IOException, InterruptedException {
+    int resultCount = 0;
+    while (submission.hasMoreResults()) {
+      for (InstructionResult result : submission.awaitNextResults()) {
+        String receiptFileName =
+            receipts == null ? "" : result.findOwnReceipt().map(receipts::writeReceipt).orElse("");
+        writer.writeResult(result.withReceiptFileName(receiptFileName));
+        summary.addResult(result);
+        progress.update(++resultCount, spool.getInstructionCount());
+      }
+    }
+    writer.finish();
+  }
+
+  private void validateResultFile() throws IOException {
+    if (Files.exists(resultFile, LinkOption.NOFOLLOW_LINKS)
+        && (!Files.isRegularFile(resultFile, LinkOption.NOFOLLOW_LINKS)
+            || Files.isSameFile(resultFile, options.file))) {
+      throw new InputException(
+          "--result-file=%s, expected a regular file other than --file".formatted(resultFile));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    spool.close();
+  }
+}
