@@ -71,7 +71,7 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId) {
       keys.add(uuid);
     }
     // Files of releases before 0.4.0 paid a UUID without hyphens as a name or a number.
-    UUID nameKey = findNameKey(text);
+    UUID nameKey = UUID_FORM.matcher(text).matches() ? null : findNameKey(text);
     if (nameKey != null) {
       keys.add(nameKey);
     }
