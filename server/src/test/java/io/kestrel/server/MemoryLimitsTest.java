@@ -90,9 +90,9 @@ class MemoryLimitsTest {
         + readLimit("core.api.SessionTable.MAX_SESSION_COUNT") * SESSION_BYTES
         + readLimit("core.api.SessionTable.MAX_UNSENT_RANGE_COUNT") * TABLE_ROW_BYTES
         + readLimit("server.api.SessionEventQueue.CAPACITY_BYTES")
-        + readLimit("core.api.CallMemory.MAX_HELD_BYTES")
-        + readLimit("core.api.Submissions.MAX_WAITING_BYTES")
-        + readLimit("core.api.Submissions.MAX_WAITING_TRANSFER_COUNT") * TABLE_ROW_BYTES
+        + readLimit("core.api.call.CallMemory.MAX_HELD_BYTES")
+        + readLimit("core.api.submission.Submissions.MAX_WAITING_BYTES")
+        + readLimit("core.api.submission.Submissions.MAX_WAITING_TRANSFER_COUNT") * TABLE_ROW_BYTES
         + readLimit("core.pool.PendingRequestTable.MAX_TRANSFER_COUNT") * POOLED_TRANSFER_BYTES;
   }
 

@@ -1,5 +1,26 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.core.api.operator.OperatorCommands;
+import io.kestrel.core.api.operator.OperatorReads;
+import io.kestrel.core.api.operator.RoleMoves;
+import io.kestrel.core.api.read.ConfigurationReads;
+import io.kestrel.core.api.read.DayReads;
+import io.kestrel.core.api.read.EntryReads;
+import io.kestrel.core.api.read.Feeds;
+import io.kestrel.core.api.read.ProgressReads;
+import io.kestrel.core.api.read.ReadAdmission;
+import io.kestrel.core.api.read.ReadSteps;
+import io.kestrel.core.api.read.StatementReads;
+import io.kestrel.core.api.read.StatementScans;
+import io.kestrel.core.api.session.ClientSession;
+import io.kestrel.core.api.session.Credential;
+import io.kestrel.core.api.session.Permissions;
+import io.kestrel.core.api.submission.Submissions;
+import io.kestrel.core.api.submission.TransferLookups;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ClientFrame;

@@ -1,5 +1,24 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.call.FrameSink;
+import io.kestrel.core.api.checkpoint.CheckpointCertifier;
+import io.kestrel.core.api.checkpoint.StatementSigner;
+import io.kestrel.core.api.operator.OperatorCommands;
+import io.kestrel.core.api.operator.OperatorReads;
+import io.kestrel.core.api.operator.RoleMoves;
+import io.kestrel.core.api.read.BalanceIndexer;
+import io.kestrel.core.api.read.ConfigurationReads;
+import io.kestrel.core.api.read.DayReads;
+import io.kestrel.core.api.read.EntryReads;
+import io.kestrel.core.api.read.Feeds;
+import io.kestrel.core.api.read.ProgressReads;
+import io.kestrel.core.api.read.ReadAdmission;
+import io.kestrel.core.api.read.ReadSteps;
+import io.kestrel.core.api.read.StatementReads;
+import io.kestrel.core.api.read.StatementScans;
+import io.kestrel.core.api.submission.Submissions;
+import io.kestrel.core.api.submission.TransferLookups;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.failover.CoordinatorMonitor;

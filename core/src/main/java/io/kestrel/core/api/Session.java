@@ -1,5 +1,7 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.api.call.FrameSink;
+import io.kestrel.core.api.session.HolderTable;
 import io.kestrel.protocol.api.ClientFrame;
 
 /** The transport's handle on one client stream. Used on the replica thread. */

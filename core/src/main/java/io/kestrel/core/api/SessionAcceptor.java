@@ -1,5 +1,7 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.api.call.FrameSink;
+
 /** The entry point of the client protocol in api.proto, free of any transport. */
 public interface SessionAcceptor {
   /** The largest serialized frame, in either direction. */

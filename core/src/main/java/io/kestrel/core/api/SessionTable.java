@@ -1,5 +1,14 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.api.call.CallMemory;
+import io.kestrel.core.api.call.FrameSink;
+import io.kestrel.core.api.call.Outbox;
+import io.kestrel.core.api.checkpoint.CheckpointCertifier;
+import io.kestrel.core.api.session.ClientSession;
+import io.kestrel.core.api.session.Credential;
+import io.kestrel.core.api.session.HolderTable;
+import io.kestrel.core.api.session.Principal;
+import io.kestrel.core.api.session.SessionCredentials;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.store.EntryStore;
@@ -12,13 +21,11 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SessionChallenge;
-import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The open sessions of one replica, and the principals that they have authenticated. */
@@ -28,11 +35,6 @@ final class SessionTable {
 
   /** About 20 MB, over all sessions. */
   static final int MAX_UNSENT_RANGE_COUNT = 524_288;
-
-  /** Calls that fail or that no quota counts. One costs the replica thread about 5 µs per KiB. */
-  private static final int USELESS_CALLS_PER_SECOND = 5_000;
-
-  private static final long USELESS_CALL_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final PublicKey identityKey;
   private final SigningContext signing;
@@ -63,12 +65,8 @@ final class SessionTable {
     this.certifier = certifier;
     this.store = store;
     this.environment = environment;
-    this.anonymousUselessCallBudget = createUselessCallBudget(environment.scheduler());
+    this.anonymousUselessCallBudget = Principal.createUselessCallBudget(environment.scheduler());
     this.statePusher = new StatePusher(router.state(), environment, sessions, this::removeSession);
-  }
-
-  static TokenBucket createUselessCallBudget(Scheduler scheduler) {
-    return new TokenBucket(scheduler, USELESS_CALLS_PER_SECOND, USELESS_CALL_BURST_NANOS);
   }
 
   Session openSession(FrameSink sink) {

@@ -1,5 +1,7 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.session.ClientSession;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.api.ReplicaState;

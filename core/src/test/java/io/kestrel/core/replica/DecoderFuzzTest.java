@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.core.acceptance.AcceptanceMessage;
-import io.kestrel.core.api.CheckpointMessage;
+import io.kestrel.core.api.checkpoint.CheckpointMessage;
 import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.compact.CompactProposal;
 import io.kestrel.core.exchange.ExchangeMessage;

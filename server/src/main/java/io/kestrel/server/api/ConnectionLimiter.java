@@ -2,7 +2,7 @@ package io.kestrel.server.api;
 
 import io.grpc.Attributes;
 import io.grpc.Grpc;
-import io.kestrel.core.api.HolderTable;
+import io.kestrel.core.api.session.HolderTable;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.support.OpenFileLimit;
 import io.netty.buffer.PooledByteBufAllocator;

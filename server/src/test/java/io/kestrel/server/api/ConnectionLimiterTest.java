@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Attributes;
 import io.grpc.Grpc;
-import io.kestrel.core.api.HolderTable;
+import io.kestrel.core.api.session.HolderTable;
 import io.kestrel.server.RecordingDiagnostics;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -1,9 +1,9 @@
 package io.kestrel.testkit.byzantine;
 
-import io.kestrel.core.api.CheckpointMessage;
-import io.kestrel.core.api.FrameSink;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.api.call.FrameSink;
+import io.kestrel.core.api.checkpoint.CheckpointMessage;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EpochKeyStore;

@@ -1,8 +1,8 @@
 package io.kestrel.testkit.emulation;
 
-import io.kestrel.core.api.FrameSink;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.testkit.forwarding.ForwardingSession;

@@ -1,6 +1,6 @@
 package io.kestrel.testkit.forwarding;
 
-import io.kestrel.core.api.FrameSink;
+import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.protocol.api.ServerFrame;
 
 /** Passes every call on to another {@link FrameSink}. */

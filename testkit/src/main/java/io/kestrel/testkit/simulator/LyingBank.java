@@ -1,7 +1,7 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.api.FrameSink;
 import io.kestrel.core.api.Session;
+import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.Hello;

@@ -42,7 +42,7 @@ final class HandoverMutations {
             "canBeSwitchedOff"),
         new Mutation(
             "an old client releases a disk",
-            "core.api.OperatorReads",
+            "core.api.operator.OperatorReads",
             "!call.getFrame().getGetMembership().getChecksStoredHistory()",
             "false",
             createDetector("replicasProtectAClientThatDoesNotCheckTheHistory"),
@@ -106,7 +106,7 @@ final class HandoverMutations {
             "rejection"),
         new Mutation(
             "one chain's time makes an expiry final",
-            "core.api.OperatorCommands",
+            "core.api.operator.OperatorCommands",
             "requireExpiredInEveryChain(signed.command());",
             "",
             Detector.create("simulator.CommandExpiryTest", "expiryIsNotFinalWhileARegionIsAway"),

@@ -55,7 +55,7 @@ final class MutationCatalog {
             "includes the receipt"),
         new Mutation(
             "read confirmed despite a commit vote",
-            "core.api.ProgressReads",
+            "core.api.read.ProgressReads",
             "agreement.findLockedHeader()",
             "null",
             Detector.create(
@@ -64,7 +64,7 @@ final class MutationCatalog {
             "drained with a lock"),
         new Mutation(
             "read confirmed by a restarted voter's size",
-            "core.api.ProgressReads",
+            "core.api.read.ProgressReads",
             "state.getExecutedHeight() >= restartHeight",
             "true",
             Detector.create(
@@ -72,14 +72,14 @@ final class MutationCatalog {
             "monotonic after a restart"),
         new Mutation(
             "read confirmed by a voter without a lease",
-            "core.api.ProgressReads",
+            "core.api.read.ProgressReads",
             "&& holdsLease(callNanos) && nextEpoch",
             "&& nextEpoch",
             Detector.create("simulator.ApiProgressTest", "isNotMonotonicWithoutALease"),
             "monotonic without a lease"),
         new Mutation(
             "read confirmed before the voter has drained",
-            "core.api.ProgressReads",
+            "core.api.read.ProgressReads",
             "long height = getNewestHeader().height();",
             "long height = 0;",
             singleExecutor,

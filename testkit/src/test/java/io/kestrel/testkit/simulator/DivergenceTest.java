@@ -3,7 +3,7 @@ package io.kestrel.testkit.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.api.FrameSink;
+import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.divergence.ReportMessage;
 import io.kestrel.core.divergence.StateDigest;

@@ -3,8 +3,8 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.kestrel.core.api.FrameSink;
 import io.kestrel.core.api.Session;
+import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;

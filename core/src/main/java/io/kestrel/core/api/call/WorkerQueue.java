@@ -1,0 +1,104 @@
+package io.kestrel.core.api.call;
+
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.core.runtime.Workers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Hands one principal's tasks to the workers, a batch at a time. The workers' queue thus serves the
+ * principals in turn, and a bank occupies at most one worker however costly its reads are.
+ */
+public final class WorkerQueue {
+  private static final int MAX_BATCH_TASK_COUNT = 16;
+
+  /**
+   * A batch ends with the answer that reaches this size, which bounds what a client leaves unread.
+   */
+  private static final int MAX_BATCH_BYTES = 128 << 10;
+
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** What a task has built, and the step that sends it on the replica thread. */
+  public record Result(int sizeBytes, Runnable delivery) {}
+
+  private record Task(Outbox outbox, Supplier<Result> work) {}
+
+  private final Environment environment;
+  private final int maxBatchCount;
+  private final TokenBucket answerBytes;
+  private final Deque<Task> tasks = new ArrayDeque<>(0);
+  private int batchCount;
+
+  /** Creates a queue that runs up to {@code maxBatchCount} batches at once. */
+  public WorkerQueue(int maxBatchCount, int bytesPerSecond, Environment environment) {
+    this.environment = environment;
+    this.maxBatchCount = maxBatchCount;
+    this.answerBytes = new TokenBucket(environment.scheduler(), bytesPerSecond, BURST_NANOS);
+  }
+
+  /** Runs {@code work} once {@code outbox} can take its answer, and never if that closes first. */
+  public void addTask(Outbox outbox, Supplier<Result> work) {
+    tasks.add(new Task(outbox, work));
+    startBatch();
+  }
+
+  private void startBatch() {
+    if (batchCount == maxBatchCount) {
+      return;
+    }
+    List<Task> batch = new ArrayList<>();
+    while (batch.size() < MAX_BATCH_TASK_COUNT / maxBatchCount && !tasks.isEmpty()) {
+      Task task = tasks.remove();
+      if (task.outbox().isWritable()) {
+        batch.add(task);
+      } else {
+        task.outbox().awaitWritable(() -> addTask(task.outbox(), task.work()));
+      }
+    }
+    if (!batch.isEmpty()) {
+      batchCount++;
+      environment
+          .workers()
+          .submit(
+              Workers.Pool.CLIENT_READS,
+              () -> runBatch(batch),
+              results -> finishBatch(batch, results));
+    }
+  }
+
+  /** Runs on a worker, and returns the results of a prefix of {@code batch}. */
+  private static List<Result> runBatch(List<Task> batch) {
+    List<Result> results = new ArrayList<>(batch.size());
+    int sizeBytes = 0;
+    while (results.size() < batch.size() && sizeBytes < MAX_BATCH_BYTES) {
+      results.add(batch.get(results.size()).work().get());
+      sizeBytes += results.getLast().sizeBytes();
+    }
+    return results;
+  }
+
+  private void finishBatch(List<Task> batch, List<Result> results) {
+    batch.subList(results.size(), batch.size()).reversed().forEach(tasks::addFirst);
+    for (Result result : results) {
+      answerBytes.charge(result.sizeBytes());
+      result.delivery().run();
+    }
+    long delayNanos = answerBytes.getDelayNanos();
+    if (delayNanos == 0) {
+      releaseBatch();
+    } else {
+      var _ = environment.scheduler().schedule(delayNanos, this::releaseBatch);
+    }
+  }
+
+  private void releaseBatch() {
+    batchCount--;
+    startBatch();
+  }
+}

@@ -1,0 +1,180 @@
+package io.kestrel.core.api.operator;
+
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.read.ReadSteps;
+import io.kestrel.core.api.session.Permissions;
+import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.proposal.EpochChangeRules;
+import io.kestrel.core.proposal.EvidenceRecorder;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberState;
+import io.kestrel.ledger.OperatorState;
+import io.kestrel.ledger.PendingChange;
+import io.kestrel.protocol.api.ClusterMembership;
+import io.kestrel.protocol.api.MemberStatus;
+import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.api.OperatorStatus;
+import io.kestrel.protocol.api.Operators;
+import io.kestrel.protocol.api.RequestedChange;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.command.RulesReport;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.FrameBytes;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** This replica's unsigned view of itself and of the membership state. */
+public final class OperatorReads {
+  private final ExecutedState state;
+  private final Ledger ledger;
+  private final PeerDirectory directory;
+  private final EvidenceRecorder evidence;
+  private final EpochChangeRules epochChanges;
+  private final BooleanSupplier storesHistory;
+  private final BooleanSupplier clusterStoresHistory;
+  private final RulesReport rulesReport;
+  private final ReadSteps steps;
+  private Supplier<Supplier<String>> statusDetails = () -> () -> "{}";
+
+  public OperatorReads(
+      ExecutedState state,
+      Ledger ledger,
+      PeerDirectory directory,
+      EvidenceRecorder evidence,
+      EpochChangeRules epochChanges,
+      BooleanSupplier storesHistory,
+      BooleanSupplier clusterStoresHistory,
+      RulesReport rulesReport,
+      ReadSteps steps) {
+    this.state = state;
+    this.ledger = ledger;
+    this.directory = directory;
+    this.evidence = evidence;
+    this.epochChanges = epochChanges;
+    this.storesHistory = storesHistory;
+    this.clusterStoresHistory = clusterStoresHistory;
+    this.rulesReport = rulesReport;
+    this.steps = steps;
+  }
+
+  public void setStatusDetails(Supplier<Supplier<String>> statusDetails) {
+    this.statusDetails = statusDetails;
+  }
+
+  public void getOperatorStatus(Call call, Permissions permissions) {
+    permissions.requireOperatorOrAuditor();
+    ClusterState cluster = ledger.findCluster(state.getClusterId());
+    MemberState self = cluster == null ? null : cluster.findMember(directory.getIdentityKey());
+    OperatorStatus.Builder status =
+        OperatorStatus.newBuilder()
+            .setName(self == null ? "" : self.getName())
+            .setClusterId(state.getClusterId())
+            .setState(state.describeReplica())
+            .setLedgerRoot(FrameBytes.encode(state.getTreeHead().root()))
+            .addAllAccusations(evidence.listAccusations().stream().map(FrameBytes::encode).toList())
+            .setRulesReport(FrameBytes.encode(rulesReport));
+    steps.runOnWorker(
+        call,
+        statusDetails.get(),
+        details ->
+            call.reply(ServerFrame.newBuilder().setOperatorStatus(status.setDetailsJson(details))));
+  }
+
+  public void listRegistry(Call call, Permissions permissions) {
+    permissions.requireOperatorOrAuditor();
+    call.reply(
+        ServerFrame.newBuilder()
+            .setRegistryPage(RegistryPages.createPage(ledger, call.getFrame().getListRegistry())));
+  }
+
+  public void getMembership(Call call, Permissions permissions) {
+    permissions.requireOperatorOrAuditor();
+    OperatorState networkOperators =
+        Objects.requireNonNull(ledger.findOperatorState(Scope.NETWORK));
+    Membership.Builder membership =
+        Membership.newBuilder()
+            .setLedgerSize(state.getSize())
+            .setNetworkEpoch(ledger.getTopology().networkEpoch())
+            .setRulesVersion(ledger.getRulesVersion())
+            .setStoresHistory(storesHistory.getAsBoolean())
+            .setNetworkOperators(describeOperators(networkOperators));
+    ledger.getClusters().forEach(cluster -> membership.addClusters(describeCluster(cluster)));
+    if (!call.getFrame().getGetMembership().getChecksStoredHistory()) {
+      membership.getClustersBuilderList().forEach(this::withholdSilence);
+    }
+    call.reply(ServerFrame.newBuilder().setMembership(membership));
+  }
+
+  /**
+   * A client that does not check the stored history releases the disk of any silent retiring
+   * member.
+   */
+  private void withholdSilence(ClusterMembership.Builder cluster) {
+    for (MemberStatus.Builder member : cluster.getMembersBuilderList()) {
+      if (member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING
+          && !member.getResponsive()) {
+        member.setResponsive(
+            cluster.getClusterId() != state.getClusterId() || !clusterStoresHistory.getAsBoolean());
+      }
+    }
+  }
+
+  private ClusterMembership describeCluster(ClusterState cluster) {
+    Configuration configuration = cluster.findConfiguration();
+    ClusterMembership.Builder description =
+        ClusterMembership.newBuilder()
+            .setClusterId(cluster.getClusterId())
+            .setName(cluster.getName())
+            .setState(
+                switch (cluster.getStatus()) {
+                  case PENDING -> ClusterMembership.State.STATE_PENDING;
+                  case ACTIVE, RETIRING -> ClusterMembership.State.STATE_ACTIVE;
+                  case RETIRED -> ClusterMembership.State.STATE_RETIRED;
+                  case CANCELLED -> ClusterMembership.State.STATE_CANCELLED;
+                })
+            .setEpoch(configuration == null ? 0 : configuration.epoch())
+            .setOperators(describeOperators(cluster.getOperatorState()))
+            .setHasDecidedConfiguration(cluster.findDecidedConfiguration() != null);
+    if (cluster.getSuccessorId() != ClusterState.NO_SUCCESSOR) {
+      description.setSuccessorClusterId(cluster.getSuccessorId());
+    }
+    cluster.getMembers().forEach(member -> description.addMembers(describeMember(member)));
+    for (PendingChange change : cluster.getPendingChanges()) {
+      description.addRequestedChanges(
+          RequestedChange.newBuilder()
+              .setPosition(change.position())
+              .setAddedName(Objects.requireNonNullElse(change.addedName(), ""))
+              .setRemovedName(Objects.requireNonNullElse(change.removedName(), ""))
+              .setMovedName(change.movedMember() == null ? "" : change.movedMember().name())
+              .setWaitReason(epochChanges.explainWait(cluster, change)));
+    }
+    return description.build();
+  }
+
+  private MemberStatus describeMember(MemberState member) {
+    return MemberStatus.newBuilder()
+        .setMember(FrameBytes.encode(member.getMember()))
+        .setRole(
+            switch (member.getRole()) {
+              case LEARNER -> MemberStatus.MemberRole.MEMBER_ROLE_LEARNER;
+              case VOTER -> MemberStatus.MemberRole.MEMBER_ROLE_VOTER;
+              case RETIRING -> MemberStatus.MemberRole.MEMBER_ROLE_RETIRING;
+            })
+        .setReady(member.isReady())
+        .setComplete(member.isComplete())
+        .setResponsive(directory.isResponsive(member.getIdentityKey()))
+        .build();
+  }
+
+  private static Operators describeOperators(OperatorState operators) {
+    return Operators.newBuilder()
+        .setThreshold(operators.operators().threshold())
+        .addAllPublicKeys(operators.operators().keys().stream().map(FrameBytes::encode).toList())
+        .setNextSequence(operators.nextSequence())
+        .build();
+  }
+}

@@ -1,0 +1,96 @@
+package io.kestrel.core.api.read;
+
+import com.google.protobuf.ByteString;
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.core.api.proof.ProofPage;
+import io.kestrel.core.api.session.Permissions;
+import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.api.AdditionProofs;
+import io.kestrel.protocol.api.ConfigurationProofs;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.GetConfigurationProofs;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.FrameBytes;
+import java.util.List;
+
+/** Serves the stored configuration proofs of any cluster. They verify without a checkpoint. */
+public final class ConfigurationReads {
+  private static final int READ_BLOCK_COUNT = 32;
+
+  private final ConfigurationProofStore proofs;
+  private final Ledger ledger;
+  private final ReadSteps steps;
+
+  public ConfigurationReads(ConfigurationProofStore proofs, Ledger ledger, ReadSteps steps) {
+    this.proofs = proofs;
+    this.ledger = ledger;
+    this.steps = steps;
+  }
+
+  public void getConfigurationProofs(Call call, Permissions permissions) {
+    permissions.requireAuthenticated();
+    GetConfigurationProofs read = call.getFrame().getGetConfigurationProofs();
+    long firstEpoch = Call.requireNonNegative("first_epoch", read.getFirstEpoch());
+    Configuration executed =
+        LedgerLookups.requireCluster(ledger, read.getClusterId()).findConfiguration();
+    long endEpoch = executed == null ? 0 : executed.epoch();
+    steps.runOnWorker(
+        call,
+        () -> readPage(read.getClusterId(), firstEpoch, endEpoch),
+        page -> call.reply(ServerFrame.newBuilder().setConfigurationProofs(page)));
+  }
+
+  public void getAdditionProofs(Call call, Permissions permissions) {
+    permissions.requireAuthenticated();
+    int clusterId = call.getFrame().getGetAdditionProofs().getClusterId();
+    steps.runOnWorker(
+        call,
+        () ->
+            proofs.readAdditionProofs().stream()
+                .filter(proof -> proof.statement().getAddedClusterId() == clusterId)
+                .map(FrameBytes::encode)
+                .toList(),
+        additions ->
+            call.reply(
+                ServerFrame.newBuilder()
+                    .setAdditionProofs(AdditionProofs.newBuilder().addAllProofs(additions))));
+  }
+
+  /** Returns the proof that execution has just stored, on the replica thread. */
+  public ConfigurationProofs readNewestProof(int clusterId, long endedEpoch) {
+    return ConfigurationProofs.newBuilder()
+        .setClusterId(clusterId)
+        .addAllProofs(
+            proofs.read(clusterId, endedEpoch, 1).stream().map(FrameBytes::encode).toList())
+        .build();
+  }
+
+  /** Returns the proofs that end the epochs from {@code firstEpoch} up to {@code endEpoch}. */
+  private ConfigurationProofs readPage(int clusterId, long firstEpoch, long endEpoch) {
+    ConfigurationProofs.Builder page = ConfigurationProofs.newBuilder().setClusterId(clusterId);
+    long epoch = firstEpoch;
+    int sizeBytes = 0;
+    while (epoch < endEpoch && sizeBytes < ProofPage.MAX_PAGE_BYTES) {
+      List<ConfigurationProof> block =
+          proofs.read(clusterId, epoch, (int) Math.min(READ_BLOCK_COUNT, endEpoch - epoch));
+      if (block.isEmpty()) {
+        throw new CallException(
+            ErrorCode.CATCHING_UP,
+            "this replica is still fetching the proof of clusterId=%d epoch=%d; use another replica"
+                .formatted(clusterId, epoch));
+      }
+      for (int index = 0; index < block.size() && sizeBytes < ProofPage.MAX_PAGE_BYTES; index++) {
+        ByteString proof = FrameBytes.encode(block.get(index));
+        page.addProofs(proof);
+        sizeBytes += proof.size();
+        epoch++;
+      }
+    }
+    return page.setHasMore(epoch < endEpoch).build();
+  }
+}

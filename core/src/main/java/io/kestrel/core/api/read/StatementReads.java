@@ -1,0 +1,197 @@
+package io.kestrel.core.api.read;
+
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.call.Failures;
+import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.core.api.checkpoint.StatementSigner;
+import io.kestrel.core.api.proof.ProofPage;
+import io.kestrel.core.api.session.Permissions;
+import io.kestrel.core.api.session.Principal;
+import io.kestrel.core.store.BalanceIndex;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.GetBalance;
+import io.kestrel.protocol.api.GetBalances;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.receipt.BalanceList;
+import io.kestrel.protocol.receipt.BalanceStatement;
+import io.kestrel.protocol.receipt.ConfigurationStatement;
+import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.SignedStatement;
+import io.kestrel.protocol.receipt.Statement;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The reads that this replica answers with its own signature: balances and confirmations. */
+public final class StatementReads {
+  private record PastBalance(Account account, long balance, long lastPosition) {}
+
+  private final ExecutedState state;
+  private final Ledger ledger;
+  private final EntryStore store;
+  private final BalanceIndex index;
+  private final StatementSigner signer;
+  private final ReadSteps steps;
+
+  public StatementReads(
+      ExecutedState state,
+      Ledger ledger,
+      EntryStore store,
+      BalanceIndex index,
+      StatementSigner signer,
+      ReadSteps steps) {
+    this.state = state;
+    this.ledger = ledger;
+    this.store = store;
+    this.index = index;
+    this.signer = signer;
+    this.steps = steps;
+  }
+
+  public void confirmConfiguration(Call call, Permissions permissions) {
+    permissions.requireAuthenticated();
+    Hash nonce =
+        Call.decodeField(
+            "nonce", call.getFrame().getConfirmConfiguration().getNonce(), Hash::decode);
+    replySigned(call, new ConfigurationStatement(state.getClusterId(), state.getEpoch(), nonce));
+  }
+
+  public void getBalance(Call call, Permissions permissions) {
+    GetBalance read = call.getFrame().getGetBalance();
+    long size = Call.requireNonNegative("ledger_size", read.getLedgerSize());
+    steps.awaitExecution(call, size, 0, () -> readBalance(call, permissions, read));
+  }
+
+  private void readBalance(Call call, Permissions permissions, GetBalance read) {
+    Account account = LedgerLookups.requireAccount(ledger, read.getAccountId());
+    permissions.requireBankReader(account.bankId());
+    long size = read.getLedgerSize();
+    computeBalances(
+        call,
+        List.of(account),
+        size,
+        balances -> {
+          if (balances.isEmpty()) {
+            throw new CallException(Failures.createUnindexed(index.getIndexedSize(), size));
+          }
+          replySigned(call, balances.getFirst());
+        });
+  }
+
+  public void getBalances(Call call, Permissions permissions) {
+    GetBalances read = call.getFrame().getGetBalances();
+    long size = Call.requireNonNegative("ledger_size", read.getLedgerSize());
+    if (read.getAccountIdsCount() > BalanceList.MAX_BALANCE_COUNT) {
+      throw new CallException(
+          ErrorCode.MALFORMED,
+          "account_ids has %d IDs, expected at most %d"
+              .formatted(read.getAccountIdsCount(), BalanceList.MAX_BALANCE_COUNT));
+    }
+    steps.awaitExecution(
+        call,
+        size,
+        0,
+        () ->
+            computeBalances(
+                call,
+                listAdmittedAccounts(read, permissions),
+                size,
+                balances ->
+                    replySigned(
+                        call, new BalanceList(state.getClusterId(), state.getEpoch(), balances))));
+  }
+
+  private List<Account> listAdmittedAccounts(GetBalances read, Permissions permissions) {
+    List<Account> accounts = new ArrayList<>();
+    for (long accountId : read.getAccountIdsList()) {
+      Account account = ledger.findAccount(accountId);
+      Principal reader = account == null ? null : permissions.findBankReader(account.bankId());
+      if (account != null && reader != null && reader.ownReads.tryCountListedBalance()) {
+        accounts.add(account);
+      }
+    }
+    return accounts;
+  }
+
+  /** Computes the balances at {@code size}, but those whose entries exceed the call's limits. */
+  private void computeBalances(
+      Call call, List<Account> accounts, long size, Consumer<List<BalanceStatement>> onComputed) {
+    Supplier<List<PastBalance>> undo =
+        () -> {
+          // A client with a list is busy, and a newer checkpoint serves it better than the disk.
+          UndoBudget budget =
+              new UndoBudget(store.getSize(), /* readsDisk= */ accounts.size() == 1);
+          return accounts.stream()
+              .flatMap(account -> undoEntries(account, size, budget).stream())
+              .toList();
+        };
+    Consumer<List<PastBalance>> reply =
+        balances ->
+            onComputed.accept(balances.stream().map(past -> createStatement(past, size)).toList());
+    if (accounts.stream().allMatch(account -> account.lastPosition() < size)) {
+      reply.accept(undo.get());
+    } else {
+      steps.runOnWorker(call, undo, reply);
+    }
+  }
+
+  private BalanceStatement createStatement(PastBalance past, long size) {
+    return new BalanceStatement(
+        state.getClusterId(),
+        state.getEpoch(),
+        size,
+        past.account().number(),
+        past.account().currency(),
+        past.balance(),
+        past.lastPosition());
+  }
+
+  /**
+   * Follows the account's links back to {@code size}, from the next sample or else from its last
+   * entry, and reverses each settled transfer.
+   */
+  private Optional<PastBalance> undoEntries(Account account, long size, UndoBudget budget) {
+    BalanceIndex.Sample sample =
+        budget.allowsDiskReads() && size <= account.lastPosition() && size < index.getIndexedSize()
+            ? index.findSample(account.number(), size)
+            : null;
+    long balance = sample == null ? account.balance() : sample.balance();
+    long position = sample == null ? account.lastPosition() : sample.position();
+    while (position >= size) {
+      if (!budget.tryCountEntry(position)) {
+        return Optional.empty();
+      }
+      TransferEntry entry = (TransferEntry) Entry.fromBytes(ProofPage.readEntry(store, position));
+      if (entry.result() == ResultCode.OK) {
+        Transfer transfer = entry.transfer();
+        balance +=
+            transfer.payerAccount() == account.number() ? transfer.amount() : -transfer.amount();
+      }
+      position = entry.getPreviousInStatement(position, account.number());
+    }
+    return Optional.of(new PastBalance(account, balance, position));
+  }
+
+  void replySigned(Call call, Statement statement) {
+    SignedStatement<Statement> signed = signer.trySign(state.requireConfiguration(), statement);
+    if (signed == null) {
+      throw new CallException(
+          ErrorCode.NOT_A_VOTER,
+          "this replica holds no signing key of epoch=%d; use a voter"
+              .formatted(statement.epoch()));
+    }
+    call.reply(ServerFrame.newBuilder().setStatement(FrameBytes.encode(signed)));
+  }
+}

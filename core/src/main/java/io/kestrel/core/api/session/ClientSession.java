@@ -1,0 +1,140 @@
+package io.kestrel.core.api.session;
+
+import io.kestrel.core.api.call.Failures;
+import io.kestrel.core.api.call.Outbox;
+import io.kestrel.core.api.call.ReadQuota;
+import io.kestrel.core.api.checkpoint.CheckpointCertifier;
+import io.kestrel.core.api.proof.ProofQueue;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ProvenEntries;
+import io.kestrel.protocol.api.ServerFrame;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The state of one client stream. {@code CallRouter} gives its frames their meaning. */
+public final class ClientSession {
+  static final int MAX_UNAUTHENTICATED_TICKS = 240;
+
+  public final Outbox outbox;
+  public final SessionCredentials credentials;
+  public final ReadQueue reads;
+
+  /** The receipts of transfers that execute while their Submit is open. */
+  public final ProofQueue newReceipts;
+
+  /** The receipts of retries, which may need the disk and so must not delay the new ones. */
+  public final ProofQueue earlierReceipts;
+
+  public final ProofQueue feed;
+
+  private int unauthenticatedTicks;
+  private int elapsedTicks;
+  private int intervalTicks;
+
+  public ClientSession(
+      Outbox outbox,
+      SessionCredentials credentials,
+      CheckpointCertifier certifier,
+      EntryStore store,
+      Environment environment) {
+    this.outbox = outbox;
+    this.credentials = credentials;
+    this.reads = new ReadQueue(outbox);
+    Function<ProvenEntries, ServerFrame.Builder> receiptFrame =
+        entries -> ServerFrame.newBuilder().setReceipts(entries);
+    Function<ProvenEntries, ServerFrame.Builder> feedFrame =
+        entries -> ServerFrame.newBuilder().setFeed(entries);
+    ProofQueue.Context context =
+        new ProofQueue.Context(outbox, certifier, store, environment.scheduler());
+    // A client can ask for these any number of times, or delay its receipts until each needs a
+    // block
+    // from the disk, so they take its holder's turns at a worker.
+    ProofQueue.Prover chargedProver =
+        (_, work) -> {
+          Principal holder = credentials.findHolder();
+          if (holder == null) {
+            environment
+                .workers()
+                .submit(Workers.Pool.CLIENT_READS, work, result -> result.delivery().run());
+          } else {
+            holder.pushes.addTask(outbox, work);
+          }
+        };
+    ProofQueue.Prover receiptProver =
+        (isRecent, work) -> {
+          // Recent entries are in memory, and a hand-off would cost more than their proofs.
+          if (isRecent) {
+            work.get().delivery().run();
+          } else {
+            chargedProver.runStep(false, work);
+          }
+        };
+    this.newReceipts = new ProofQueue(context, receiptFrame, receiptProver);
+    this.earlierReceipts = new ProofQueue(context, receiptFrame, chargedProver);
+    this.feed = new ProofQueue(context, feedFrame, chargedProver);
+  }
+
+  public int getUnsentRangeCount() {
+    return newReceipts.getRangeCount() + earlierReceipts.getRangeCount() + feed.getRangeCount();
+  }
+
+  public String getHolderName() {
+    Principal holder = credentials.findHolder();
+    return holder == null ? HolderTable.ANONYMOUS : holder.getName();
+  }
+
+  /** Ends the reads of principals that the session no longer has. */
+  public void failOrphanedReads() {
+    Set<ReadQuota> quotas = new HashSet<>();
+    for (Principal principal : getPermissions().principals()) {
+      quotas.add(principal.ownReads);
+      quotas.add(principal.sharedReads);
+    }
+    reads.failReads(
+        quota -> !quotas.contains(quota),
+        Failures.create(
+            ErrorCode.UNAUTHENTICATED, "the key that this read was charged to is revoked"));
+  }
+
+  public Permissions getPermissions() {
+    return credentials.getPermissions();
+  }
+
+  public int getIntervalTicks() {
+    return intervalTicks;
+  }
+
+  public void onWritable() {
+    outbox.onWritable();
+    resumeQueues();
+  }
+
+  /** Counts a tick, and returns whether the interval that the last state announced has ended. */
+  public boolean countTick() {
+    return ++elapsedTicks >= intervalTicks;
+  }
+
+  /** Applies the timeouts to the ticks that have elapsed, and starts the next interval. */
+  public void startInterval(int tickCount) {
+    outbox.onTicks(elapsedTicks, credentials::hasActivePrincipal);
+    resumeQueues();
+    unauthenticatedTicks = credentials.isEmpty() ? unauthenticatedTicks + elapsedTicks : 0;
+    elapsedTicks = 0;
+    intervalTicks = tickCount;
+    if (unauthenticatedTicks > MAX_UNAUTHENTICATED_TICKS) {
+      outbox.closeWithFailure(
+          ErrorCode.UNAUTHENTICATED, "the session has had no valid principal for 60 s");
+    }
+  }
+
+  private void resumeQueues() {
+    newReceipts.resume();
+    earlierReceipts.resume();
+    feed.resume();
+    reads.resume();
+  }
+}

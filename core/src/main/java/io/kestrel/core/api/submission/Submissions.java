@@ -1,0 +1,299 @@
+package io.kestrel.core.api.submission;
+
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.call.Failures;
+import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.core.api.checkpoint.CheckpointCertifier;
+import io.kestrel.core.api.proof.ProofQueue;
+import io.kestrel.core.api.session.ClientSession;
+import io.kestrel.core.api.session.Principal;
+import io.kestrel.core.pool.Refusal;
+import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.pool.SubmissionListener;
+import io.kestrel.core.pool.TransferKeyTable;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.batch.MarkedRequest;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.runtime.LatencyHistogram;
+import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * The open Submit calls. A call waits for each of its transfer IDs, not for its request, because an
+ * ID may be recorded through any request: an earlier attempt, or one sent to another replica.
+ */
+public final class Submissions {
+  static final int MAX_WAITING_TRANSFER_COUNT = 524_288;
+
+  /** A request that repeats an ID has one wait for it, but stays in memory whole. */
+  private static final int MAX_WAITING_BYTES = 64 << 20;
+
+  private static final int SUBMISSION_OVERHEAD_BYTES = 256;
+
+  /** Bounds the length of one ID's run of waits, which a look-up traverses. */
+  static final int MAX_WAITS_PER_ID = 64;
+
+  /** A request that was certified before a suspension or revocation has executed by then. */
+  private static final long BARRED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final class Submission extends TransferKeyTable.KeyList implements SubmissionListener {
+    final ClientSession session;
+    final long callId;
+    final Principal bank;
+    final Request request;
+    final long arrivalNanos = scheduler.getMonotonicNanos();
+
+    Submission(ClientSession session, long callId, Principal bank, Request request) {
+      this.session = session;
+      this.callId = callId;
+      this.bank = bank;
+      this.request = request;
+    }
+
+    @Override
+    protected TransferKey getKey(int index) {
+      return request.getTransferKey(index);
+    }
+
+    @Override
+    public void onRefused(Refusal refusal) {
+      fail(this, Failures.convertRefusal(refusal));
+    }
+
+    @Override
+    public void onAccepted(long[] positions) {
+      for (int index = 0; index < positions.length; index++) {
+        if (positions[index] != TransferIdIndex.ABSENT
+            && positions[index] != TransferIdIndex.UNKNOWN_POSITION
+            && removeWait(request.getTransferKey(index), this)) {
+          queueReceipt(session.earlierReceipts, positions[index]);
+        }
+      }
+      session.earlierReceipts.resume();
+    }
+
+    void queueReceipt(ProofQueue queue, long position) {
+      if (!queue.add(callId, position)) {
+        session.outbox.closeSlowConsumer();
+      }
+    }
+  }
+
+  private final ExecutedState state;
+  private final Ledger ledger;
+  private final RequestPool pool;
+  private final CheckpointCertifier certifier;
+  private final Scheduler scheduler;
+  private final MovedBankDelay movedBankDelay;
+  private final LatencyHistogram commitLatency = new LatencyHistogram();
+  private final TransferKeyTable<Submission> waits;
+  private final Set<Submission> openSubmissions = new LinkedHashSet<>();
+  private int waitingBytes;
+
+  public Submissions(
+      ExecutedState state,
+      Ledger ledger,
+      RequestPool pool,
+      CheckpointCertifier certifier,
+      Environment environment) {
+    this.state = state;
+    this.ledger = ledger;
+    this.pool = pool;
+    this.certifier = certifier;
+    this.scheduler = environment.scheduler();
+    this.movedBankDelay = new MovedBankDelay(state, ledger, scheduler);
+    this.waits = new TransferKeyTable<>(environment.random().nextLong());
+  }
+
+  public LatencyHistogram.Totals getCommitLatency() {
+    return commitLatency.getTotals();
+  }
+
+  public boolean hasOpenCalls() {
+    return !openSubmissions.isEmpty();
+  }
+
+  public void submit(ClientSession session, ClientFrame frame) {
+    Request request = Call.decodeField("request", frame.getSubmit().getRequest(), Request::decode);
+    int bankId = request.getHeader().bankId();
+    Principal bank = session.getPermissions().requireBank(bankId);
+    Failure refusal = LedgerLookups.findWriteRefusal(ledger, bankId, state.getClusterId());
+    if (refusal != null) {
+      throw new CallException(refusal);
+    }
+    movedBankDelay.requireElapsed(LedgerLookups.requireBank(ledger, bankId));
+    if (waits.getRowCount() + request.getTransferCount() > MAX_WAITING_TRANSFER_COUNT
+        || waitingBytes + estimateBytes(request) > MAX_WAITING_BYTES) {
+      throw new CallException(
+          ErrorCode.OVERLOADED,
+          "this replica has waitingTransferCount=%d waitingBytes=%d, and admits at most %d and %d; retry later"
+              .formatted(
+                  waits.getRowCount(),
+                  waitingBytes,
+                  MAX_WAITING_TRANSFER_COUNT,
+                  MAX_WAITING_BYTES));
+    }
+    bank.addWaitingTransfers(request.getTransferCount());
+    Submission submission = new Submission(session, frame.getCallId(), bank, request);
+    Call.changeReplicaState(() -> openSubmission(submission));
+  }
+
+  private void openSubmission(Submission submission) {
+    waitingBytes += estimateBytes(submission.request);
+    // The waits come first: an ID that the pool's look-up misses executes after this point.
+    if (addWaits(submission)) {
+      certifier.expectDemand();
+      pool.submit(submission.request, submission);
+    } else {
+      fail(
+          submission,
+          Failures.create(
+              ErrorCode.QUOTA_EXCEEDED,
+              "a transfer ID is in %d open submissions already; wait for their answers"
+                  .formatted(MAX_WAITS_PER_ID)));
+    }
+  }
+
+  /** Queues the receipts of one batch of this replica's own cluster. */
+  public void onOwnBatchExecuted(Payload payload, long firstPosition) {
+    long position = firstPosition;
+    for (MarkedRequest marked : payload.requests()) {
+      if (waits.getRowCount() == 0) {
+        return;
+      }
+      waits.prefetchSlots(marked.request()::getTransferKey, marked.request().getTransferCount());
+      for (int index = 0; index < marked.request().getTransferCount(); index++) {
+        if (!marked.duplicates().get(index)) {
+          onTransferRecorded(marked.request().getTransferKey(index), position++);
+        }
+      }
+    }
+  }
+
+  /** Ends the calls whose requests no batch after {@code executedTimeMillis} may include. */
+  public void failExpired(long executedTimeMillis) {
+    failIf(
+        submission ->
+            submission.request.getHeader().expiryMillis() < executedTimeMillis
+                || submission.session.outbox.isClosed(),
+        Failures.create(
+            ErrorCode.EXPIRED,
+            "the request expired before chain time %d; look up its IDs, or submit them again"
+                .formatted(executedTimeMillis)));
+  }
+
+  /** Ends the calls of suspended banks and revoked keys, whose requests the pool has dropped. */
+  public void failBarred() {
+    movedBankDelay.detectRetirement();
+    long lastArrivalNanos = scheduler.getMonotonicNanos() - BARRED_TIMEOUT_NANOS;
+    for (Submission submission :
+        openSubmissions.stream().takeWhile(open -> open.arrivalNanos < lastArrivalNanos).toList()) {
+      RequestHeader header = submission.request.getHeader();
+      Bank bank = ledger.findBank(header.bankId());
+      if (bank != null && (bank.suspended() || bank.isKeyRevoked(header.keyId()))) {
+        fail(
+            submission,
+            Failures.create(
+                bank.suspended() ? ErrorCode.BANK_SUSPENDED : ErrorCode.KEY_REVOKED,
+                "bankId=%d keyId=%d lost its right to submit while the request waited; look up its IDs"
+                    .formatted(header.bankId(), header.keyId())));
+      }
+    }
+  }
+
+  /** Ends all calls, because a snapshot skipped batches that may have recorded their IDs. */
+  public void onRestored() {
+    failIf(
+        _ -> true,
+        Failures.create(
+            ErrorCode.CATCHING_UP, "this replica installed a snapshot; submit the same IDs again"));
+  }
+
+  /** Adds one wait per distinct ID, and returns whether each ID is within its limit. */
+  private boolean addWaits(Submission submission) {
+    int transferCount = submission.request.getTransferCount();
+    boolean withinLimit = true;
+    waits.prefetchSlots(submission::getKey, transferCount);
+    for (int index = 0; index < transferCount; index++) {
+      TransferKey key = submission.getKey(index);
+      int otherCount = 0;
+      int slot = waits.findSlot(key);
+      while (slot != TransferKeyTable.NO_SLOT && !waits.getList(slot).equals(submission)) {
+        otherCount++;
+        slot = waits.findNextSlot(key, slot);
+      }
+      if (slot == TransferKeyTable.NO_SLOT) {
+        waits.addKey(submission, index);
+        withinLimit &= otherCount < MAX_WAITS_PER_ID;
+      }
+    }
+    openSubmissions.add(submission);
+    return withinLimit;
+  }
+
+  private void onTransferRecorded(TransferKey key, long position) {
+    for (int slot = waits.findSlot(key);
+        slot != TransferKeyTable.NO_SLOT;
+        slot = waits.findSlot(key)) {
+      Submission submission = waits.getList(slot);
+      waits.removeSlot(slot);
+      onWaitRemoved(submission);
+      if (submission.getRowCount() == 0) {
+        commitLatency.addDuration(scheduler.getMonotonicNanos() - submission.arrivalNanos);
+      }
+      submission.queueReceipt(submission.session.newReceipts, position);
+      submission.session.newReceipts.resume();
+    }
+  }
+
+  /** Returns whether {@code submission} was still waiting for {@code key}. */
+  private boolean removeWait(TransferKey key, Submission submission) {
+    boolean found = waits.removeKey(submission, key);
+    if (found) {
+      onWaitRemoved(submission);
+    }
+    return found;
+  }
+
+  private void onWaitRemoved(Submission submission) {
+    if (submission.getRowCount() == 0) {
+      // The whole request stays in memory until its last transfer is answered.
+      submission.bank.removeWaitingTransfers(submission.request.getTransferCount());
+      waitingBytes -= estimateBytes(submission.request);
+      openSubmissions.remove(submission);
+    }
+  }
+
+  private static int estimateBytes(Request request) {
+    return request.getSizeBytes() + SUBMISSION_OVERHEAD_BYTES;
+  }
+
+  private void failIf(Predicate<Submission> condition, Failure failure) {
+    for (Submission submission : openSubmissions.stream().filter(condition).toList()) {
+      fail(submission, failure);
+    }
+  }
+
+  private void fail(Submission submission, Failure failure) {
+    if (submission.getRowCount() > 0) {
+      for (int index = 0; index < submission.request.getTransferCount(); index++) {
+        var _ = removeWait(submission.request.getTransferKey(index), submission);
+      }
+      submission.session.outbox.sendFailure(submission.callId, failure);
+    }
+  }
+}

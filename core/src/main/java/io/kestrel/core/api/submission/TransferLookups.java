@@ -1,0 +1,159 @@
+package io.kestrel.core.api.submission;
+
+import com.google.protobuf.ByteString;
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.core.api.checkpoint.StatementSigner;
+import io.kestrel.core.api.read.ReadSteps;
+import io.kestrel.core.api.session.Permissions;
+import io.kestrel.core.pool.IndexCoverage;
+import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.FindTransfers;
+import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.api.TransferStatuses;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.SignedStatement;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+
+/**
+ * Finds transfers by ID, and signs that the others are not recorded.
+ *
+ * <p>An ID is absent if, at one moment when the chain's time has reached the requested one, no
+ * certified batch that is still unexecuted holds it, and a <em>later</em> look-up misses it in a
+ * complete index. In that order an ID that executes in between is found, since execution indexes
+ * it.
+ */
+public final class TransferLookups {
+  private final ExecutedState state;
+  private final Ledger ledger;
+  private final RequestPool pool;
+  private final TransferIdIndex index;
+  private final IndexCoverage coverage;
+  private final StatementSigner signer;
+  private final ReadSteps steps;
+
+  public TransferLookups(
+      ExecutedState state,
+      Ledger ledger,
+      RequestPool pool,
+      TransferIdIndex index,
+      IndexCoverage coverage,
+      StatementSigner signer,
+      ReadSteps steps) {
+    this.state = state;
+    this.ledger = ledger;
+    this.pool = pool;
+    this.index = index;
+    this.coverage = coverage;
+    this.signer = signer;
+    this.steps = steps;
+  }
+
+  public void findTransfers(Call call, Permissions permissions) {
+    FindTransfers read = call.getFrame().getFindTransfers();
+    permissions.requireBankReader(read.getBankId());
+    List<TransferKey> keys = parseKeys(read);
+    requireCompleteIndex(read.getBankId());
+    long beforeMillis =
+        Call.requireNonNegative("absent_before_millis", read.getAbsentBeforeMillis());
+    BitSet absenceCandidates = new BitSet();
+    if (beforeMillis > 0 && state.getChainTimeMillis() >= beforeMillis) {
+      for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+        absenceCandidates.set(keyIndex, !pool.isCertifiedUnexecuted(keys.get(keyIndex)));
+      }
+    }
+    steps.runOnWorker(
+        call,
+        () -> index.findPositions(keys),
+        positions -> {
+          List<UUID> absentIds =
+              absenceCandidates.stream()
+                  .filter(keyIndex -> positions[keyIndex] == TransferIdIndex.ABSENT)
+                  .mapToObj(keys::get)
+                  .map(key -> new UUID(key.idHigh(), key.idLow()))
+                  .toList();
+          replyWithStatuses(call, positions, absentIds);
+        });
+  }
+
+  private void replyWithStatuses(Call call, long[] positions, List<UUID> absentIds) {
+    // After a restart the index may be ahead of execution; such an ID stays undecided.
+    // So does one with an unknown position.
+    long size = state.getSize();
+    long[] recorded =
+        Arrays.stream(positions)
+            .filter(position -> position >= 0 && position < size)
+            .sorted()
+            .distinct()
+            .toArray();
+    steps.provePage(
+        call,
+        page -> page.addPositions(call.getFrame().getCallId(), recorded),
+        entries ->
+            call.reply(
+                ServerFrame.newBuilder()
+                    .setTransferStatuses(
+                        TransferStatuses.newBuilder()
+                            .setRecorded(entries)
+                            .setAbsence(
+                                signAbsence(call.getFrame().getFindTransfers(), absentIds)))));
+  }
+
+  private ByteString signAbsence(FindTransfers read, List<UUID> absentIds) {
+    if (absentIds.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    Configuration configuration = state.requireConfiguration();
+    AbsenceStatement statement =
+        new AbsenceStatement(
+            configuration.clusterId(),
+            configuration.epoch(),
+            read.getBankId(),
+            read.getAbsentBeforeMillis(),
+            absentIds);
+    SignedStatement<AbsenceStatement> signed = signer.trySign(configuration, statement);
+    return signed == null ? ByteString.EMPTY : FrameBytes.encode(signed);
+  }
+
+  private void requireCompleteIndex(int bankId) {
+    Failure wrongRegion = LedgerLookups.findWrongRegion(ledger, bankId, state.getClusterId());
+    if (wrongRegion != null) {
+      throw new CallException(wrongRegion);
+    }
+    if (!coverage.isComplete(bankId)) {
+      throw new CallException(
+          ErrorCode.CATCHING_UP,
+          "this replica is still indexing the transfer IDs of bankId=%d; use another replica"
+              .formatted(bankId));
+    }
+  }
+
+  private static List<TransferKey> parseKeys(FindTransfers read) {
+    int idCount = read.getTransferIdsCount();
+    if (idCount < 1 || idCount > AbsenceStatement.MAX_ID_COUNT) {
+      throw new CallException(
+          ErrorCode.MALFORMED,
+          "transfer_ids has %d IDs, expected 1 to %d"
+              .formatted(idCount, AbsenceStatement.MAX_ID_COUNT));
+    }
+    Function<ByteReader, TransferKey> decoder =
+        reader -> new TransferKey(read.getBankId(), reader.readLong(), reader.readLong());
+    return read.getTransferIdsList().stream()
+        .map(id -> Call.decodeField("transfer_ids", id, decoder))
+        .toList();
+  }
+}
