@@ -31,7 +31,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Opens what a released distribution wrote for a sandbox of three regions. Each ledger has limits,
  * a suspension and a replaced voter; that of 0.1.0 also has changes of keys and operators, and a
- * pending voter. The expected values are that distribution's output.
+ * pending voter. That of 0.3.0 has paid the archive's {@code files}. The expected values are that
+ * distribution's output.
  */
 @Timeout(300)
 @ParameterizedClass
@@ -39,7 +40,9 @@ import org.junit.jupiter.params.provider.CsvSource;
   "0.1.0, 227:d27c5132b6cae63c4078545be15ab65e5f8ffdcea288aff3c3780c98b51a2a11,"
       + " 226:a931590a6cf142e13404f9691c747c2dc85913efc00136e53fa20a63ffb55ac3, 225",
   "0.2.0, 223:39998cbfe857e71cbef50ac21ea3f0ad1c5748a938d948ba013f8fab5b475237,"
-      + " 222:86724e6d0b1ccd4628149347ad43bf2be9d2cbc4ace7c6ad421cb385770d8a87, 221"
+      + " 222:86724e6d0b1ccd4628149347ad43bf2be9d2cbc4ace7c6ad421cb385770d8a87, 221",
+  "0.3.0, 59:5befbfacfc1ed24837845ffbc5c7a13d693dfbdae45dca79e1f296b6f4a8fbfc,"
+      + " 58:1cdd9edad52dcf8b2fb3c3062e02d20e0b0f26177200d5bc00fcef90d38075ca, 57"
 })
 class ReleasedSandboxTest {
   @Parameter(0)

@@ -14,6 +14,7 @@ import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.support.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,17 +52,21 @@ class StoredLedgerWriter {
       network.startReplica(JOINER);
       network.runApprovedCommand("member", "replace", "lagos-4", memberFile);
       network.stopReplica("lagos-4");
-      submitTransfers(network, ledger, "after-join");
+      long indexedPosition = submitTransfers(network, ledger, "after-join");
       // An admission causes a snapshot, which also writes the ID index to disk.
       network.runApprovedCommand(
           "member", "add", network.createReplica(REGION, "lagos-6"), "--no-wait");
+      Path joinerDirectory = network.readConfiguration(JOINER).dataDirectory();
+      assertThat(
+              Polling.waitUntil(() -> readSnapshotSize(joinerDirectory) > indexedPosition, TIMEOUT))
+          .isTrue();
       long lastPosition = submitTransfers(network, ledger, "after-snapshot");
 
       ReplicaConfiguration joiner = network.readConfiguration(JOINER);
       assertThat(Polling.waitUntil(() -> readJoinerLedgerSize(network) > lastPosition, TIMEOUT))
           .isTrue();
       network.stopReplica(JOINER);
-      assertThat(Backup.open(joiner.dataDirectory()).getSnapshot().frontier().getSize())
+      assertThat(readSnapshotSize(joinerDirectory))
           .as("size of the newest snapshot; a periodic one left no entry to replay, so run again")
           .isLessThanOrEqualTo(lastPosition);
       copyFiles(joiner, ledger);
@@ -69,6 +74,14 @@ class StoredLedgerWriter {
     ledger.writeArchive(
         Files.createDirectories(StoredLedger.ARCHIVE_DIRECTORY)
             .resolve(System.getProperty(NAME_PROPERTY) + ".zip"));
+  }
+
+  private static long readSnapshotSize(Path dataDirectory) {
+    try {
+      return Backup.open(dataDirectory).getSnapshot().frontier().getSize();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Keeps the receipts of a payment and of an overdraft, and returns the last position. */
