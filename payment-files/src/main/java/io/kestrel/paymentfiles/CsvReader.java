@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -34,6 +35,9 @@ final class CsvReader {
   private static final Pattern REFERENCE =
       Pattern.compile("[ -~]{0," + Transfer.MAX_REFERENCE_BYTES + "}");
   private static final UUID NO_ID = new UUID(0, 0);
+
+  /** A double may have rounded a number of over 15 digits, and 2.000 may be two thousand. */
+  private static final Pattern FLOATING_POINT_INTEGER = Pattern.compile("([0-9]{1,15})[.,]00?");
 
   /** Remembers how the text ends, which the parser does not report. */
   private static final class LastCharacterReader extends FilterReader {
@@ -92,12 +96,9 @@ final class CsvReader {
       if (record.getRecordNumber() <= header.recordNumber()) {
         spool.runCheck(line, () -> validator.validateTitle(cells));
       } else if (!isBlank(record)) {
-        spool.addInstruction(
-            line,
-            () -> {
-              validator.validateRow(cells);
-              return parseRow(header, cells, line);
-            });
+        if (spool.runCheck(line, () -> validator.validateRow(cells))) {
+          addRow(header, cells, line, spool);
+        }
         lastRow = record;
         lastLine = line;
       }
@@ -110,6 +111,15 @@ final class CsvReader {
           lastLine, () -> validator.validateLastRow(cells, isTerminated, hasControlTotal));
     }
     return output -> new CsvResultWriter(output, header.format().getDelimiterString());
+  }
+
+  private void addRow(CsvHeader header, List<String> cells, int line, InstructionSpool spool)
+      throws IOException {
+    if (TotalsRow.isTotalsRow(header, cells)) {
+      spool.runCheck(line, () -> TotalsRow.validateSum(header, cells, decimalSeparator, spool));
+    } else {
+      spool.addInstruction(line, () -> parseRow(header, cells, line));
+    }
   }
 
   private static boolean hasNextRecord(
@@ -163,9 +173,15 @@ final class CsvReader {
     return true;
   }
 
+  private static long parseAccount(CsvHeader header, List<String> cells, Column column) {
+    String text = header.getCell(cells, column);
+    Matcher number = FLOATING_POINT_INTEGER.matcher(text);
+    return FieldParser.parseAccount(column.getName(), number.matches() ? number.group(1) : text);
+  }
+
   private Instruction parseRow(CsvHeader header, List<String> cells, int line) {
-    long payerAccount = FieldParser.parseAccount("from", header.getCell(cells, Column.FROM));
-    long payeeAccount = FieldParser.parseAccount("to", header.getCell(cells, Column.TO));
+    long payerAccount = parseAccount(header, cells, Column.FROM);
+    long payeeAccount = parseAccount(header, cells, Column.TO);
     String currency = FieldParser.parseCurrency("currency", header.getCell(cells, Column.CURRENCY));
     long amount =
         SpreadsheetAmounts.parseAmount(

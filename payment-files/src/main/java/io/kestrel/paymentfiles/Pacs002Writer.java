@@ -47,7 +47,7 @@ final class Pacs002Writer implements ResultWriter {
     }
     output.write(
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Document xmlns=\"%s\">\n<FIToFIPmtStsRpt>\n"
-            .formatted(Pacs008Reader.NAMESPACE_PREFIX + MESSAGE_NAME));
+            .formatted(Pacs008Parser.NAMESPACE_PREFIX + MESSAGE_NAME));
     writeElement(
         "GrpHdr",
         GroupHeader91.class,
@@ -59,7 +59,7 @@ final class Pacs002Writer implements ResultWriter {
         OriginalGroupHeader17.class,
         new OriginalGroupHeader17()
             .setOrgnlMsgId(originalMessageId)
-            .setOrgnlMsgNmId(Pacs008Reader.MESSAGE_NAME));
+            .setOrgnlMsgNmId(Pacs008Parser.MESSAGE_NAME));
   }
 
   @Override

@@ -49,6 +49,9 @@ final class SpreadsheetAmounts {
 
   private static final Pattern LONG_FRACTION = Pattern.compile(".*,[0-9]{4,}");
 
+  private static final Pattern SCIENTIFIC_NOTATION =
+      Pattern.compile("[0-9]([.,][0-9]{1,14})?[Ee][+-]?[0-9]{1,2}");
+
   private static final Pattern FIRST_WORD = Pattern.compile("\\p{L}+");
 
   /** Such as kr, zł, Fr. or R$. */
@@ -91,6 +94,14 @@ final class SpreadsheetAmounts {
         && !LONG_FRACTION.matcher(text).matches();
   }
 
+  /** Returns whether a reading of {@code text} equals {@code value}. */
+  static boolean hasValue(String text, @Nullable Separator separator, BigDecimal value) {
+    return Stream.of(Separator.values())
+        .filter(candidate -> separator == null || separator == candidate)
+        .flatMap(candidate -> Stream.ofNullable(candidate.parseNumber(text)))
+        .anyMatch(reading -> reading.compareTo(value) == 0);
+  }
+
   /**
    * Returns {@code text} in minor units of {@code currency}.
    *
@@ -98,6 +109,9 @@ final class SpreadsheetAmounts {
    * @throws IllegalArgumentException if the amount is invalid or ambiguous
    */
   static long parseAmount(String text, String currency, @Nullable Separator separator) {
+    if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
+      return parseScientificNotation(text, currency);
+    }
     BigDecimal withPoint = separator == Separator.COMMA ? null : Separator.POINT.parseNumber(text);
     BigDecimal withComma = separator == Separator.POINT ? null : Separator.COMMA.parseNumber(text);
     if (withPoint != null && withComma != null && withPoint.compareTo(withComma) != 0) {
@@ -113,7 +127,7 @@ final class SpreadsheetAmounts {
       throw FieldParser.createError(
           "amount",
           text,
-          "a positive number with at most %d decimals for %s and no symbol or exponent, such as %s"
+          "a positive number with at most %d decimals for %s and no symbol, such as %s"
               .formatted(
                   decimalCount,
                   currency,
@@ -129,5 +143,19 @@ final class SpreadsheetAmounts {
                   text, withPoint != null ? "point" : "comma", amount.toPlainString(), currency));
     }
     return Amounts.parse(amount.toPlainString(), currency);
+  }
+
+  /** A spreadsheet rounds the mantissa, so its digits must reach the currency's minor unit. */
+  private static long parseScientificNotation(String text, String currency) {
+    BigDecimal amount = new BigDecimal(text.replace(',', '.'));
+    int decimalCount = Amounts.requireDecimalCount(currency);
+    if (amount.scale() < decimalCount || amount.stripTrailingZeros().scale() > decimalCount) {
+      throw FieldParser.createError(
+          "amount",
+          text,
+          "exactly the digits down to the minor unit of %s, since fewer may be rounded; format the column as a number"
+              .formatted(currency));
+    }
+    return Amounts.parse(amount.stripTrailingZeros().toPlainString(), currency);
   }
 }

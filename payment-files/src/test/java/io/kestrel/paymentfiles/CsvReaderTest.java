@@ -213,6 +213,13 @@ class CsvReaderTest {
           id;note;from;to;amount;currency/A1;";1;3;5;EUR/A2;";1;3;6;EUR/ | line 2: a quote
           name,id,from,to,amount,currency/"Doe, J,A1,1,3,5,EUR/Tan",A2,1,3,6,EUR/ | line 2: a quote
           id,from,name,to,amount,currency/A1,1,"Doe, J,3,5,EUR/A2,1,Tan",3,6,EUR/ | line 2: a quote
+          id,from,to,amount,currency/A1,1,3,5,EUR/Total,,,11.00,/ | line 3: amount="11.00", expected the sum
+          id,from,to,amount,currency/A1,1,3,5,EUR/Total,,,5,USD/ | line 3: amount="5", expected the sum
+          id,from,to,amount,currency/A1,1,3,5,EUR/A2,,,5,EUR/ | line 3: from is missing
+          id,from,to,amount,currency,name/A1,1,3,5,EUR,/A2,1,,5,EUR,Total/ | line 3: to is missing
+          id,from,to,amount,currency,name/A1,1,3,5,EUR,/A2,1,3,5,,Total/ | line 3: currency is missing
+          id,from,to,amount,currency/A1,1,2.000,5,EUR/ | line 2: to="2.000"
+          id,from,to,amount,currency/A1,1,9007199254740992.0,5,EUR/ | line 2: to="9007199254740992.0"
           1,3,5.00,EUR/id,from,to,amount,currency/Z1,1,3,5,EUR/ | line 1: a payment is above
           A1,Doe, J,1,3,5,EUR/id,name,from,to,amount,currency/Z1,,1,3,5,EUR/ | line 1: a payment is above
           """)
@@ -231,6 +238,10 @@ class CsvReaderTest {
         "id,from,to,currency,amount,address/A1,1,3,EUR,5,12 High Street/",
         "id,from,to,currency,amount,date,note/A1,1,3,EUR,5,07.01.2027/",
         "id,from,to,currency,count,amount,invoice/A1,1,3,EUR,3,5,4711/",
+        "id,from,to,amount,currency/A1,1.0,3.00,5,EUR",
+        "id,from,to,amount,currency/A1,1,3,5,EUR/Total,,,5.00,/",
+        "id,from,to,amount,currency/A1,1,3,5,EUR/Total,1,3,5,/",
+        "id;from;to;amount;currency/A1;1;3;5;EUR//;;;5,00;eur/",
         "id,from,to,amount,currency/GEN-0001,1,3,5,EUR",
         "id,currency,amount,from,to,note/A1,EUR,5,100,300,rent/",
         "from,to,currency,amount,id/1,3,EUR,5,250/",
@@ -288,6 +299,8 @@ class CsvReaderTest {
         "1000,000|JPY|COMMA|1000",
         "1,000|EUR|POINT|100000",
         "1,000|EUR|COMMA|100",
+        "9.995E+01|EUR||9995",
+        "9,99500e1|EUR||9995",
         "1.005|BHD|POINT|1005"
       })
   void parsesUnambiguousAmount(
@@ -315,6 +328,9 @@ class CsvReaderTest {
         "(5)|EUR|",
         "€5|EUR|",
         "1E3|EUR|",
+        "1.25E+03|EUR|",
+        "1.23457E+11|JPY|",
+        "9.9951E+01|EUR|",
         "1,23,4|EUR|",
         "99999999999999999|EUR|"
       })

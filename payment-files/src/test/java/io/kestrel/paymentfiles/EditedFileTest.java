@@ -1425,7 +1425,7 @@ class EditedFileTest {
   private String submitFebruaryTransaction(String transactionId, UUID uetr) {
     return submitMessage(
         SimulatedRun.formatTransaction(transactionId, uetr, 3, 5, "rent")
-            .replace("<DbtrAgtAcct>", "<IntrBkSttlmDt>2025-02-08</IntrBkSttlmDt><DbtrAgtAcct>"));
+            .replace("<ChrgBr>", "<IntrBkSttlmDt>2025-02-08</IntrBkSttlmDt><ChrgBr>"));
   }
 
   private String submitMessage(String... transactions) {

@@ -104,9 +104,11 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
     return """
     <CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId>%s%s</PmtId>
     <IntrBkSttlmAmt Ccy="EUR">%d</IntrBkSttlmAmt>
+    <ChrgBr>SLEV</ChrgBr><Dbtr/><DbtrAgt><FinInstnId/></DbtrAgt>
     <DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct>
+    <CdtrAgt><FinInstnId/></CdtrAgt>
     <CdtrAgtAcct><Id><Othr><Id>%d</Id></Othr></Id></CdtrAgtAcct>
-    <RmtInf><Ustrd>%s</Ustrd></RmtInf></CdtTrfTxInf>
+    <Cdtr/><RmtInf><Ustrd> %s</Ustrd></RmtInf></CdtTrfTxInf>
     """
         .formatted(
             transactionId == null ? "" : "<TxId>" + transactionId + "</TxId>",
@@ -119,7 +121,8 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
   static String formatMessage(List<String> transactions) {
     return """
     <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
-    <GrpHdr><MsgId>M1</MsgId><NbOfTxs>%d</NbOfTxs></GrpHdr>
+    <GrpHdr><MsgId>M1</MsgId><CreDtTm>2025-01-07T09:30:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs>
+    <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
     %s</FIToFICstmrCdtTrf></Document>
     """
         .formatted(transactions.size(), String.join("", transactions));
