@@ -19,6 +19,15 @@
       <artifactId>kestrel-command</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-jdk14</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-testkit</artifactId>
       <scope>test</scope>

@@ -83,7 +83,17 @@
         <exclude>org.eclipse.angus:*</exclude>
         <exclude>org.apache.commons:*</exclude>
         <exclude>commons-*:*</exclude>
+        <exclude>org.eclipse.jetty:*</exclude>
+        <exclude>org.slf4j:*</exclude>
       </excludes>
+    </dependencySet>
+    <dependencySet>
+      <!-- The HTTP server, which only "kestrel gateway" has on its class path. -->
+      <outputDirectory>lib/gateway</outputDirectory>
+      <includes>
+        <include>org.eclipse.jetty:*</include>
+        <include>org.slf4j:*</include>
+      </includes>
     </dependencySet>
     <dependencySet>
       <!-- The libraries for payment files, which only "kestrel transfer" has on its class path. -->

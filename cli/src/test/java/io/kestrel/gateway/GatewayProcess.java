@@ -36,11 +36,16 @@ final class GatewayProcess implements AutoCloseable {
   private final Path tokenFile;
 
   GatewayProcess(Path profileFile, String... jvmOptions) throws IOException {
+    this(profileFile, List.of(), jvmOptions);
+  }
+
+  GatewayProcess(Path profileFile, List<String> options, String... jvmOptions) throws IOException {
     List<String> command =
         new ArrayList<>(
             KestrelProcess.createCommand(
                 "gateway", "--json", "--profile", profileFile, "--listen", ports.reserveAddress()));
     command.addAll(1, List.of(jvmOptions));
+    command.addAll(options);
     process =
         new ProcessBuilder(command)
             .redirectError(profileFile.resolveSibling(profileFile.getFileName() + ".log").toFile())
@@ -55,6 +60,11 @@ final class GatewayProcess implements AutoCloseable {
     HttpRequest.Builder request = createRequest("/readyz");
     assertThat(Polling.waitUntil(() -> sendRequest(request).status() == 200, Duration.ofMinutes(2)))
         .isTrue();
+  }
+
+  /** Sends SIGTERM. */
+  void requestShutdown() {
+    process.toHandle().destroy();
   }
 
   Path getTokenFile() {

@@ -24,6 +24,9 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.support.Json;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -173,6 +176,88 @@ class GatewayTest {
               gateway.createRequest("/v1/accounts/100/balance").setHeader("Authorization", header)),
           401,
           "invalid_token");
+    }
+  }
+
+  @Test
+  void readTokenCannotPay() throws IOException, InterruptedException {
+    UUID id = UUID.randomUUID();
+    Path tokenFile = directory.resolve("read.token");
+    try (GatewayProcess server =
+        new GatewayProcess(network.getProfileFile(3), List.of("--read-token-file=" + tokenFile))) {
+      server.waitUntilReady();
+      String header = "Bearer " + Files.readString(tokenFile).strip();
+      HttpRequest.Builder payment =
+          server
+              .createRequest("/v1/transfers")
+              .POST(BodyPublishers.ofString(formatTransfer(id, 300, "1")));
+      HttpRequest.Builder lookup = server.createRequest("/v1/transfers/" + id);
+
+      assertReply(
+          server.sendRequest(payment.setHeader("Authorization", header)), 403, "read_only_token");
+      assertReply(
+          server.sendRequest(lookup.setHeader("Authorization", header)), 404, "not_recorded");
+    }
+  }
+
+  @Test
+  void servesHttpsOnlyToTrustedClientCertificate() throws Exception {
+    SelfSignedIdentity identity = SelfSignedIdentity.createFiles(directory, "gateway");
+    SelfSignedIdentity caller = SelfSignedIdentity.createFiles(directory, "caller");
+    List<String> options =
+        List.of(
+            "--tls-certificate=" + identity.certificateFile(),
+            "--tls-key=" + identity.keyFile(),
+            "--tls-client-ca=" + caller.certificateFile());
+    try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3), options)) {
+      HttpRequest request = server.createRequest("/metrics").build();
+      SslContextBuilder context =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(identity.certificateFile().toFile());
+
+      assertThatThrownBy(() -> sendHttps(context, request)).isInstanceOf(IOException.class);
+      context.keyManager(identity.certificateFile().toFile(), identity.keyFile().toFile());
+      assertThatThrownBy(() -> sendHttps(context, request)).isInstanceOf(IOException.class);
+      context.keyManager(caller.certificateFile().toFile(), caller.keyFile().toFile());
+      assertThat(sendHttps(context, request)).contains("kestrel_gateway_ready");
+    }
+  }
+
+  private static String sendHttps(SslContextBuilder context, HttpRequest request)
+      throws IOException, InterruptedException {
+    try (HttpClient client =
+        HttpClient.newBuilder().sslContext(((JdkSslContext) context.build()).context()).build()) {
+      return client.send(request, BodyHandlers.ofString()).body();
+    }
+  }
+
+  @Test
+  void finishesOpenCallAfterSigterm() throws IOException, InterruptedException {
+    try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3))) {
+      server.waitUntilReady();
+      URI address = server.createRequest("/").build().uri();
+      String head =
+          "POST /v1/batches HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+              .formatted(Files.readString(server.getTokenFile()).strip());
+      try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+        socket.getOutputStream().write(head.getBytes(US_ASCII));
+        assertThat(socket.getInputStream().readNBytes(12))
+            .asString(US_ASCII)
+            .isEqualTo("HTTP/1.1 100");
+
+        server.requestShutdown();
+        Polling.waitUntil(
+            () ->
+                catchThrowable(() -> new Socket(address.getHost(), address.getPort()).close())
+                    != null,
+            TIMEOUT);
+        socket.getOutputStream().write("{}".getBytes(US_ASCII));
+
+        assertThat(socket.getInputStream().readAllBytes())
+            .asString(US_ASCII)
+            .contains("the body has 0 transfers");
+      }
     }
   }
 
@@ -356,26 +441,20 @@ class GatewayTest {
   }
 
   @Test
-  void parsesAtMostFourLargeBodiesAtOnce() throws IOException {
-    ClientProfile profile = ClientProfile.read(network.getProfileFile(1));
-    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
-      BankClient bank = connection.openBank(profile.bankId(), 0, profile.readSigner());
-      SubmissionRoutes routes =
-          new SubmissionRoutes(
-              bank.withTimeout(Duration.ofMillis(100)), new GatewayMetrics(), new ResponseWriter());
-      AtomicInteger parserCount = new AtomicInteger();
+  void parsesAtMostFourLargeBodiesAtOnce() {
+    BodyReader reader = new BodyReader(Duration.ofMillis(100));
+    AtomicInteger parserCount = new AtomicInteger();
 
-      assertThatThrownBy(() -> startNestedParsers(routes, parserCount))
-          .hasMessageContaining("25165824 bytes of bodies being parsed");
-      assertThat(parserCount).hasValue(4);
-    }
+    assertThatThrownBy(() -> startNestedParsers(reader, parserCount))
+        .hasMessageContaining("25165824 bytes of bodies being parsed");
+    assertThat(parserCount).hasValue(4);
   }
 
-  private static boolean startNestedParsers(SubmissionRoutes routes, AtomicInteger parserCount) {
+  private static boolean startNestedParsers(BodyReader reader, AtomicInteger parserCount) {
     try {
-      return routes.parseWithinLimit(
+      return reader.parseWithinLimit(
           new byte[HttpCall.MAX_BODY_BYTES],
-          _ -> parserCount.incrementAndGet() == 10 || startNestedParsers(routes, parserCount));
+          _ -> parserCount.incrementAndGet() == 10 || startNestedParsers(reader, parserCount));
     } catch (InterruptedException exception) {
       throw new IllegalStateException(exception);
     }
@@ -411,7 +490,7 @@ class GatewayTest {
     try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3))) {
       URI address = server.createRequest("/").build().uri();
       String head =
-          "POST /v1/batches HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+          "POST /v1/batches HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
               .formatted(Files.readString(server.getTokenFile()).strip(), HttpCall.MAX_BODY_BYTES);
       Reply reply;
       do {

@@ -21,7 +21,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The bearer token. It can move the bank's money, so its file is as private as a key file. */
+/** A bearer token. It may move the bank's money, so its file is as private as a key file. */
 final class AccessToken {
   private static final int GENERATED_BYTES = 32;
   private static final Pattern FORM = Pattern.compile("[A-Za-z0-9._~+/=-]{32,512}");
@@ -67,6 +67,10 @@ final class AccessToken {
     // Whoever locks a later file of this name finds the token.
     Files.deleteIfExists(lockFile);
     DurableDirectories.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  boolean hasSameValue(AccessToken other) {
+    return MessageDigest.isEqual(token, other.token);
   }
 
   /** Compares in a time that depends only on the length of {@code authorizationHeader}. */

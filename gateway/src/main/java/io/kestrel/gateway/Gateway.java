@@ -1,6 +1,7 @@
 package io.kestrel.gateway;
 
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -8,37 +9,27 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.kestrel.client.BankClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The HTTP server: limits, authentication and routing. Each call runs on its own virtual thread.
- */
+/** Authenticates and routes the calls of the API. */
 final class Gateway implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(Gateway.class.getName());
   private static final String DESCRIPTION_PATH = "/openapi.json";
 
-  /**
-   * A connection takes up to 85 KB before its token is checked, so all take a third of the heap.
-   */
-  private static final int MAX_CONNECTION_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 10), 1, 8192);
-
-  private static final int MAX_HEADER_BYTES = 8192;
-  private static final int REQUEST_TIMEOUT_SECONDS = 30;
-  private static final int DRAIN_TIMEOUT_SECONDS = 10;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   private final AccessToken token;
+  private final @Nullable AccessToken readToken;
   private final BankClient bank;
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final List<Route> routes = new ArrayList<>();
@@ -46,33 +37,23 @@ final class Gateway implements AutoCloseable {
   private final ResponseWriter responseWriter = new ResponseWriter();
   private final HttpServer server;
 
-  /** Starts listening on {@code address}. */
-  Gateway(InetSocketAddress address, AccessToken token, BankClient bank) throws IOException {
+  /** {@code token} permits every call, and {@code readToken} those with the method GET. */
+  Gateway(AccessToken token, @Nullable AccessToken readToken, BankClient bank) throws IOException {
     this.token = token;
+    this.readToken = readToken;
     this.bank = bank;
-    routes.addAll(new SubmissionRoutes(bank, metrics, responseWriter).listRoutes());
+    BodyReader bodyReader = new BodyReader(bank.getTimeout());
+    routes.addAll(new SubmissionRoutes(bank, metrics, bodyReader, responseWriter).listRoutes());
     routes.addAll(new ReadRoutes(bank).listRoutes());
-    configureServerLimits(bank.getTimeout());
-    server = HttpServer.create(address, MAX_CONNECTION_COUNT, "/", this::handleExchange);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.start();
-  }
-
-  /** The JDK's server reads these properties once, when the process creates its first server. */
-  private static void configureServerLimits(Duration callTimeout) {
     // A feed's call may wait for entries, for the lock and for the replicas, and then be read
     // slowly.
-    long responseTimeoutSeconds = 2 * (callTimeout.toSeconds() + REQUEST_TIMEOUT_SECONDS);
-    Map.of(
-            "jdk.httpserver.maxConnections", MAX_CONNECTION_COUNT,
-            "sun.net.httpserver.maxIdleConnections", MAX_CONNECTION_COUNT,
-            "sun.net.httpserver.maxReqHeaderSize", MAX_HEADER_BYTES,
-            "sun.net.httpserver.maxReqTime", REQUEST_TIMEOUT_SECONDS,
-            "sun.net.httpserver.maxRspTime", responseTimeoutSeconds,
-            // Closing with unread input resets the connection, and the caller never sees the error.
-            "sun.net.httpserver.drainAmount", 4 * HttpCall.MAX_BODY_BYTES,
-            "sun.net.httpserver.nodelay", true)
-        .forEach((name, value) -> System.setProperty(name, value.toString()));
+    Duration responseTimeout = bank.getTimeout().plus(REQUEST_TIMEOUT).multipliedBy(2);
+    server = new HttpServer(this::handleExchange, REQUEST_TIMEOUT, responseTimeout);
+  }
+
+  void startListening(InetSocketAddress address, TlsOptions.@Nullable Settings tls)
+      throws IOException {
+    server.startListening(address, tls);
   }
 
   private static byte[] readDescription() throws IOException {
@@ -95,25 +76,20 @@ final class Gateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response = createResponse(exchange);
-      boolean isApiCall = exchange.getRequestURI().getRawPath().startsWith("/v1/");
-      if (isApiCall) {
-        metrics.countResponse(response.status());
-      }
-      exchange.getRequestBody().close();
-      exchange.getResponseHeaders().set("Content-Type", response.contentType());
-      exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      if (response.status() == HttpError.HTTP_TOO_MANY_REQUESTS
-          || response.status() == HTTP_UNAVAILABLE) {
-        exchange.getResponseHeaders().set("Retry-After", "1");
-      }
-      if (exchange.getRequestMethod().equals("HEAD")) {
-        exchange.sendResponseHeaders(response.status(), -1);
-        return;
-      }
-      exchange.sendResponseHeaders(response.status(), response.body().length);
-      responseWriter.writeBody(response.body(), isApiCall, exchange.getResponseBody());
+    Response response = createResponse(exchange);
+    boolean isApiCall = exchange.getRawPath().startsWith("/v1/");
+    if (isApiCall) {
+      metrics.countResponse(response.status());
+    }
+    exchange.discardBody();
+    exchange.setResponseHeader("Content-Type", response.contentType());
+    exchange.setResponseHeader("Cache-Control", "no-store");
+    if (response.status() == HttpError.HTTP_TOO_MANY_REQUESTS
+        || response.status() == HTTP_UNAVAILABLE) {
+      exchange.setResponseHeader("Retry-After", "1");
+    }
+    try (OutputStream output = exchange.startResponse(response.status(), response.body().length)) {
+      responseWriter.writeBody(response.body(), isApiCall, output);
     }
   }
 
@@ -134,7 +110,7 @@ final class Gateway implements AutoCloseable {
   }
 
   private Response routeExchange(HttpExchange exchange) throws IOException, InterruptedException {
-    String path = exchange.getRequestURI().getRawPath();
+    String path = exchange.getRawPath();
     if (path.equals(DESCRIPTION_PATH)) {
       return new Response(HTTP_OK, Response.JSON_TYPE, description);
     }
@@ -142,14 +118,7 @@ final class Gateway implements AutoCloseable {
       boolean isReady = checkReadiness();
       return Response.createJson(isReady ? HTTP_OK : HTTP_UNAVAILABLE, Map.of("ready", isReady));
     }
-    if (!token.matchesHeader(exchange.getRequestHeaders().getFirst("Authorization"))) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-      throw new HttpError(
-          HTTP_UNAUTHORIZED,
-          "invalid_token",
-          "expected the header 'Authorization: Bearer TOKEN' with the content of the gateway's"
-              + " token file");
-    }
+    requireAuthorization(exchange);
     if (path.equals("/metrics")) {
       return metrics.createResponse(checkReadiness());
     }
@@ -158,12 +127,12 @@ final class Gateway implements AutoCloseable {
       if (!pathMatch.matches()) {
         continue;
       }
-      if (!route.method().equals(exchange.getRequestMethod())) {
-        exchange.getResponseHeaders().set("Allow", route.method());
+      if (!route.method().equals(exchange.getMethod())) {
+        exchange.setResponseHeader("Allow", route.method());
         throw new HttpError(
             HTTP_BAD_METHOD,
             "wrong_method",
-            "method=%s, expected %s".formatted(exchange.getRequestMethod(), route.method()));
+            "method=%s, expected %s".formatted(exchange.getMethod(), route.method()));
       }
       responseWriter.requireCapacity();
       HttpCall call = new HttpCall(exchange, route, pathMatch);
@@ -171,7 +140,7 @@ final class Gateway implements AutoCloseable {
         return route.handler().handleCall(call);
       }
       // Otherwise the response would wait for the body without being counted.
-      exchange.getRequestBody().close();
+      exchange.discardBody();
       return responseWriter.admitReadResponse(route.handler().handleCall(call));
     }
     throw new HttpError(
@@ -181,12 +150,34 @@ final class Gateway implements AutoCloseable {
             .formatted(path, routes.stream().map(Route::template).toList()));
   }
 
+  private void requireAuthorization(HttpExchange exchange) {
+    String header = exchange.findRequestHeader("Authorization");
+    if (token.matchesHeader(header)) {
+      return;
+    }
+    if (readToken == null || !readToken.matchesHeader(header)) {
+      exchange.setResponseHeader("WWW-Authenticate", "Bearer");
+      throw new HttpError(
+          HTTP_UNAUTHORIZED,
+          "invalid_token",
+          "expected the header 'Authorization: Bearer TOKEN' with the content of the gateway's"
+              + " token file");
+    }
+    if (!exchange.getMethod().equals("GET")) {
+      throw new HttpError(
+          HTTP_FORBIDDEN,
+          "read_only_token",
+          "method=%s needs the token of --token-file; that of --read-token-file permits only GET"
+              .formatted(exchange.getMethod()));
+    }
+  }
+
   private boolean checkReadiness() {
     return bank.checkWritable().handle((_, failure) -> failure == null).join();
   }
 
   @Override
   public void close() {
-    server.stop(DRAIN_TIMEOUT_SECONDS);
+    server.close();
   }
 }

@@ -11,10 +11,10 @@ import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -46,6 +46,15 @@ public final class GatewayCommand implements Callable<Integer> {
               + " appended.")
   private @Nullable Path tokenFile;
 
+  @Option(
+      names = "--read-token-file",
+      paramLabel = "FILE",
+      description = "A second token, created if absent, that permits only reads and metrics.")
+  private @Nullable Path readTokenFile;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable TlsOptions tlsOptions;
+
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private OutputOptions output;
 
@@ -57,13 +66,14 @@ public final class GatewayCommand implements Callable<Integer> {
       BankClient bank = connection.getBank();
       Path file =
           requireNonNullElse(tokenFile, Path.of(connection.getProfile().keyFile() + ".token"));
-      try (Gateway gateway = startGateway(address, AccessToken.readOrCreate(file), bank)) {
-        if (!address.getAddress().isLoopbackAddress()) {
+      try (Gateway gateway = createGateway(AccessToken.readOrCreate(file), bank)) {
+        startListening(gateway, address);
+        if (tlsOptions == null && !address.getAddress().isLoopbackAddress()) {
           output.printProgress(
-              "warning: --listen=%s is not loopback, and HTTP is unencrypted; put a TLS proxy in front"
+              "warning: --listen=%s is not loopback, and HTTP is unencrypted; pass --tls-certificate and --tls-key"
                   .formatted(listenAddress));
         }
-        String url = "http://" + listenAddress;
+        String url = (tlsOptions == null ? "http://" : "https://") + listenAddress;
         output.print(
             new Result(url, file),
             "Serving bank %d at %s with the token in %s".formatted(bank.getBankId(), url, file));
@@ -73,14 +83,27 @@ public final class GatewayCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private Gateway startGateway(InetSocketAddress address, AccessToken token, BankClient bank)
-      throws IOException {
+  private Gateway createGateway(AccessToken token, BankClient bank) throws IOException {
+    AccessToken readToken = readTokenFile == null ? null : AccessToken.readOrCreate(readTokenFile);
+    if (readToken != null && readToken.hasSameValue(token)) {
+      throw new InputException(
+          "--read-token-file=%s has the token that permits payments, expected another"
+              .formatted(readTokenFile));
+    }
+    return new Gateway(token, readToken, bank);
+  }
+
+  private void startListening(Gateway gateway, InetSocketAddress address) {
     try {
-      return new Gateway(address, token, bank);
-    } catch (SocketException exception) {
+      gateway.startListening(address, tlsOptions == null ? null : tlsOptions.readSettings());
+    } catch (IOException exception) {
       throw new InputException(
           "cannot listen on %s: %s; choose another address with --listen"
-              .formatted(listenAddress, exception.getMessage()),
+              .formatted(
+                  listenAddress,
+                  address.isUnresolved()
+                      ? "unknown host"
+                      : requireNonNullElse(exception.getCause(), exception).getMessage()),
           exception);
     }
   }

@@ -1,12 +1,10 @@
 package io.kestrel.gateway;
 
-import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.kestrel.command.DateConverter;
 import io.kestrel.command.TransferIdConverter;
-import java.io.IOException;
+import java.net.URI;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
-/** The parameters and the body of one request. Its accessors throw {@link HttpError}. */
+/** The parameters of one request. Its accessors throw {@link HttpError}. */
 final class HttpCall {
   static final int MAX_BODY_BYTES = 2 << 20;
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,19}");
@@ -27,8 +25,10 @@ final class HttpCall {
   /** Rejects an unknown query parameter, which is usually a misspelled one. */
   HttpCall(HttpExchange exchange, Route route, Matcher pathMatch) {
     this.exchange = exchange;
-    pathMatch.namedGroups().keySet().forEach(name -> parameters.put(name, pathMatch.group(name)));
-    String query = exchange.getRequestURI().getQuery();
+    String query = exchange.parseTarget().getQuery();
+    for (String name : pathMatch.namedGroups().keySet()) {
+      parameters.put(name, URI.create("/" + pathMatch.group(name)).getPath().substring(1));
+    }
     for (String pair : query == null || query.isEmpty() ? new String[0] : query.split("&", -1)) {
       String[] parts = pair.split("=", 2);
       if (parts.length != 2
@@ -84,20 +84,7 @@ final class HttpCall {
     return value;
   }
 
-  /** Returns the most that {@link #readBody} can return. */
-  int getMaxBodyBytes() {
-    String length = exchange.getRequestHeaders().getFirst("Content-Length");
-    return length == null ? MAX_BODY_BYTES : Math.clamp(Long.parseLong(length), 0, MAX_BODY_BYTES);
-  }
-
-  byte[] readBody() throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(getMaxBodyBytes());
-    if (exchange.getRequestBody().read() >= 0) {
-      throw new HttpError(
-          HTTP_ENTITY_TOO_LARGE,
-          "too_large",
-          "the body has over %d bytes; split it".formatted(MAX_BODY_BYTES));
-    }
-    return body;
+  HttpExchange getExchange() {
+    return exchange;
   }
 }

@@ -15,7 +15,6 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** The calls that submit transfers. Thread-safe. */
 final class SubmissionRoutes {
@@ -27,19 +26,19 @@ final class SubmissionRoutes {
   private record Answer(int status, OutcomeView view) {}
 
   private final BankClient bank;
+  private final BodyReader bodyReader;
   private final ResponseWriter responseWriter;
   private final GatewayMetrics metrics;
 
   /** As many as a replica's pool holds for one bank. */
   private final ConcurrencyLimit openTransfers = new ConcurrencyLimit("open transfers", 32_768);
 
-  private final ConcurrencyLimit bodyBytes =
-      new ConcurrencyLimit("bytes of bodies being read", 16 * HttpCall.MAX_BODY_BYTES);
-
-  private final ConcurrencyLimit treeBytes =
-      new ConcurrencyLimit("bytes of bodies being parsed", 4 * TransferParser.MAX_TREE_BYTES);
-
-  SubmissionRoutes(BankClient bank, GatewayMetrics metrics, ResponseWriter responseWriter) {
+  SubmissionRoutes(
+      BankClient bank,
+      GatewayMetrics metrics,
+      BodyReader bodyReader,
+      ResponseWriter responseWriter) {
+    this.bodyReader = bodyReader;
     this.responseWriter = responseWriter;
     this.metrics = metrics;
     this.bank = bank;
@@ -52,28 +51,16 @@ final class SubmissionRoutes {
   }
 
   private Response submitTransfer(HttpCall call) throws IOException, InterruptedException {
-    Answer answer = submitAll(List.of(parseBody(call, TransferParser::parseTransfer))).getFirst();
+    Answer answer =
+        submitAll(List.of(bodyReader.parseBody(call, TransferParser::parseTransfer))).getFirst();
     return Response.createJson(answer.status(), answer.view());
   }
 
   private Response submitBatch(HttpCall call) throws IOException, InterruptedException {
-    List<Answer> answers = submitAll(parseBody(call, TransferParser::parseBatch));
+    List<Answer> answers = submitAll(bodyReader.parseBody(call, TransferParser::parseBatch));
     int settledCount = (int) answers.stream().filter(answer -> answer.status() == HTTP_OK).count();
     return Response.createJson(
         HTTP_OK, new BatchResult(settledCount, answers.stream().map(Answer::view).toList()));
-  }
-
-  private <T> T parseBody(HttpCall call, Function<byte[], T> parser)
-      throws IOException, InterruptedException {
-    try (var _ = bodyBytes.reserveUnits(call.getMaxBodyBytes())) {
-      return parseWithinLimit(call.readBody(), parser);
-    }
-  }
-
-  <T> T parseWithinLimit(byte[] body, Function<byte[], T> parser) throws InterruptedException {
-    try (var _ = treeBytes.awaitUnits(TransferParser.estimateTreeBytes(body), bank.getTimeout())) {
-      return parser.apply(body);
-    }
   }
 
   private List<Answer> submitAll(List<Transfer> transfers) {

@@ -1,0 +1,25 @@
+# The gateway's HTTP server
+
+## Problem
+
+The JDK's server takes its limits from global system properties, which it reads once per process, and it had [leaked connections](bugs/reset-connections-block-http.md).
+A bank also needs TLS with client certificates.
+
+Separately, 48 of 64 small chunked requests got 429. That was not the server's fault: without `Content-Length` the gateway reserved the largest body, 2 MiB of a budget of 32.
+`BodyReader` now reserves 1 KiB, and doubles that as the bytes arrive. A declared length is still reserved at once, so a large body is refused before it is read.
+
+## Options
+
+| option | for | against |
+| --- | --- | --- |
+| Netty | Already shipped. | Its decoder pushes every pipelined request of a read. Blocking reads, back-pressure, `100 Continue` and draining would all be own code. |
+| Jetty's core server | It parses on demand, and has blocking streams, so each call keeps its virtual thread and no route changed. | Six more jars. |
+
+Jetty was chosen, from reading; Netty was not built. The jars are in `lib/gateway`, so no other command opens them.
+
+## What Jetty needed
+
+- It has only an idle timeout, which a caller that sends single bytes never reaches. `HttpServer` keeps one deadline per connection and phase instead.
+- Its connection limit stops accepting, so a caller would wait in the backlog. The gateway still closes the excess at once, so that a load balancer moves on.
+- Its graceful stop lowers every connection's idle timeout. The gateway instead closes the listener, and waits for the open requests alone.
+- It refuses `%2F` in a path by default, but an identifier may have a slash. Routes match the undecoded path, so no decoding can bypass the token.
