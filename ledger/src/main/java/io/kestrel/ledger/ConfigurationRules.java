@@ -2,7 +2,7 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
@@ -27,7 +27,7 @@ final class ConfigurationRules {
     if (cluster.status != ClusterStatus.ACTIVE) {
       return;
     }
-    if (rulesVersion == RulesVersions.V1) {
+    if (rulesVersion == Rules.V1) {
       Version1ConfigurationRules.decideNext(cluster);
       return;
     }

@@ -1,6 +1,6 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
@@ -26,14 +26,14 @@ final class FinalDecisions {
 
   /** Takes the last state before an activation of rules. */
   void recordDecisions(Governance governance) {
-    if (governance.getRulesVersion() == RulesVersions.V1) {
+    if (governance.getRulesVersion() == Rules.V1) {
       governance.getClusters().forEach(cluster -> decisions.addAll(cluster.getDecisions()));
     }
   }
 
   void onRestored(Governance governance) {
     hasSkippedActivation =
-        genesisRulesVersion == RulesVersions.V1 && governance.getRulesVersion() > RulesVersions.V1;
+        genesisRulesVersion == Rules.V1 && governance.getRulesVersion() > Rules.V1;
   }
 
   /**

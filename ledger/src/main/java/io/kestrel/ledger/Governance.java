@@ -10,7 +10,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ final class Governance {
 
   static Governance decode(ByteReader reader, int formatVersion) {
     return new Governance(
-        formatVersion >= 2 ? reader.readShort() : RulesVersions.V1,
+        formatVersion >= 2 ? reader.readShort() : Rules.V1,
         OperatorState.decode(reader, formatVersion),
         reader.readList(MAX_CLUSTER_COUNT, source -> ClusterState.decode(source, formatVersion)),
         reader.readList(2 * MAX_CLUSTER_COUNT, NetworkEpoch::decode));
@@ -77,6 +77,10 @@ final class Governance {
 
   int getRulesVersion() {
     return rulesVersion;
+  }
+
+  Rules getRules() {
+    return new Rules(rulesVersion);
   }
 
   void setRulesVersion(int newVersion) {
@@ -177,7 +181,7 @@ final class Governance {
    */
   void admitLearner(SignatureScheme scheme, ClusterState cluster, Member member, long position) {
     CommandRejection.requireValidKey(scheme, member.identityKey());
-    if (getRulesVersion() > RulesVersions.V1) {
+    if (getRulesVersion() > Rules.V1) {
       CommandRejection.requireValidAddresses(member);
     }
     if (cluster.findMemberByName(member.name()) != null) {

@@ -17,7 +17,7 @@ import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
@@ -92,7 +92,7 @@ public final class Ledger {
       // Voters reject a withdrawal beside the end of its epoch, but execution does not rely on
       // that.
       if (nextConfiguration == null
-          || getRulesVersion() == RulesVersions.V1
+          || getRulesVersion() == Rules.V1
           || Withdrawals.findClusterId(command) != origin.clusterId()) {
         executeCommand(origin, command, networkTimeMillis);
       }
@@ -182,7 +182,7 @@ public final class Ledger {
     }
     ClusterState after = execution.getDraftCluster(clusterId);
     CommandError error = PendingRemovals.findNewConflict(before, after);
-    return error == null && getRulesVersion() == RulesVersions.V1
+    return error == null && getRulesVersion() == Rules.V1
         ? Version1ConfigurationRules.findKeyShortage(before, after)
         : error;
   }
@@ -218,6 +218,10 @@ public final class Ledger {
   /** Returns the version of the rules under which the next entry executes. */
   public int getRulesVersion() {
     return governance.getRulesVersion();
+  }
+
+  public Rules getRules() {
+    return governance.getRules();
   }
 
   public @Nullable Account findAccount(long number) {

@@ -4,7 +4,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.List;
 
 /**
@@ -59,7 +59,7 @@ public final class LedgerSnapshot implements Encodable {
 
   @Override
   public void encode(ByteWriter writer) {
-    int formatVersion = getRulesVersion() == RulesVersions.V1 ? 1 : VERSION;
+    int formatVersion = getRulesVersion() == Rules.V1 ? 1 : VERSION;
     writer.writeByte(formatVersion).writeLong(size);
     governance.encode(writer, formatVersion);
     writer.write(registry);

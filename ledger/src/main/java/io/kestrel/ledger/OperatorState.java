@@ -6,7 +6,7 @@ import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -95,7 +95,7 @@ public record OperatorState(
   }
 
   OperatorState withCommand(RecentCommand command, int rulesVersion) {
-    boolean hasHashes = rulesVersion >= RulesVersions.V2;
+    boolean hasHashes = rulesVersion >= Rules.V2;
     List<RecentCommand> commands = new ArrayList<>(recentCommands);
     commands.add(hasHashes ? command : new RecentCommand(command.position()));
     if (commands.size() > (hasHashes ? Command.MAX_SEQUENCE_COUNT : RULES_1_RECENT_COUNT)) {

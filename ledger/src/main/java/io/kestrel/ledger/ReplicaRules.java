@@ -7,7 +7,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.GenesisVoter;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -73,7 +73,7 @@ final class ReplicaRules {
   private void registerKeys(List<PublicKey> keys) {
     // A decision that was made while it had no key leads to a renewal, even if it needs none yet.
     if (member.epochKeys.isEmpty()
-        && (rulesVersion > RulesVersions.V1 || ConfigurationRules.needsKey(cluster, member))) {
+        && (rulesVersion > Rules.V1 || ConfigurationRules.needsKey(cluster, member))) {
       spendRekeyBudget();
     }
     appendKeys(keys);

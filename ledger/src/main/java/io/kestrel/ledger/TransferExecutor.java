@@ -98,7 +98,11 @@ final class TransferExecutor {
     int payerRow = accounts.rows.findRow(TransferLayout.getPayerAccount(buffer, offset));
     int payeeRow = accounts.rows.findRow(TransferLayout.getPayeeAccount(buffer, offset));
     applyTransfer(buffer, offset, payerRow, payeeRow, position);
-    writer.writeOptional(signedRequest);
+    if (signedRequest == null) {
+      writer.writeByte(RequestSignature.ABSENT);
+    } else {
+      writer.write(signedRequest);
+    }
     entries.append(writer.getBuffer(), 0, writer.getSize());
   }
 
@@ -131,9 +135,10 @@ final class TransferExecutor {
             accountRows[ACCOUNTS_PER_TRANSFER * entryIndex],
             accountRows[ACCOUNTS_PER_TRANSFER * entryIndex + 1],
             groupPosition + entryIndex);
-        writer.writeBoolean(entryIndex == firstEntryIndex);
         if (entryIndex == firstEntryIndex) {
           RequestSignature.encode(writer, marked);
+        } else {
+          writer.writeByte(RequestSignature.ABSENT);
         }
         entryOffsets[++entryIndex] = writer.getSize();
       }
@@ -145,7 +150,8 @@ final class TransferExecutor {
   private void applyTransfer(byte[] buffer, int offset, int payerRow, int payeeRow, long position) {
     long amount = TransferLayout.getAmount(buffer, offset);
     int currencyCode = TransferLayout.getCurrencyCode(buffer, offset);
-    ResultCode result = requestResult;
+    ResultCode result =
+        TransferLayout.isPlain(buffer, offset) ? requestResult : ResultCode.OUTDATED_REQUEST;
     if (result == ResultCode.OK) {
       result = checkFields(payerRow, payeeRow, amount, currencyCode);
     }

@@ -49,7 +49,7 @@ import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -174,7 +174,7 @@ class CommandTest {
 
   @Test
   void rotatesOperatorsWithoutTheirSignaturesUnderRules1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     OperatorSet next = new OperatorSet(1, List.of(getPublicKey("next")));
     assertThat(
             runAsNetwork(new SetOperators(FRANKFURT, new OperatorSet(1, List.of(SMALL_ORDER_KEY)))))
@@ -198,7 +198,7 @@ class CommandTest {
       value = "A command of rules version 1 has no field for an expiry.",
       withExceptions = AssertionError.class)
   void dropsACommandThatWasSignedAYearAgoUnderRules1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     EncodedCommand command = driver.signAsOperators(FRANKFURT, new AddMember(createMember("a")));
 
     driver.timestampMillis += Duration.ofDays(365).toMillis();
@@ -208,7 +208,7 @@ class CommandTest {
 
   @Test
   void remembersThePositionsOf64CommandsUnderRules1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     driver.runCommand(FRANKFURT, new CancelChange("f0"));
     for (int count = 0; count <= 64; count++) {
       runAsNetwork(new SuspendBank(1));

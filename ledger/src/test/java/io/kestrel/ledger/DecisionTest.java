@@ -13,7 +13,7 @@ import io.kestrel.protocol.command.ReplicaOperation.ReplaceEpochKeys;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import java.util.List;
@@ -109,7 +109,7 @@ class DecisionTest {
             new Member("a", LedgerDriver.getPublicKey("a"), "a.test:7100", "frankfurt_5:7200"));
     assertThat(driver.runCommand(FRANKFURT, addition)).isEqualTo(ResultCode.INVALID_ADDRESS);
 
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     assertThat(driver.runCommand(FRANKFURT, addition)).isEqualTo(ResultCode.OK);
   }
 

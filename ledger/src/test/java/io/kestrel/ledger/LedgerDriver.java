@@ -32,7 +32,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
@@ -68,7 +68,7 @@ final class LedgerDriver {
 
   /** Starts three regions. Frankfurt's voters are f0, f1, ...; the others have l0-l3 and s0-s3. */
   LedgerDriver(int frankfurtVoterCount) {
-    this(frankfurtVoterCount, RulesVersions.LATEST);
+    this(frankfurtVoterCount, Rules.LATEST);
   }
 
   LedgerDriver(int frankfurtVoterCount, int rulesVersion) {
@@ -138,7 +138,7 @@ final class LedgerDriver {
   Command createCommand(Scope scope, Operation... operations) {
     long sequence = requireNonNull(ledger.findOperatorState(scope)).nextSequence();
     long expiryMillis =
-        ledger.getRulesVersion() == RulesVersions.V1 ? Command.NO_EXPIRY : Command.NO_EXPIRY - 1;
+        ledger.getRulesVersion() == Rules.V1 ? Command.NO_EXPIRY : Command.NO_EXPIRY - 1;
     return new Command(scope, sequence, 1, expiryMillis, List.of(operations));
   }
 

@@ -37,7 +37,7 @@ import io.kestrel.protocol.command.ReplicaOperation.ReportReady;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
@@ -174,7 +174,7 @@ class MembershipTest {
 
   @Test
   void cancelsOnlyBeforeTheDecisionUnderRulesVersion1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     driver.runCommand(
         FRANKFURT, new ReplaceMember("f0", createMember("a")), new AddMember(createMember("b")));
     driver.reportReady("b");
@@ -228,7 +228,7 @@ class MembershipTest {
 
   @Test
   void rekeysAgainWhenTheDecidedConfigurationListsALostKeyUnderRulesVersion1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     driver.runReport("f0", new ReplaceEpochKeys(driver.generateKeys(4), true));
     Configuration decided = driver.ledger.findDecidedConfiguration(0);
     List<PublicKey> keys = driver.generateKeys(2);
@@ -252,7 +252,7 @@ class MembershipTest {
 
   @Test
   void rekeyingCannotUseUpTheKeysOfAVoterThatIsDownUnderRulesVersion1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     for (int round = 0; round < 30; round++) {
       driver.timestampMillis += ReplicaRules.REKEY_INTERVAL_MILLIS;
       assertThat(replaceKeys("f0")).isEqualTo(OK);
@@ -277,7 +277,7 @@ class MembershipTest {
           "Only the voter that takes a command counts the keys, and concurrent commands pass it.",
       withExceptions = AssertionError.class)
   void changesCannotUseUpTheKeysOfAVoterThatIsDownUnderRulesVersion1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     String voterName = "f0";
     for (int index = driver.getMember("f3").getEpochKeys().size(); index >= 0; index--) {
       for (String name : List.of("f1", "f2")) {
@@ -301,7 +301,7 @@ class MembershipTest {
 
   @Test
   void decidesNoEpochWithoutAKeyedQuorumUnderRulesVersion1() {
-    driver = new LedgerDriver(4, RulesVersions.V1);
+    driver = new LedgerDriver(4, Rules.V1);
     replaceKeys("f0");
     driver.endEpoch(0);
     replaceKeys("f1");
@@ -337,7 +337,7 @@ class MembershipTest {
   @Property(tries = 25)
   void decidesOnlySafeConfigurationsAndNeverChangesOneUnderRulesVersion1(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    driver = new LedgerDriver(random.nextInt(4, 9), RulesVersions.V1);
+    driver = new LedgerDriver(random.nextInt(4, 9), Rules.V1);
     Set<PublicKey> usedKeys = new HashSet<>();
     for (int step = 0; step < 120; step++) {
       Configuration decided = driver.ledger.findDecidedConfiguration(0);

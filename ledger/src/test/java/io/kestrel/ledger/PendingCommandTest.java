@@ -13,7 +13,7 @@ import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -63,12 +63,11 @@ class PendingCommandTest {
           state.withCommand(
               new OperatorState.RecentCommand(
                   position, position == 0 ? hash : Hash.ZERO, List.of()),
-              RulesVersions.V2);
+              Rules.V2);
     }
 
     assertThat(state.findCommandPosition(hash)).isZero();
-    assertThat(
-            state.withCommand(state.recentCommands().getLast(), RulesVersions.V2).recentCommands())
+    assertThat(state.withCommand(state.recentCommands().getLast(), Rules.V2).recentCommands())
         .hasSize(Command.MAX_SEQUENCE_COUNT);
   }
 

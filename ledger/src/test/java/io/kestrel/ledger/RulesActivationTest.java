@@ -17,7 +17,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
@@ -29,9 +29,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RulesActivationTest {
-  private static final int FUTURE_VERSION = RulesVersions.LATEST + 1;
+  private static final int FUTURE_VERSION = Rules.LATEST + 1;
 
-  private final LedgerDriver driver = new LedgerDriver(4, RulesVersions.V1);
+  private final LedgerDriver driver = new LedgerDriver(4, Rules.V1);
 
   @Test
   void newRulesStartWithTheNextEntryOfTheSameBatch() {

@@ -14,7 +14,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
@@ -169,7 +169,7 @@ public final class GenesisCommand implements Callable<Integer> {
                   voters));
         });
     return new Genesis(
-        Genesis.formatName(name, RulesVersions.LATEST),
+        Genesis.formatName(name, Rules.LATEST),
         new SnapshotInterval(snapshotEntryCount, snapshotMillis),
         networkOperators,
         clusters);

@@ -14,7 +14,7 @@ import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,7 +85,7 @@ public final class ProposalCommand {
       Operators operators = session.getAdministrator().getOperators(proposal.getCommand().scope());
       // Under rules version 1, a voter of 0.2.0 does not recognize a command that has executed.
       boolean mayExecute =
-          (proposal.getCommand().getFirstRulesVersion() >= RulesVersions.V2
+          (proposal.getCommand().getFirstRulesVersion() >= Rules.V2
                   || operators.getNextSequence() <= proposal.getCommand().sequence())
               && session.getAdministrator().checkUnsigned(proposal.getCommand());
       if (mayExecute) {
@@ -178,8 +178,7 @@ public final class ProposalCommand {
       var command = proposal.getCommand();
       long usedCount =
           administrator.getOperators(command.scope()).getNextSequence() - command.sequence();
-      if (usedCount
-          <= (command.getFirstRulesVersion() >= RulesVersions.V2 ? MAX_SEQUENCE_COUNT : 0)) {
+      if (usedCount <= (command.getFirstRulesVersion() >= Rules.V2 ? MAX_SEQUENCE_COUNT : 0)) {
         return;
       }
       long position;

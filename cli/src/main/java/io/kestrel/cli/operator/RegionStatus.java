@@ -6,7 +6,7 @@ import io.kestrel.command.Table;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.support.Json;
 import java.util.Collections;
@@ -158,8 +158,8 @@ public record RegionStatus(
       if (details == null) {
         return "-";
       }
-      int activeVersion = details.path("rules_version").asInt(RulesVersions.V1);
-      int supportedVersion = details.path("supported_rules_version").asInt(RulesVersions.V1);
+      int activeVersion = details.path("rules_version").asInt(Rules.V1);
+      int supportedVersion = details.path("supported_rules_version").asInt(Rules.V1);
       return activeVersion
           + (supportedVersion > activeVersion ? " (" + supportedVersion + " available)" : "");
     }

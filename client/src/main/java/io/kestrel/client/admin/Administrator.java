@@ -23,7 +23,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TopologyEntry;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Futures;
 import java.time.Duration;
@@ -92,7 +92,7 @@ public final class Administrator {
     long startMillis =
         Math.max(
             System.currentTimeMillis(), agreed.chainTimeMillis() - CHAIN_TIME_TOLERANCE_MILLIS);
-    return membership.getRulesVersion() >= RulesVersions.V2
+    return membership.getRulesVersion() >= Rules.V2
         ? new Command(scope, sequence, sequenceCount, startMillis + lifetime.toMillis(), operations)
         : new Command(scope, sequence, operations);
   }

@@ -10,7 +10,7 @@ import io.kestrel.protocol.command.SetOperators;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,8 +27,7 @@ public record RequiredSigners(
   public static RequiredSigners create(Membership membership, Command command) {
     Set<PublicKey> newKeys = new LinkedHashSet<>();
     for (Operation operation : command.operations()) {
-      if (operation instanceof SetOperators rotation
-          && membership.getRulesVersion() >= RulesVersions.V2) {
+      if (operation instanceof SetOperators rotation && membership.getRulesVersion() >= Rules.V2) {
         List<PublicKey> currentKeys =
             MembershipViews.decodeKeys(MembershipViews.getOperators(membership, rotation.target()));
         rotation.operators().keys().stream()

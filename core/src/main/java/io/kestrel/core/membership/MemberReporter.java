@@ -18,7 +18,7 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.GenesisVoter;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -141,7 +141,7 @@ final class MemberReporter {
    */
   private boolean lacksDecidedKey(MemberState member) {
     return member.getRole() == MemberRole.LEARNER
-        && ledger.getRulesVersion() > RulesVersions.V1
+        && ledger.getRulesVersion() > Rules.V1
         && getCluster().getDecisions().stream()
             .flatMap(
                 decision ->
@@ -165,7 +165,7 @@ final class MemberReporter {
     return member.getRole() == MemberRole.LEARNER
         && member.isComplete()
         && history.missingEntryCount() + history.unindexedEntryCount() > 0
-        && ledger.getRulesVersion() > RulesVersions.V1;
+        && ledger.getRulesVersion() > Rules.V1;
   }
 
   private void generateKeys(long sequence, int keyCount, Runnable onStored) {
@@ -214,7 +214,7 @@ final class MemberReporter {
   /** A pending cluster's last report of readiness activates it, without any further proof. */
   private Command addExpiry(Command command) {
     return getCluster().getStatus() == ClusterStatus.PENDING
-            && ledger.getRulesVersion() > RulesVersions.V1
+            && ledger.getRulesVersion() > Rules.V1
             && command.operations().contains(new ReplicaOperation.ReportReady())
         ? new Command(
             scope,

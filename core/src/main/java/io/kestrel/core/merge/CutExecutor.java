@@ -17,7 +17,7 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
@@ -111,7 +111,7 @@ public final class CutExecutor implements ChainListener {
    * under rules version 1 the list starts with the first batch that asks for it.
    */
   public boolean hasTermHistory() {
-    return !termHistory.isEmpty() || ledger.getRulesVersion() >= RulesVersions.V2;
+    return !termHistory.isEmpty() || ledger.getRulesVersion() >= Rules.V2;
   }
 
   public long getExecutedHeight(int clusterId) {
@@ -264,7 +264,7 @@ public final class CutExecutor implements ChainListener {
     if (!cut.id().hasSameTerm(executedCut) && hasTermHistory()) {
       recordTermEnd();
     }
-    if (ledger.getRulesVersion() >= RulesVersions.V3) {
+    if (ledger.getRulesVersion() >= Rules.V3) {
       advanceNetworkTime(cut);
     }
     long firstPosition = ledger.getSize();
@@ -279,7 +279,7 @@ public final class CutExecutor implements ChainListener {
       }
       chains.archiveLinks(chain, executed.getValue());
     }
-    if (ledger.getRulesVersion() >= RulesVersions.V2) {
+    if (ledger.getRulesVersion() >= Rules.V2) {
       dayHistory = dayHistory.appendCut(firstPosition, listExecutedTimesMillis());
     }
     executedCut = cut.id();

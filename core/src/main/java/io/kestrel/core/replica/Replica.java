@@ -38,7 +38,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -267,7 +267,7 @@ public final class Replica {
         chainStatuses,
         state.ledger.getSize(),
         state.ledger.getRulesVersion(),
-        RulesVersions.LATEST,
+        Rules.LATEST,
         TimeUnit.NANOSECONDS.toMillis(ordering.availability.getUnorderedNanos()),
         divergence.getStatus() == DivergenceStatus.DIVERGED
             ? DIVERGED
@@ -308,7 +308,7 @@ public final class Replica {
         sync::confirmStoredHistory,
         sync::confirmClusterHistory,
         sync::startRetirementPoll,
-        RulesReport.create(signing, clusterId, identityKey, RulesVersions.LATEST));
+        RulesReport.create(signing, clusterId, identityKey, Rules.LATEST));
   }
 
   private void addListeners() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -205,5 +206,10 @@ public final class ByteReader {
 
   private DecodeException createException(String reason) {
     return new DecodeException(reason + " (offset=" + offset + ")");
+  }
+
+  /** Reads a UUID's 16 bytes, in the order of its text. */
+  public UUID readUuid() {
+    return new UUID(readLong(), readLong());
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A growable buffer of big-endian values, the inverse of {@link ByteReader}. Not thread-safe. */
@@ -169,5 +170,9 @@ public final class ByteWriter {
     // The margin holds the few fields that follow a large array, without another doubling.
     int capacity = Math.addExact(size + GROWTH_MARGIN_BYTES, length);
     buffer = Arrays.copyOf(buffer, Math.max(capacity, 2 * buffer.length));
+  }
+
+  public ByteWriter writeUuid(UUID value) {
+    return writeLong(value.getMostSignificantBits()).writeLong(value.getLeastSignificantBits());
   }
 }

@@ -2,7 +2,7 @@ package io.kestrel.protocol.command;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.List;
 
 /**
@@ -16,8 +16,7 @@ public record ActivateRules(int rulesVersion, List<RulesReport> reports) impleme
 
   public ActivateRules {
     reports = List.copyOf(reports);
-    Arguments.requireInRange(
-        "rulesVersion", rulesVersion, RulesVersions.V2, RulesVersions.MAX_VERSION);
+    Arguments.requireInRange("rulesVersion", rulesVersion, Rules.V2, Rules.MAX_VERSION);
     Arguments.requireInRange("reportCount", reports.size(), 1, MAX_REPORT_COUNT);
   }
 

@@ -6,7 +6,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.List;
 
 /**
@@ -87,7 +87,7 @@ public record Command(
   public int getFirstRulesVersion() {
     return operations.stream()
         .mapToInt(operation -> operation.getType().getFirstRulesVersion())
-        .reduce(getFormatVersion() == 1 ? RulesVersions.V1 : RulesVersions.V2, Math::max);
+        .reduce(getFormatVersion() == 1 ? Rules.V1 : Rules.V2, Math::max);
   }
 
   /** Returns the hash by which signers on different machines compare their copies. */

@@ -2,7 +2,7 @@ package io.kestrel.protocol.command;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import java.util.function.Function;
 
 /**
@@ -22,7 +22,7 @@ public enum OperationType {
   REMOVE_AUDITOR(10, RegistryOperation.RemoveAuditor::decodeFields),
   SET_OPERATORS(16, SetOperators::decodeFields),
   ACTIVATE_RULES(17, ActivateRules::decodeFields),
-  WITHDRAW_COMMAND(18, WithdrawCommand::decodeFields, RulesVersions.V2),
+  WITHDRAW_COMMAND(18, WithdrawCommand::decodeFields, Rules.V2),
   ADD_REGION(32, RegionOperation.AddRegion::decodeFields),
   CANCEL_REGION(33, RegionOperation.CancelRegion::decodeFields),
   RETIRE_REGION(34, RegionOperation.RetireRegion::decodeFields),
@@ -30,7 +30,7 @@ public enum OperationType {
   REMOVE_MEMBER(49, MemberOperation.RemoveMember::decodeFields),
   REPLACE_MEMBER(50, MemberOperation.ReplaceMember::decodeFields),
   CANCEL_CHANGE(51, MemberOperation.CancelChange::decodeFields),
-  SET_MEMBER_ADDRESSES(56, MemberOperation.SetMemberAddresses::decodeFields, RulesVersions.V2),
+  SET_MEMBER_ADDRESSES(56, MemberOperation.SetMemberAddresses::decodeFields, Rules.V2),
   REGISTER_EPOCH_KEYS(64, ReplicaOperation.RegisterEpochKeys::decodeFields),
   REPLACE_EPOCH_KEYS(65, ReplicaOperation.ReplaceEpochKeys::decodeFields),
   REPORT_READY(66, reader -> new ReplicaOperation.ReportReady()),
@@ -42,7 +42,7 @@ public enum OperationType {
   private final Function<ByteReader, Operation> decoder;
 
   OperationType(int tag, Function<ByteReader, Operation> decoder) {
-    this(tag, decoder, RulesVersions.V1);
+    this(tag, decoder, Rules.V1);
   }
 
   OperationType(int tag, Function<ByteReader, Operation> decoder, int firstRulesVersion) {

@@ -54,9 +54,15 @@ public final class EntryLayout {
     return getTransferOffset(entry, 0);
   }
 
-  private static int getTransferOffset(byte[] buffer, int entryOffset) {
+  public static int getTransferOffset(byte[] buffer, int entryOffset) {
     int timestampOffset = skipVarLong(buffer, entryOffset + EPOCH_OFFSET);
     return skipVarLong(buffer, timestampOffset) + Integer.BYTES;
+  }
+
+  /** Returns the result of the transfer entry at {@code entryOffset}. */
+  public static ResultCode getResult(byte[] buffer, int entryOffset) {
+    int offset = getTransferOffset(buffer, entryOffset);
+    return ResultCode.getByNumber(buffer[offset + TransferLayout.getSize(buffer, offset)] & 0xff);
   }
 
   /** Returns {@link TransferLinks#payeeBankId} of a transfer entry. */
@@ -72,7 +78,10 @@ public final class EntryLayout {
     return TransferLinks.decode(reader, getBankId(entry));
   }
 
-  /** Returns the key of a transfer entry, and allocates nothing else. */
+  /**
+   * Returns the bank and the ID of a transfer entry. {@link EntryKeys} has the keys that it
+   * records.
+   */
   public static TransferKey getTransferKey(byte[] entry) {
     return getTransferKey(entry, 0);
   }

@@ -10,12 +10,14 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.transfer.Generations;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the first entry of a request adds to its transfer, so that the bank's signature can be
@@ -25,6 +27,9 @@ import java.util.List;
  */
 public record RequestSignature(
     RequestHeader header, Signature signature, List<Duplicate> duplicates) implements Encodable {
+  /** The byte that stands for this value in every entry but a request's first. */
+  public static final int ABSENT = 0;
+
   /** A transfer that the bank signed and the ledger omits, because its ID was recorded already. */
   public record Duplicate(int index, Hash transferHash) implements Encodable {
     static Duplicate decode(ByteReader reader) {
@@ -54,11 +59,27 @@ public record RequestSignature(
     }
   }
 
-  static RequestSignature decode(ByteReader reader, int clusterId, int bankId) {
+  /** Reads the version of the request's header, and unless that is {@link #ABSENT} the rest. */
+  static @Nullable RequestSignature decodeOptional(ByteReader reader, int clusterId, int bankId) {
+    int version = reader.readByte();
+    if (version == ABSENT) {
+      return null;
+    }
+    if (version > RequestHeader.VERSION) {
+      throw new DecodeException(
+          "request version=%d, expected at most %d".formatted(version, RequestHeader.VERSION));
+    }
     int keyId = readBounded(reader, "keyId", Integer.MAX_VALUE);
     long expiryMillis = reader.readVarLong();
     int transferCount = readBounded(reader, "transferCount", RequestHeader.MAX_TRANSFER_COUNT);
-    RequestHeader header = new RequestHeader(clusterId, bankId, keyId, expiryMillis, transferCount);
+    Generations generations =
+        version == RequestHeader.LEGACY_VERSION
+            ? null
+            : Generations.create(
+                readBounded(reader, "homeGeneration", Integer.MAX_VALUE),
+                readBounded(reader, "recoveryGeneration", Integer.MAX_VALUE));
+    RequestHeader header =
+        new RequestHeader(clusterId, bankId, keyId, expiryMillis, transferCount, generations);
     int duplicateCount = readBounded(reader, "duplicateCount", transferCount);
     Signature signature = Signature.decode(reader);
     List<Duplicate> duplicates = new ArrayList<>(duplicateCount);
@@ -78,8 +99,13 @@ public record RequestSignature(
 
   /** Omits the header's cluster and bank, which the entry holds already. */
   private static void encodeHeader(ByteWriter writer, RequestHeader header, int duplicateCount) {
-    writer.writeVarLong(header.keyId()).writeVarLong(header.expiryMillis());
-    writer.writeVarLong(header.transferCount()).writeVarLong(duplicateCount);
+    writer.writeByte(header.getVersion()).writeVarLong(header.keyId());
+    writer.writeVarLong(header.expiryMillis()).writeVarLong(header.transferCount());
+    Generations generations = header.generations();
+    if (generations != null) {
+      writer.writeVarLong(generations.home()).writeVarLong(generations.recovery());
+    }
+    writer.writeVarLong(duplicateCount);
   }
 
   /** Encodes the value for {@code marked} without an instance, for the execution path. */
@@ -98,7 +124,7 @@ public record RequestSignature(
     }
   }
 
-  /** Returns the number of entries of the request, this one included. */
+  /** Returns the number of entries of the request, this one included, without a group's legs. */
   public int getEntryCount() {
     return header.transferCount() - duplicates.size();
   }

@@ -4,14 +4,17 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The outcome of a transfer or a command. Numbers and names are stored, and never change. */
 public enum ResultCode implements Encodable {
+  /** The command took effect, or the transfer moved its amount from its payer to its payee. */
   OK(0),
 
-  // Transfers, in the order in which execution checks them. Commands also use UNKNOWN_BANK and
-  // UNKNOWN_KEY.
+  // Transfers. Commands also use UNKNOWN_BANK and UNKNOWN_KEY.
   UNKNOWN_BANK(1),
   WRONG_REGION(2),
   UNKNOWN_KEY(3),
@@ -27,6 +30,42 @@ public enum ResultCode implements Encodable {
   DAILY_LIMIT_EXCEEDED(13),
   INSUFFICIENT_FUNDS(14),
   BALANCE_OVERFLOW(15),
+  OUTDATED_REQUEST(16),
+  PAYER_ACCOUNT_FROZEN(17),
+  PAYER_ACCOUNT_CLOSED(18),
+  PAYEE_ACCOUNT_FROZEN(19),
+  PAYEE_ACCOUNT_CLOSED(20),
+  PAYEE_NOT_MIGRATED(21),
+
+  // Transfers of which one key of two was recorded already.
+  DUPLICATE_ID(24),
+  DUPLICATE_ALTERNATE_ID(25),
+  RETURN_CONFLICT(26),
+
+  // Transfers that took effect, and moved no money themselves.
+  CANCELLED(160),
+  MIGRATED(161),
+  KEY_POLICY_SET(162),
+  RESERVED(163),
+  REJECTED(164),
+  EXPIRED(165),
+  GROUP_SETTLED(166),
+
+  // Failures of single kinds of transfers.
+  ALREADY_MIGRATED(176),
+  DEADLINE_PASSED(177),
+  DEADLINE_TOO_LATE(178),
+  TOO_MANY_RESERVATIONS(179),
+  RESERVATION_NOT_OPEN(180),
+  RESERVATION_MISMATCH(181),
+  AMOUNT_EXCEEDS_RESERVATION(182),
+  RETURN_EXCEEDS_ORIGINAL(183),
+  GROUP_FAILED(184),
+  MISSING_SIGNATURE(185),
+  UNKNOWN_SIGNER(186),
+  SIGNER_KEY_REVOKED(187),
+  SIGNER_NOT_MIGRATED(188),
+  SIGNER_SUSPENDED(189),
 
   // Commands that are dropped: a dry run reports these, and no entry has them.
   MALFORMED_COMMAND(32),
@@ -55,6 +94,8 @@ public enum ResultCode implements Encodable {
   CREDIT_LIMIT_BELOW_DEBT(69),
   UNKNOWN_AUDITOR(70),
   CAPACITY_EXCEEDED(71),
+  ACCOUNT_NOT_EMPTY(72),
+  ACCOUNT_CLOSED(73),
 
   // Member, replica and region operations.
   NAME_IN_USE(96),
@@ -71,7 +112,13 @@ public enum ResultCode implements Encodable {
   WRONG_REGION_STATE(107),
   INVALID_ADDRESS(112);
 
-  private static final ResultCode[] ALL = values();
+  private static final @Nullable ResultCode[] BY_NUMBER = new ResultCode[256];
+
+  static {
+    for (ResultCode code : values()) {
+      BY_NUMBER[code.number] = code;
+    }
+  }
 
   private final int number;
   private final String snakeCaseName = name().toLowerCase(Locale.ROOT);
@@ -81,13 +128,41 @@ public enum ResultCode implements Encodable {
   }
 
   public static ResultCode decode(ByteReader reader) {
-    int number = reader.readByte();
-    for (ResultCode code : ALL) {
-      if (code.number == number) {
-        return code;
-      }
+    return getByNumber(reader.readByte());
+  }
+
+  static ResultCode getByNumber(int number) {
+    ResultCode code = BY_NUMBER[number];
+    if (code == null) {
+      throw new DecodeException("result=" + number + ", expected the number of a result code");
     }
-    throw new DecodeException("result=" + number + ", expected the number of a result code");
+    return code;
+  }
+
+  /** Returns the result of a transfer of which only the key at {@code keyIndex} was recorded. */
+  public static ResultCode getDuplicateResult(TransferKind kind, int keyIndex) {
+    if (keyIndex == 0) {
+      return DUPLICATE_ID;
+    }
+    return kind == TransferKind.RETURN ? RETURN_CONFLICT : DUPLICATE_ALTERNATE_ID;
+  }
+
+  /** Returns which key an earlier entry recorded, or {@link Transfer#NO_KEY} for no duplicate. */
+  public int getDuplicateKeyIndex() {
+    return switch (this) {
+      case DUPLICATE_ID -> 0;
+      case DUPLICATE_ALTERNATE_ID, RETURN_CONFLICT -> 1;
+      default -> Transfer.NO_KEY;
+    };
+  }
+
+  /** Returns whether the entry took effect. Only {@link #OK} means that money moved. */
+  public boolean isSuccess() {
+    return switch (this) {
+      case OK, CANCELLED, MIGRATED, KEY_POLICY_SET, RESERVED, REJECTED, EXPIRED, GROUP_SETTLED ->
+          true;
+      default -> false;
+    };
   }
 
   public int getNumber() {

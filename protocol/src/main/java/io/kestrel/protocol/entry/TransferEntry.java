@@ -2,15 +2,23 @@ package io.kestrel.protocol.entry;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferKind;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A transfer with its final result.
  *
- * @param bankId the submitting bank
+ * @param bankId the submitting bank; for an expiry the payer's, and for a leg the debited bank if
+ *     it signed
  * @param request present only in the first entry of a request
+ * @param networkTimeMillis the network time if the kind {@link TransferKind#usesNetworkTime},
+ *     otherwise 0
+ * @param failedLegIndex the leg that made a group fail, or {@link #NO_LEG}
  */
 public record TransferEntry(
     EntryOrigin origin,
@@ -18,17 +26,33 @@ public record TransferEntry(
     Transfer transfer,
     ResultCode result,
     TransferLinks links,
-    @Nullable RequestSignature request)
+    @Nullable RequestSignature request,
+    long networkTimeMillis,
+    int failedLegIndex)
     implements Entry {
+  public static final int NO_LEG = -1;
+
+  /** Creates the entry of a kind that does not use the network time. */
+  public TransferEntry(
+      EntryOrigin origin,
+      int bankId,
+      Transfer transfer,
+      ResultCode result,
+      TransferLinks links,
+      @Nullable RequestSignature request) {
+    this(origin, bankId, transfer, result, links, request, 0, NO_LEG);
+  }
+
   static TransferEntry decodeFields(EntryOrigin origin, ByteReader reader) {
     int bankId = reader.readNonNegativeInt("bankId");
+    Transfer transfer = Transfer.decode(reader);
+    ResultCode result = ResultCode.decode(reader);
+    TransferLinks links = TransferLinks.decode(reader, bankId);
+    long networkTimeMillis = transfer.getKind().usesNetworkTime() ? reader.readVarLong() : 0;
+    int failedLegIndex = transfer.getKind() == TransferKind.GROUP ? reader.readShort() - 1 : NO_LEG;
+    RequestSignature request = RequestSignature.decodeOptional(reader, origin.clusterId(), bankId);
     return new TransferEntry(
-        origin,
-        bankId,
-        Transfer.decode(reader),
-        ResultCode.decode(reader),
-        TransferLinks.decode(reader, bankId),
-        reader.readBoolean() ? RequestSignature.decode(reader, origin.clusterId(), bankId) : null);
+        origin, bankId, transfer, result, links, request, networkTimeMillis, failedLegIndex);
   }
 
   @Override
@@ -38,6 +62,57 @@ public record TransferEntry(
 
   public TransferKey getKey() {
     return TransferKey.create(bankId, transfer.id());
+  }
+
+  /** Returns the key that an earlier entry recorded, if this one is a duplicate; otherwise null. */
+  public @Nullable TransferKey findDuplicateKey() {
+    int keyIndex = result.getDuplicateKeyIndex();
+    return keyIndex == Transfer.NO_KEY ? null : transfer.listKeys(bankId).get(keyIndex);
+  }
+
+  public BalanceChanges getBalanceChanges() {
+    return BalanceChanges.compute(transfer.toBytes(), 0, result);
+  }
+
+  /** Returns the owner of the payer account if the entry took effect, otherwise {@link #bankId}. */
+  public int getPayerBankId() {
+    return transfer.getKind().isSubmittedByPayee() ? links.payeeBankId() : bankId;
+  }
+
+  /** Returns the owner of the payee account if the entry took effect, otherwise {@link #bankId}. */
+  public int getPayeeBankId() {
+    return transfer.getKind().isSubmittedByPayee() ? bankId : links.payeeBankId();
+  }
+
+  /** Returns a commit of {@code amount} of this reservation, whose entry is at {@code position}. */
+  public Transfer createCommit(long position, UUID id, long amount) {
+    return createAnswer(id, amount, new Action.Commit(createReservationRef(position)));
+  }
+
+  /** Returns a rejection of this reservation, whose entry is at {@code position}. */
+  public Transfer createRejection(long position, UUID id) {
+    return createAnswer(
+        id, transfer.amount(), new Action.Rejection(createReservationRef(position)));
+  }
+
+  private ReservationRef createReservationRef(long position) {
+    if (result != ResultCode.RESERVED) {
+      throw new IllegalArgumentException(
+          "entry at position=%d has result=%s, expected reserved"
+              .formatted(position, result.getName()));
+    }
+    return new ReservationRef(position, transfer.id(), transfer.amount());
+  }
+
+  private Transfer createAnswer(UUID id, long amount, Action action) {
+    return new Transfer(
+            id,
+            transfer.payerAccount(),
+            transfer.payeeAccount(),
+            amount,
+            transfer.currency(),
+            transfer.reference())
+        .withAction(action);
   }
 
   /** Returns whether this entry belongs to the statement of {@code account}. */
@@ -94,6 +169,16 @@ public record TransferEntry(
 
   @Override
   public void encode(ByteWriter writer) {
+    encodeOutcome(writer);
+    if (request == null) {
+      writer.writeByte(RequestSignature.ABSENT);
+    } else {
+      writer.write(request);
+    }
+  }
+
+  /** Writes everything before {@link #request}. */
+  public void encodeOutcome(ByteWriter writer) {
     EntryLayout.writeTransferPrefix(writer, origin, bankId);
     writer.write(transfer).write(result);
     TransferLinks.encode(
@@ -103,6 +188,11 @@ public record TransferEntry(
         links.bankDistance(),
         links.payeeBankDistance(),
         links.payeeBankId());
-    writer.writeOptional(request);
+    if (transfer.getKind().usesNetworkTime()) {
+      writer.writeVarLong(networkTimeMillis);
+    }
+    if (transfer.getKind() == TransferKind.GROUP) {
+      writer.writeShort(failedLegIndex + 1);
+    }
   }
 }

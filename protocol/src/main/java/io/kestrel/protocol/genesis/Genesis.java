@@ -121,7 +121,7 @@ public final class Genesis implements Encodable {
   /** Returns the rules version at position 0. */
   public int getRulesVersion() {
     Matcher suffix = RULES_SUFFIX.matcher(name);
-    return suffix.find() ? Integer.parseInt(suffix.group(1)) : RulesVersions.V1;
+    return suffix.find() ? Integer.parseInt(suffix.group(1)) : Rules.V1;
   }
 
   public SnapshotInterval getSnapshotInterval() {

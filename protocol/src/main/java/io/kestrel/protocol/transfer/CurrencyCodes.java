@@ -1,5 +1,8 @@
 package io.kestrel.protocol.transfer;
 
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+
 /** Converts between a three-letter currency and its three ASCII bytes packed into an int. */
 public final class CurrencyCodes {
   public static final int SIZE = 3;
@@ -30,6 +33,17 @@ public final class CurrencyCodes {
   public static String format(int code) {
     return new String(
         new char[] {(char) (code >>> 16), (char) (code >>> 8 & 0xff), (char) (code & 0xff)});
+  }
+
+  /** Reads three bytes, which the caller must {@link #validate}. */
+  static String decode(ByteReader reader) {
+    return format(reader.readShort() << 8 | reader.readByte());
+  }
+
+  static void encode(ByteWriter writer, String currency) {
+    for (int index = 0; index < SIZE; index++) {
+      writer.writeByte(currency.charAt(index));
+    }
   }
 
   private static boolean isLetter(int character) {

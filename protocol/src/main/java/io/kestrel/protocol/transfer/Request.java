@@ -2,6 +2,7 @@ package io.kestrel.protocol.transfer;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * buffer that it was decoded from, and two requests are equal when their bytes are.
  */
 public final class Request implements Encodable, Comparable<Request> {
+  /** An upper bound of a request's size. The largest group is smaller. */
+  public static final int MAX_SIZE_BYTES =
+      128 + RequestHeader.MAX_TRANSFER_COUNT * TransferLayout.MAX_SIZE;
+
   private final byte[] buffer;
   private final int start;
   private final int end;
@@ -41,8 +46,17 @@ public final class Request implements Encodable, Comparable<Request> {
       long expiryMillis,
       List<Transfer> transfers,
       Function<Encodable, Signature> signer) {
-    RequestHeader header =
-        new RequestHeader(clusterId, bankId, keyId, expiryMillis, transfers.size());
+    return create(
+        new RequestHeader(clusterId, bankId, keyId, expiryMillis, transfers.size()),
+        transfers,
+        signer);
+  }
+
+  /**
+   * Builds a request with {@code header}, or throws {@link DecodeException} if it cannot hold them.
+   */
+  public static Request create(
+      RequestHeader header, List<Transfer> transfers, Function<Encodable, Signature> signer) {
     ByteWriter writer = new ByteWriter(128 + transfers.size() * 80).write(header);
     List<Hash> hashes = new ArrayList<>(transfers.size());
     for (Transfer transfer : transfers) {
@@ -60,9 +74,28 @@ public final class Request implements Encodable, Comparable<Request> {
     for (int index = 0; index < transferOffsets.length; index++) {
       transferOffsets[index] = reader.getOffset();
       TransferLayout.skipValidated(reader);
+      if (!TransferLayout.isPlain(reader.getBuffer(), transferOffsets[index])) {
+        validateKind(header, TransferLayout.getKind(reader.getBuffer(), transferOffsets[index]));
+      }
     }
     reader.skip(Signature.SIZE);
     return new Request(reader.getBuffer(), start, reader.getOffset(), header, transferOffsets);
+  }
+
+  private static void validateKind(RequestHeader header, TransferKind kind) {
+    if (header.isLegacy()) {
+      throw new DecodeException(
+          "request version=1 has an extended transfer, expected only plain ones");
+    }
+    if (!kind.isSubmitted()) {
+      throw new DecodeException(
+          "transfer kind=" + kind.getName() + ", expected one that banks submit");
+    }
+    if (kind.requiresOwnRequest() && header.transferCount() > 1) {
+      throw new DecodeException(
+          "transferCount=%d, expected 1 for kind=%s"
+              .formatted(header.transferCount(), kind.getName()));
+    }
   }
 
   /** Returns an equal request that retains no other bytes of this one's buffer. */
@@ -105,6 +138,33 @@ public final class Request implements Encodable, Comparable<Request> {
     return end - Signature.SIZE;
   }
 
+  public Transfer getTransfer(int index) {
+    return TransferLayout.readTransfer(buffer, transferOffsets[index]);
+  }
+
+  public TransferKind getKind(int index) {
+    return TransferLayout.getKind(buffer, transferOffsets[index]);
+  }
+
+  public boolean isMigration() {
+    return getKind(0) == TransferKind.MIGRATION;
+  }
+
+  /** Returns the number of legs if the request holds a group, otherwise 0. */
+  public int getLegCount() {
+    return TransferLayout.getLegCount(buffer, transferOffsets[0]);
+  }
+
+  /** Returns the number of keys of the transfer at {@code index}: 1 or 2. */
+  public int getKeyCount(int index) {
+    return TransferLayout.getKeyCount(buffer, transferOffsets[index]);
+  }
+
+  public TransferKey getTransferKey(int index, int keyIndex) {
+    return TransferLayout.getKey(buffer, transferOffsets[index], header.bankId(), keyIndex);
+  }
+
+  /** Returns key 0 of the transfer at {@code index}, which is its ID. */
   public TransferKey getTransferKey(int index) {
     int offset = transferOffsets[index];
     return new TransferKey(
@@ -113,6 +173,7 @@ public final class Request implements Encodable, Comparable<Request> {
         TransferLayout.getIdLow(buffer, offset));
   }
 
+  /** Returns whether {@code bankKey} signed the request, and a group's co-signatures are valid. */
   public boolean isSignedBy(SigningContext signing, PublicKey bankKey) {
     List<Hash> hashes = new ArrayList<>(transferOffsets.length);
     for (int offset : transferOffsets) {
@@ -120,7 +181,9 @@ public final class Request implements Encodable, Comparable<Request> {
     }
     Signature signature =
         Signature.decode(new ByteReader(buffer, getSignatureOffset(), Signature.SIZE));
-    return signing.verify(bankKey, Domain.REQUEST, header.createSignedMessage(hashes), signature);
+    return signing.verify(bankKey, Domain.REQUEST, header.createSignedMessage(hashes), signature)
+        && TransferLayout.hasValidCoSignatures(
+            signing, buffer, transferOffsets[0], header.bankId());
   }
 
   @Override

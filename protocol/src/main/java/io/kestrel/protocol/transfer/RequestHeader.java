@@ -7,6 +7,7 @@ import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a request that precede its signature and its transfers.
@@ -15,22 +16,44 @@ import java.util.List;
  *     chain's time even if the bank's home changes
  * @param keyId which of the bank's registered keys signs
  * @param expiryMillis the last chain timestamp at which a batch may include the request
+ * @param generations null in version 1, which holds only plain transfers of a bank that has not
+ *     migrated
  */
 public record RequestHeader(
-    int clusterId, int bankId, int keyId, long expiryMillis, int transferCount)
+    int clusterId,
+    int bankId,
+    int keyId,
+    long expiryMillis,
+    int transferCount,
+    @Nullable Generations generations)
     implements Encodable {
-  public static final int VERSION = 1;
+  public static final int LEGACY_VERSION = 1;
+  public static final int VERSION = 2;
   public static final int MAX_TRANSFER_COUNT = 1024;
 
+  /** Creates a header of version 1. */
+  public RequestHeader(int clusterId, int bankId, int keyId, long expiryMillis, int transferCount) {
+    this(clusterId, bankId, keyId, expiryMillis, transferCount, null);
+  }
+
+  public boolean isLegacy() {
+    return generations == null;
+  }
+
+  public int getVersion() {
+    return isLegacy() ? LEGACY_VERSION : VERSION;
+  }
+
   public static RequestHeader decode(ByteReader reader) {
-    reader.expectVersion("request", VERSION);
+    int version = reader.readVersion("request", VERSION);
     RequestHeader header =
         new RequestHeader(
             reader.readShort(),
             reader.readNonNegativeInt("bankId"),
             reader.readNonNegativeInt("keyId"),
             reader.readNonNegativeLong("expiryMillis"),
-            reader.readShort());
+            reader.readShort(),
+            version == LEGACY_VERSION ? null : Generations.decode(reader));
     if (header.transferCount < 1 || header.transferCount > MAX_TRANSFER_COUNT) {
       throw new DecodeException(
           "transferCount=%d, expected 1 to %d".formatted(header.transferCount, MAX_TRANSFER_COUNT));
@@ -53,7 +76,10 @@ public record RequestHeader(
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).writeShort(clusterId).writeInt(bankId).writeInt(keyId);
+    writer.writeByte(getVersion()).writeShort(clusterId).writeInt(bankId).writeInt(keyId);
     writer.writeLong(expiryMillis).writeShort(transferCount);
+    if (generations != null) {
+      writer.write(generations);
+    }
   }
 }

@@ -2,8 +2,23 @@ package io.kestrel.protocol.transfer;
 
 import java.util.UUID;
 
-/** A transfer ID with the bank that scopes it: the unit of at-most-once recording. */
+/**
+ * A transfer ID with the bank that scopes it: the unit of at-most-once recording. A negative {@code
+ * bankId} marks a key that the ledger derives, with which no bank's ID can collide.
+ */
 public record TransferKey(int bankId, long idHigh, long idLow) implements Comparable<TransferKey> {
+  /**
+   * Returns the key of the return with {@code returnIndex} by the original's payee {@code bankId}.
+   */
+  public static TransferKey createReturnKey(int bankId, long originalPosition, int returnIndex) {
+    return new TransferKey(~bankId, originalPosition, returnIndex);
+  }
+
+  /** Returns the key of the commit, rejection or expiry that ended a reservation. */
+  public static TransferKey createReservationEndKey(long reservationPosition) {
+    return new TransferKey(-1, reservationPosition, -1);
+  }
+
   public static TransferKey create(int bankId, UUID id) {
     return new TransferKey(bankId, id.getMostSignificantBits(), id.getLeastSignificantBits());
   }

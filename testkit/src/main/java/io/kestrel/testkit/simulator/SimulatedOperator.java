@@ -20,7 +20,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.testkit.fixture.CommandSigner;
@@ -153,7 +153,7 @@ public final class SimulatedOperator {
    * Returns the activation of rules version 2, with a report of each voter of {@code clusterIds}.
    */
   public ActivateRules createActivation(List<Integer> clusterIds) {
-    return createActivation(RulesVersions.V2, clusterIds);
+    return createActivation(Rules.V2, clusterIds);
   }
 
   public ActivateRules createActivation(int rulesVersion, List<Integer> clusterIds) {

@@ -11,7 +11,7 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisVoter;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.testkit.fixture.SeededNetwork;
@@ -61,7 +61,7 @@ public final class Simulation {
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
   public Simulation(SimulationSettings settings) {
-    this(settings, RulesVersions.LATEST);
+    this(settings, Rules.LATEST);
   }
 
   /** Creates a network whose genesis has {@code rulesVersion}. */

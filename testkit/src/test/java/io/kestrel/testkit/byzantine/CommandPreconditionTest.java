@@ -8,7 +8,7 @@ import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
@@ -31,7 +31,7 @@ class CommandPreconditionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void leaderRetiresARegionOnlyIfALiveMajorityRemains(boolean isSafe) {
-    startNetwork(RulesVersions.LATEST, 4, FRANKFURT);
+    startNetwork(Rules.LATEST, 4, FRANKFURT);
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::destroy);
     simulation.runFor(Duration.ofSeconds(10));
 
@@ -45,7 +45,7 @@ class CommandPreconditionTest {
   @ParameterizedTest
   @ValueSource(ints = {FRANKFURT, SINGAPORE})
   void noClusterOrdersARemovalThatLeavesNoLiveQuorum(int clusterId) {
-    startNetwork(RulesVersions.LATEST, 7, clusterId);
+    startNetwork(Rules.LATEST, 7, clusterId);
     List<SimulatedReplica> followers = simulation.getReplicas(FRANKFURT).subList(1, 7);
     followers.subList(0, 2).forEach(SimulatedReplica::kill);
     simulation.runFor(Duration.ofSeconds(10));
@@ -62,7 +62,7 @@ class CommandPreconditionTest {
 
   @Test
   void rulesStartWithoutARegionOnlyWhileItIsDown() {
-    startNetwork(RulesVersions.V1, 4, FRANKFURT);
+    startNetwork(Rules.V1, 4, FRANKFURT);
     ActivateRules activation = createActivation(FRANKFURT, SINGAPORE);
     forceProposal(Scope.NETWORK, activation);
     assertThat(simulation.getNewestLedger().getRulesVersion()).isEqualTo(1);
@@ -79,7 +79,7 @@ class CommandPreconditionTest {
 
   @Test
   void changeOfRulesUnderLoadAndDuringAReplacementRefusesNoTransfer() {
-    startNetwork(RulesVersions.V1, 4, FRANKFURT);
+    startNetwork(Rules.V1, 4, FRANKFURT);
     simulation.getBanks().startTraffic(300);
     SimulatedReplica learner =
         simulation.getOperator().replaceMember(simulation.getReplicas(SINGAPORE).getLast());

@@ -2,7 +2,7 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import org.junit.jupiter.api.Test;
@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class TermHistoryStartTest {
   @Test
   void leaderThatDoesNotStartTheTermHistoryIsReplaced() {
-    Simulation simulation = new Simulation(SimulationSettings.create(1, 4), RulesVersions.V1);
+    Simulation simulation = new Simulation(SimulationSettings.create(1, 4), Rules.V1);
     ScriptedLiar liar = new ScriptedLiar(simulation, simulation.getReplicas(0).getFirst());
     liar.substituteProposal(
         batch -> {

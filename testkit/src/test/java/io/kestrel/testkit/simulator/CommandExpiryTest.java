@@ -17,7 +17,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
@@ -85,10 +85,10 @@ class CommandExpiryTest extends MembershipScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {RulesVersions.V1, RulesVersions.V2, RulesVersions.V3})
+  @ValueSource(ints = {Rules.V1, Rules.V2, Rules.V3})
   void commandOfAReturningRegionDoesNotExecuteAfterItsExpiry(int firstRulesVersion) {
     genesisRulesVersion = firstRulesVersion;
-    signCommand(RulesVersions.V3);
+    signCommand(Rules.V3);
 
     assertNoEntryAfterOutage(submitBeforePartition(this::isolateFrankfurt));
   }
@@ -96,7 +96,7 @@ class CommandExpiryTest extends MembershipScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 500, 1_500})
   void commandThatArrivesAfterOrderingHasStoppedDoesNotExecuteAfterItsExpiry(int delayMillis) {
-    signCommand(RulesVersions.V3);
+    signCommand(Rules.V3);
     simulation.await("the connection", operator.getMembership(), TIMEOUT);
     Cancellable partition = isolateAllRegions();
     simulation.runFor(Duration.ofMillis(delayMillis));
@@ -111,7 +111,7 @@ class CommandExpiryTest extends MembershipScenario {
       value = "A certified cut may have committed, so no later time can change its entries.",
       withExceptions = AssertionFailedError.class)
   void commandThatIsCertifiedAsOrderingStopsDoesNotExecuteAfterItsExpiry() {
-    signCommand(RulesVersions.V3);
+    signCommand(Rules.V3);
 
     assertNoEntryAfterOutage(submitBeforePartition(this::isolateAllRegions));
   }
@@ -121,8 +121,8 @@ class CommandExpiryTest extends MembershipScenario {
       value = "Rules version 2 is released, and has no network time.",
       withExceptions = AssertionFailedError.class)
   void commandOfAReturningRegionExpiresUnderRulesVersion2() {
-    genesisRulesVersion = RulesVersions.V2;
-    signCommand(RulesVersions.V2);
+    genesisRulesVersion = Rules.V2;
+    signCommand(Rules.V2);
 
     assertNoEntryAfterOutage(submitBeforePartition(this::isolateFrankfurt));
   }
@@ -133,7 +133,7 @@ class CommandExpiryTest extends MembershipScenario {
       withExceptions = AssertionFailedError.class)
   void commandOfARegionWithFastClocksExpiresOnTimeInOtherRegions() {
     clockOffsetMillis = Duration.ofHours(1).toMillis();
-    signCommand(RulesVersions.V3);
+    signCommand(Rules.V3);
     simulation.runFor(TIME_TO_VOTE);
 
     var _ = openOperator(SINGAPORE).submitCommand(command);
@@ -143,8 +143,8 @@ class CommandExpiryTest extends MembershipScenario {
 
   @Test
   void regionThatIsBehindPassesNoUsedSequenceOfACommandWithoutExpiry() {
-    genesisRulesVersion = RulesVersions.V1;
-    signCommand(RulesVersions.V1);
+    genesisRulesVersion = Rules.V1;
+    signCommand(Rules.V1);
     List<Operation> operations = List.of(new RegistryOperation.SuspendBank(1));
     Command repetition = new Command(Scope.NETWORK, command.command().sequence(), operations);
     Cancellable partition = isolateFrankfurt();
@@ -164,7 +164,7 @@ class CommandExpiryTest extends MembershipScenario {
 
   @Test
   void expiryIsFinalOnceAMajorityHasPassedIt() {
-    signCommand(RulesVersions.V3);
+    signCommand(Rules.V3);
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
     simulation.runFor(TIME_TO_VOTE);
 
@@ -173,8 +173,8 @@ class CommandExpiryTest extends MembershipScenario {
 
   @Test
   void expiryIsNotFinalWhileARegionIsAway() {
-    genesisRulesVersion = RulesVersions.V2;
-    signCommand(RulesVersions.V2);
+    genesisRulesVersion = Rules.V2;
+    signCommand(Rules.V2);
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
     simulation.runFor(TIME_TO_VOTE);
 
@@ -191,7 +191,7 @@ class CommandExpiryTest extends MembershipScenario {
 
   @Test
   void regionWithCorrectClocksReportsANetworkTimeThatIsAhead() {
-    signCommand(RulesVersions.V3);
+    signCommand(Rules.V3);
     long stepMillis = Duration.ofHours(1).toMillis();
     for (int clusterId : List.of(SINGAPORE, SAO_PAULO)) {
       simulation.getReplicas(clusterId).forEach(voter -> voter.setClockOffsetMillis(stepMillis));

@@ -25,7 +25,7 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.storage.disk.DiskFile;
@@ -232,7 +232,7 @@ class HandoverTest extends MembershipScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {RulesVersions.V1, RulesVersions.V2})
+  @ValueSource(ints = {Rules.V1, Rules.V2})
   void atMostOneOfTheLearnersThatFellBehindIsPromoted(int rulesVersion) {
     genesisRulesVersion = rulesVersion;
     startQuietNetwork(4);

@@ -8,7 +8,7 @@ import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.byzantine.KeptEpochKeys;
@@ -67,7 +67,7 @@ final class LongOutageCampaign {
                 .withPayloads(
                     List.of(WideAreaPayloads.values()[Math.max(0, random.nextInt(6) - 3)]))
                 .withSnapshotInterval(new SnapshotInterval(200, 500L << random.nextInt(5))),
-            variant == Variant.ACTIVATION ? RulesVersions.V1 : RulesVersions.LATEST);
+            variant == Variant.ACTIVATION ? Rules.V1 : Rules.LATEST);
   }
 
   void runScenario() {
@@ -143,7 +143,7 @@ final class LongOutageCampaign {
   }
 
   private void activateRules(Ledger ledger) {
-    if (ledger.getRulesVersion() == RulesVersions.V1) {
+    if (ledger.getRulesVersion() == Rules.V1) {
       logEvent("activate_rules");
       SimulatedOperator operator = simulation.getOperator();
       var _ =

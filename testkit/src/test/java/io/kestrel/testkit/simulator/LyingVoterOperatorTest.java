@@ -19,7 +19,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.forwarding.ForwardingSession;
 import io.kestrel.testkit.forwarding.ForwardingSink;
@@ -67,7 +67,7 @@ class LyingVoterOperatorTest extends MembershipScenario {
                 view.getClustersBuilder(0).getRequestedChangesBuilder(0).setWaitReason("wipe it"),
             view -> view.clearClusters().setLedgerSize(1_000),
             view -> view.setLedgerSize(1_000),
-            view -> view.setRulesVersion(RulesVersions.V1));
+            view -> view.setRulesVersion(Rules.V1));
 
     for (Consumer<Membership.Builder> lie : lies) {
       editViews(lie);

@@ -12,7 +12,7 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -52,7 +52,7 @@ abstract class MembershipScenario {
   final Map<SimulatedReplica, BiFunction<Environment, ReplicaStorage, Network>> liars =
       new HashMap<>();
   Simulation simulation;
-  int genesisRulesVersion = RulesVersions.LATEST;
+  int genesisRulesVersion = Rules.LATEST;
 
   /**
    * Creates a network whose sync messages pass through {@link #interceptor}, without starting it.

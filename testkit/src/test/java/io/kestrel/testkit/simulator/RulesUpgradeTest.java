@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +18,7 @@ class RulesUpgradeTest extends ReviewScenario {
 
   @BeforeEach
   void decideAnUnreachableLearner() {
-    genesisRulesVersion = RulesVersions.V1;
+    genesisRulesVersion = Rules.V1;
     startNetwork(4);
     decidedLearner = addMember(FRANKFURT);
     decidedLearner.setApiReachable(false);

@@ -8,7 +8,7 @@ import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.SnapshotStore;
 import io.kestrel.core.sync.snapshot.Snapshot;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.storage.disk.Directory;
@@ -33,7 +33,7 @@ class SavedDataTest extends MembershipScenario {
 
   @Test
   void snapshotsProveEarlierTermsUnderRulesVersion1() {
-    genesisRulesVersion = RulesVersions.V1;
+    genesisRulesVersion = Rules.V1;
     assertLockedCutSurvivesAChangeOfTerm();
   }
 

@@ -9,7 +9,7 @@ import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.List;
@@ -129,7 +129,7 @@ public final class HistoryHandover {
    */
   private boolean usesEpochRequest() {
     return getOwnCluster().isListed()
-        && (ledger.getRulesVersion() >= RulesVersions.V2
+        && (ledger.getRulesVersion() >= Rules.V2
             || ledger.findMember(ownClusterId, identityKey) == null);
   }
 

@@ -8,7 +8,7 @@ import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
-import io.kestrel.protocol.genesis.RulesVersions;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.List;
 
@@ -73,11 +73,9 @@ public record Snapshot(
   }
 
   private int selectVersion() {
-    if (sequence == BACKUP_SEQUENCE || ledgerState.getRulesVersion() >= RulesVersions.V3) {
+    if (sequence == BACKUP_SEQUENCE || ledgerState.getRulesVersion() >= Rules.V3) {
       return VERSION;
     }
-    return ledgerState.getRulesVersion() >= RulesVersions.V2 || !point.termHistory().isEmpty()
-        ? 2
-        : 1;
+    return ledgerState.getRulesVersion() >= Rules.V2 || !point.termHistory().isEmpty() ? 2 : 1;
   }
 }
