@@ -1,16 +1,20 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ClosedDay;
 import io.kestrel.protocol.receipt.ProvenRange;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The reads of banks, which see their own accounts, and of auditors, which see all. */
@@ -119,8 +123,44 @@ public abstract sealed class AccountReader extends PrincipalClient
 
   final CompletableFuture<Verified<Optional<TransferReceipt>>> findBankTransfer(
       int bankId, UUID id) {
+    return findPayments(bankId, List.of(id), LookupResults::findReceipt)
+        .thenApply(
+            receipts -> {
+              Optional<TransferReceipt> receipt = Optional.ofNullable(receipts.value().get(id));
+              Checkpoint checkpoint =
+                  receipt.map(TransferReceipt::getCheckpoint).orElse(receipts.checkpoint());
+              return new Verified<>(receipt, checkpoint, receipts.freshness());
+            });
+  }
+
+  /**
+   * Follows each of {@code ids} to its payment, and maps it to the value that {@code find} gives.
+   */
+  final <T> CompletableFuture<Verified<Map<UUID, T>>> findPayments(
+      int bankId, List<UUID> ids, BiFunction<LookupResults, UUID, Optional<T>> find) {
+    List<UUID> keys = copyLookupIds(ids);
     return runRead(
-        (callContext, head) -> core.getTransferReads().findTransfer(callContext, head, bankId, id));
+        (callContext, head) ->
+            core.getTransferReads()
+                .followKeys(callContext, head, bankId, keys, new LookupResults())
+                .thenApply(
+                    results -> {
+                      Map<UUID, T> values = new HashMap<>();
+                      keys.forEach(
+                          key ->
+                              find.apply(results, key).ifPresent(value -> values.put(key, value)));
+                      return new Verified<>(values, head);
+                    }));
+  }
+
+  static List<UUID> copyLookupIds(List<UUID> ids) {
+    ClientSettings.requireInRange("ids.size()", ids.size(), 1, AbsenceStatement.MAX_ID_COUNT);
+    return List.copyOf(ids);
+  }
+
+  final CompletableFuture<Verified<BankIdentity>> readBankIdentity(int bankId) {
+    return runRead(
+        (callContext, head) -> new IdentityReader(core, callContext, head, bankId).readIdentity());
   }
 
   final Feed openBankFeed(int bankId, long firstPosition) {

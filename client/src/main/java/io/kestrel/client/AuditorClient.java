@@ -2,6 +2,8 @@ package io.kestrel.client;
 
 import io.kestrel.client.session.Principal;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,16 @@ public final class AuditorClient extends AccountReader {
   /** Looks up a transfer ID of a bank whose home is the connection's region. */
   public CompletableFuture<Verified<Optional<TransferReceipt>>> findTransfer(int bankId, UUID id) {
     return findBankTransfer(bankId, id);
+  }
+
+  /** Does what {@link BankClient#findOutcomes} does, for a bank of the connection's region. */
+  public CompletableFuture<Verified<Map<UUID, Outcome>>> findOutcomes(int bankId, List<UUID> ids) {
+    return findPayments(bankId, ids, LookupResults::findOutcome);
+  }
+
+  /** Reads any bank's migration and key policy. */
+  public CompletableFuture<Verified<BankIdentity>> getIdentity(int bankId) {
+    return readBankIdentity(bankId);
   }
 
   /** Opens any bank's feed at {@code firstPosition}. Use one feed per bank and connection. */

@@ -4,17 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Principal;
 import io.kestrel.client.session.Router;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,31 +59,133 @@ public final class BankClient extends AccountReader {
     return submitTransfer(transfer, /* isResubmission= */ true);
   }
 
+  /**
+   * Records all of {@code keys} as cancelled, unless a payment has one of them. Call it before
+   * paying in another way, and repeat it until the outcome is saved or a conflict. Both are final
+   * for every client of the bank. A saved receipt is the cancellation's, with the result {@code
+   * CANCELLED}, or else the payment's. The bank must have migrated.
+   */
+  public CompletableFuture<Outcome> cancelTransfer(PaymentKeys keys) {
+    return submit(Transfer.createCancellation(keys.id(), keys.alternateId()));
+  }
+
+  /** Cancels a payment that has no alternate ID; see {@link #cancelTransfer(PaymentKeys)}. */
+  public CompletableFuture<Outcome> cancelTransfer(UUID id) {
+    return submit(Transfer.createCancellation(id, null));
+  }
+
+  /**
+   * Cancels the keys of {@code transfer}; see {@link #cancelTransfer(PaymentKeys)}. A recorded
+   * payment with other content is a conflict.
+   */
+  public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
+    return core.getSubmitter().cancel(bank, transfer, timeoutNanos);
+  }
+
+  /** Reads the bank's migration and key policy. */
+  public CompletableFuture<Verified<BankIdentity>> getIdentity() {
+    return readBankIdentity(getBankId())
+        .thenApply(
+            identity -> {
+              if (identity.value().isMigrated()) {
+                bank.markMigrationVerified();
+              }
+              return identity;
+            });
+  }
+
+  /**
+   * Migrates the bank, if it has not migrated, and sets its key policy, if it has none. From then
+   * on its programs of releases before 0.4.0 cannot submit. After a failure, call it again.
+   *
+   * @return the identity, whose policy is that of the first call by any client
+   */
+  public CompletableFuture<Verified<BankIdentity>> migrateBank(KeyPolicy keyPolicy) {
+    requireNonNull(keyPolicy, "keyPolicy");
+    return getIdentity()
+        .thenCompose(
+            identity ->
+                identity.value().keyPolicy() == null
+                    ? submitMigration(identity, keyPolicy).thenCompose(this::confirmMigration)
+                    : CompletableFuture.completedFuture(identity));
+  }
+
+  private CompletableFuture<Outcome> submitMigration(
+      Verified<BankIdentity> identity, KeyPolicy keyPolicy) {
+    int rulesVersion = identity.value().rulesVersion();
+    if (!new Rules(rulesVersion).hasPaymentIdentity()) {
+      throw createFailure(
+          ErrorCode.NOT_MIGRATED,
+          "rulesVersion=%d, expected at least 4; the operators must activate it first"
+              .formatted(rulesVersion));
+    }
+    // A failed attempt changes the root, so the next one has a new ID.
+    UUID id =
+        PaymentKeys.deriveKey(
+            "migration", keyPolicy.getName() + "," + identity.checkpoint().root());
+    return submit(Transfer.createMigration(id, keyPolicy));
+  }
+
+  private CompletableFuture<Verified<BankIdentity>> confirmMigration(Outcome outcome) {
+    if (outcome instanceof Outcome.Refused refused) {
+      throw createFailure(refused.code(), refused.detail());
+    }
+    if (!(outcome instanceof Outcome.Saved saved)) {
+      throw createFailure(
+          ErrorCode.DEADLINE_EXCEEDED,
+          "the migration has no receipt, and may still take effect; migrate again");
+    }
+    ResultCode result = saved.receipt().getResult();
+    if (!result.isSuccess() && result != ResultCode.ALREADY_MIGRATED) {
+      throw createFailure(
+          ErrorCode.PERMISSION_DENIED, "the migration failed with result=" + result.getName());
+    }
+    return getIdentity();
+  }
+
+  private static KestrelException createFailure(ErrorCode code, String message) {
+    return new KestrelException(Failures.create(code, message));
+  }
+
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     return core.getSubmitter()
         .submit(bank, requireNonNull(transfer, "transfer"), timeoutNanos, isResubmission);
   }
 
   /**
-   * Looks up one of the bank's transfer IDs. An empty answer is certified by f + 1 voters, but a
-   * submission that is still open, or ended as unknown, may record the ID afterwards.
+   * Looks up a payment of this bank by its ID or alternate ID. If that ID was in a conflict, the
+   * receipt is of its duplicate entry, by which no money moved. An empty answer is certified by f +
+   * 1 voters, but a submission that is still open, or ended as unknown, may record the ID
+   * afterwards.
    */
   public CompletableFuture<Verified<Optional<TransferReceipt>>> findTransfer(UUID id) {
     return findBankTransfer(bank.getBankId(), id);
   }
 
-  /**
-   * Looks up at most {@link #MAX_LOOKUP_COUNT} IDs in one call. For each ID that the result lacks,
-   * f + 1 voters have signed that it is absent.
-   */
+  /** Does what {@link #findTransfer} does for at most {@link #MAX_LOOKUP_COUNT} IDs. */
   public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids) {
-    ClientSettings.requireInRange("ids.size()", ids.size(), 1, MAX_LOOKUP_COUNT);
-    Set<UUID> openIds = new LinkedHashSet<>(ids);
+    return findPayments(getBankId(), ids, LookupResults::findReceipt);
+  }
+
+  /**
+   * Like {@link #findTransfers}, but gives {@link Outcome.Saved}, or {@link Outcome.Conflict} with
+   * the receipt of the other payment.
+   */
+  public CompletableFuture<Verified<Map<UUID, Outcome>>> findOutcomes(List<UUID> ids) {
+    return findPayments(getBankId(), ids, LookupResults::findOutcome);
+  }
+
+  /**
+   * Finds the entry that recorded each ID. That need not be a payment's outcome, which {@link
+   * PaymentResolver} derives from such entries.
+   */
+  public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findEntries(List<UUID> ids) {
+    List<UUID> keys = copyLookupIds(ids);
     return runRead(
         (callContext, head) ->
             core.getTransferReads()
-                .findTransfers(callContext, getBankId(), openIds)
-                .thenApply(receipts -> new Verified<>(receipts, head)));
+                .decideKeys(callContext, head, getBankId(), keys, new LookupResults())
+                .thenApply(results -> new Verified<>(results.getEntries(), head)));
   }
 
   /**

@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,12 @@ final class BankQueue {
 
   /** Replaced by a key rotation, on any thread. */
   private volatile Principal principal;
+
+  /** Set on any thread. */
+  private volatile boolean isMigrationVerified;
+
+  /** What voters have said. If it is wrong, they refuse the request, which is signed again. */
+  private boolean migrationHint;
 
   private long minTimeoutNanos = Long.MAX_VALUE;
 
@@ -79,6 +87,18 @@ final class BankQueue {
     principal = newPrincipal;
   }
 
+  boolean isMigrated() {
+    return isMigrationVerified || migrationHint;
+  }
+
+  void markMigrationVerified() {
+    isMigrationVerified = true;
+  }
+
+  void setMigrationHint(boolean isMigrated) {
+    migrationHint = isMigrated;
+  }
+
   void addSubmission(Submission submission) {
     isOverloaded &= !submissions.isEmpty();
     submissions.add(submission);
@@ -98,7 +118,7 @@ final class BankQueue {
     for (; addedCount > 0 && newestFirst.hasNext(); addedCount--) {
       added.add(newestFirst.next());
     }
-    added.removeIf(submission -> submission.getWaitCounter() > 0);
+    added.removeIf(submission -> !submission.getWaitCounters().isEmpty());
     return added;
   }
 
@@ -106,7 +126,23 @@ final class BankQueue {
     return submissions.size();
   }
 
-  List<Submission> takeSubmissions(int maxCount) {
+  /** Takes the oldest submissions that can share a request. */
+  List<Submission> takeRequest(int maxCount) {
+    long sharingCount =
+        submissions.stream()
+            .limit(maxCount)
+            .takeWhile(submission -> !submission.getTransfer().getKind().requiresOwnRequest())
+            .count();
+    return takeSubmissions(Math.max((int) sharingCount, 1));
+  }
+
+  List<Submission> takeSubmissionsIf(Predicate<Submission> condition) {
+    List<Submission> taken = submissions.stream().filter(condition).toList();
+    submissions.removeIf(condition);
+    return taken;
+  }
+
+  private List<Submission> takeSubmissions(int maxCount) {
     int count = Math.min(maxCount, submissions.size());
     List<Submission> taken = new ArrayList<>(count);
     while (taken.size() < count) {
@@ -188,8 +224,9 @@ final class BankQueue {
   }
 
   /**
-   * Returns whether a voter of {@code session} has accepted the current key for writes. If not, a
-   * check is running: it calls {@code onAdmitted}, or {@code onRejected} once f + 1 voters agree.
+   * Returns whether a voter of {@code session} has accepted the current key for writes, and has
+   * said that the bank has migrated if the next request needs that. If not, a check is running: it
+   * calls {@code onAdmitted}, or {@code onRejected} once f + 1 voters agree.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   boolean checkAdmission(
@@ -199,8 +236,17 @@ final class BankQueue {
       Runnable onAdmitted,
       Consumer<Failure> onRejected) {
     Principal current = principal;
-    if (session.equals(checkedSession) && current.equals(checkedPrincipal)) {
-      return runningCheck == null;
+    boolean isChecked = session.equals(checkedSession) && current.equals(checkedPrincipal);
+    if (isChecked && runningCheck != null) {
+      return false;
+    }
+    boolean needsMigration =
+        !isMigrated()
+            && submissions.stream()
+                .limit(RequestHeader.MAX_TRANSFER_COUNT)
+                .anyMatch(Submission::needsMigratedBank);
+    if (isChecked && !needsMigration) {
+      return true;
     }
     resetAdmission();
     CallContext check = new CallContext(() -> current);
@@ -212,14 +258,15 @@ final class BankQueue {
             check,
             router::findSettledHomeSession,
             FailoverCall.READ_TIMEOUT_NANOS,
-            new AdmissionCheck())
+            new AdmissionCheck(bankId, needsMigration))
         .whenComplete(
-            (ignored, failure) -> {
+            (isMigrated, failure) -> {
               if (check.isFinished()) {
                 return;
               }
               if (failure == null) {
                 runningCheck = null;
+                migrationHint = isMigrated;
                 onAdmitted.run();
               } else {
                 onRejected.accept(Failures.fromThrowable(failure));
@@ -228,7 +275,9 @@ final class BankQueue {
     return false;
   }
 
-  private static final class AdmissionCheck implements FailoverCall.Exchange<Boolean> {
+  /** Its result is whether the voter says that the bank has migrated. */
+  private record AdmissionCheck(int bankId, boolean needsMigration)
+      implements FailoverCall.Exchange<Boolean> {
     @Override
     public ClientFrame.Builder createFrame(ClusterSession session) {
       return ClientFrame.newBuilder().setAuthenticate(Authenticate.getDefaultInstance());
@@ -239,7 +288,14 @@ final class BankQueue {
       if (reply.getAcknowledgement().hasWriteRefusal()) {
         throw new CallFailedException(reply.getAcknowledgement().getWriteRefusal());
       }
-      return true;
+      boolean isMigrated = reply.getAcknowledgement().getBankMigrated();
+      if (needsMigration && !isMigrated) {
+        throw new CallFailedException(
+            ErrorCode.NOT_MIGRATED,
+            "bankId=%d has not migrated, so it can submit only plain transfers; run 'kestrel bank migrate' once the network has rules version 4"
+                .formatted(bankId));
+      }
+      return isMigrated;
     }
   }
 }

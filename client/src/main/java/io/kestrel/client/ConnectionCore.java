@@ -101,10 +101,11 @@ final class ConnectionCore {
         new SentIdRecorder(sentIds, trustedState, runtime.workerExecutor(), this::execute);
     OutcomeReporter reporter =
         new OutcomeReporter(trustedState, sentIdRecorder, runtime.diagnostics());
+    PaymentFollower follower = new PaymentFollower(scheduler, router, trustedState);
     RefusalCheck refusals =
-        new RefusalCheck(scheduler, router, trustedState, reporter, sentIdRecorder);
+        new RefusalCheck(scheduler, router, trustedState, reporter, sentIdRecorder, follower);
     RequestResolver resolver =
-        new RequestResolver(scheduler, trustedState, sentIdRecorder, refusals);
+        new RequestResolver(scheduler, trustedState, sentIdRecorder, refusals, follower);
     RequestTracker tracker =
         new RequestTracker(
             scheduler,
@@ -112,6 +113,7 @@ final class ConnectionCore {
             router,
             sentIdRecorder,
             resolver,
+            follower,
             statistics,
             settings.requestLifetime());
     submitter =
@@ -123,6 +125,7 @@ final class ConnectionCore {
             reporter,
             sentIdRecorder,
             refusals,
+            follower,
             settings);
     reads =
         new LedgerReads(

@@ -2,11 +2,13 @@ package io.kestrel.client;
 
 import io.kestrel.client.session.Failures;
 import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -40,17 +42,17 @@ final class OutcomeReporter {
     this.diagnostics = diagnostics;
   }
 
-  static Outcome createUnknown(String cause) {
-    return new Outcome.Unknown(cause + "; submit the transfer again with the same ID");
-  }
-
   /** Counts a new submission, and returns how many await an outcome. */
   int addOutstanding(Submission submission) {
-    openCountsById.merge(submission.getKey(), 1, Integer::sum);
+    for (UUID id : submission.getIds()) {
+      openCountsById.merge(submission.createKey(id), 1, Integer::sum);
+    }
     return outstandingCount.incrementAndGet();
   }
 
-  /** Returns whether the ID may be recorded although {@code submission} is never sent again. */
+  /**
+   * Returns whether one of its IDs may be recorded although {@code submission} is never sent again.
+   */
   boolean mayBeRecorded(Submission submission) {
     // Any submission that is open beside a withdrawn one began after its refusal was decided.
     return mayBeRecorded(submission, submission.isWithdrawn() ? Integer.MAX_VALUE : 1);
@@ -60,7 +62,8 @@ final class OutcomeReporter {
   boolean mayBeRecorded(Submission submission, int unsentCount) {
     // In this order no submission is missed that is sent and ends meanwhile.
     return submission.isResubmission()
-        || openCountsById.getOrDefault(submission.getKey(), 0) > unsentCount
+        || submission.listKeys().stream()
+            .anyMatch(key -> openCountsById.getOrDefault(key, 0) > unsentCount)
         || sentIds.findOpenExpiryMillis(submission) > 0;
   }
 
@@ -68,8 +71,10 @@ final class OutcomeReporter {
   void withdrawSubmission(Submission submission) {
     if (!submission.isWithdrawn()) {
       submission.markWithdrawn();
-      openCountsById.computeIfPresent(
-          submission.getKey(), (key, count) -> count == 1 ? null : count - 1);
+      for (UUID id : submission.getIds()) {
+        openCountsById.computeIfPresent(
+            submission.createKey(id), (key, count) -> count == 1 ? null : count - 1);
+      }
     }
   }
 
@@ -105,8 +110,11 @@ final class OutcomeReporter {
 
   /** Completes with the outcome for the application, once the store has what that relies on. */
   private CompletableFuture<Outcome> storeOutcome(Submission submission, Outcome outcome) {
-    if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Conflict) {
+    if (isProvedByEntries(outcome)) {
       return awaitWrite(saveReceipt(submission), outcome, () -> outcome);
+    }
+    if (isImpossibleCancellation(submission, outcome)) {
+      return CompletableFuture.completedFuture(outcome);
     }
     if (submission.isResubmission()) {
       return sentIds
@@ -119,6 +127,22 @@ final class OutcomeReporter {
     }
     return awaitWrite(
         sentIds.cancelWaiting(submission), outcome, () -> checkRefusal(submission, outcome));
+  }
+
+  /**
+   * A bank that has not migrated has no earlier cancellation, whatever it has sent under the ID.
+   */
+  private static boolean isImpossibleCancellation(Submission submission, Outcome outcome) {
+    return submission.isCancellation()
+        && !submission.isSent()
+        && outcome instanceof Outcome.Refused refused
+        && refused.code() == ErrorCode.NOT_MIGRATED;
+  }
+
+  private static boolean isProvedByEntries(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused
+        ? refused.code() == ErrorCode.ID_UNUSABLE
+        : !(outcome instanceof Outcome.Unknown);
   }
 
   private CompletableFuture<Void> saveReceipt(Submission submission) {
@@ -151,7 +175,7 @@ final class OutcomeReporter {
     if (outcome instanceof Outcome.Unknown) {
       return outcome;
     }
-    return createUnknown(
+    return new Outcome.Unknown(
         outcome instanceof Outcome.Refused refused
             ? "%s; the client state could not be saved: %s".formatted(describeRetry(refused), cause)
             : "the ID is recorded, but its receipt is withheld until the client state can be saved:"
@@ -161,7 +185,7 @@ final class OutcomeReporter {
 
   private Outcome checkRefusal(Submission submission, Outcome outcome) {
     return outcome instanceof Outcome.Refused refused && !tryWithdraw(submission)
-        ? createUnknown(
+        ? new Outcome.Unknown(
             describeRetry(refused)
                 + sentIds.findReadFailure(submission).map("; "::concat).orElse(""))
         : outcome;
@@ -175,7 +199,16 @@ final class OutcomeReporter {
   private void completeFuture(Submission submission, Outcome outcome) {
     withdrawSubmission(submission);
     outstandingCount.decrementAndGet();
-    submission.getFuture().complete(outcome);
+    String nextStep =
+        submission.isCancellation()
+            ? "; cancel the transfer again"
+            : "; submit the transfer again with the same ID";
+    submission
+        .getFuture()
+        .complete(
+            outcome instanceof Outcome.Unknown unknown
+                ? new Outcome.Unknown(unknown.detail() + nextStep)
+                : outcome);
   }
 
   private void logSaveFailure(Throwable failure) {

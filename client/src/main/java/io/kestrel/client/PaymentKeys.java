@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys under which the ledger records a payment. Every interface derives them from a user's
  * identifier here. Changing a derivation would pay old files again.
+ *
+ * @param hasDerivedId whether both keys are derived from one name, so that {@code id} is no UETR
  */
-public record PaymentKeys(UUID id, @Nullable UUID alternateId) {
+public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerivedId) {
   /** Spreadsheets round numbers to this many digits. */
   public static final int MAX_NUMBER_DIGITS = 15;
 
@@ -27,6 +29,10 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId) {
   private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{32}");
   private static final Pattern NUMBER = Pattern.compile("0*([0-9]{1," + MAX_NUMBER_DIGITS + "})");
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9._/-]{0,63}");
+
+  public PaymentKeys(UUID id, @Nullable UUID alternateId) {
+    this(id, alternateId, false);
+  }
 
   /**
    * Returns the keys with which one transfer is submitted or cancelled under the identifier {@code
@@ -42,7 +48,8 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId) {
               .formatted(text, MAX_NUMBER_DIGITS));
     }
     List<UUID> keys = listKeys(text);
-    return new PaymentKeys(id, keys.size() > 1 ? keys.get(1) : null);
+    return new PaymentKeys(
+        id, keys.size() > 1 ? keys.get(1) : null, keys.size() > 1 && findUuid(text) == null);
   }
 
   /**

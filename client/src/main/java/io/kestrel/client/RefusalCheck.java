@@ -10,6 +10,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -55,6 +56,7 @@ final class RefusalCheck {
   private final TrustedState trustedState;
   private final OutcomeReporter reporter;
   private final SentIdRecorder sentIds;
+  private final PaymentFollower follower;
 
   /**
    * Oldest first. A bank is present while its one look-up runs, and for the interval after that.
@@ -64,8 +66,8 @@ final class RefusalCheck {
   /** Bounded by the limit on outstanding transfers. */
   private final List<Refusal> deferredRefusals = new ArrayList<>();
 
-  /** The refusals of the two collections above, by ID. */
-  private final Map<TransferKey, Set<Refusal>> refusalsById = new HashMap<>();
+  /** The refusals of the two collections above, by their keys. */
+  private final Map<List<TransferKey>, Set<Refusal>> refusalsById = new HashMap<>();
 
   private int tickCount;
 
@@ -74,12 +76,14 @@ final class RefusalCheck {
       Router router,
       TrustedState trustedState,
       OutcomeReporter reporter,
-      SentIdRecorder sentIds) {
+      SentIdRecorder sentIds,
+      PaymentFollower follower) {
     this.scheduler = scheduler;
     this.router = router;
     this.trustedState = trustedState;
     this.reporter = reporter;
     this.sentIds = sentIds;
+    this.follower = follower;
   }
 
   /** Takes a submission that is in no queue, and in no request that can still be recorded. */
@@ -88,7 +92,7 @@ final class RefusalCheck {
       submission.refuse(cause);
       return;
     }
-    if (submission.getWaitCounter() == 0) {
+    if (submission.getWaitCounters().isEmpty()) {
       sentIds.recordWaiting(List.of(submission));
     }
     BankQueue bank = submission.getBank();
@@ -101,7 +105,7 @@ final class RefusalCheck {
         isSuspension(cause) ? remainingNanos : Math.min(LOOKUP_TIMEOUT_NANOS, remainingNanos);
     Refusal refusal = new Refusal(submission, cause, nowNanos + timeoutNanos);
     getLookups(bank).add(refusal);
-    refusalsById.computeIfAbsent(submission.getKey(), key -> new LinkedHashSet<>()).add(refusal);
+    refusalsById.computeIfAbsent(submission.listKeys(), key -> new LinkedHashSet<>()).add(refusal);
   }
 
   /** Returns the submissions that should be queued again, oldest first. */
@@ -148,7 +152,7 @@ final class RefusalCheck {
 
   private void removeRefusal(Refusal refusal) {
     refusalsById.computeIfPresent(
-        refusal.submission().getKey(),
+        refusal.submission().listKeys(),
         (key, refusals) -> refusals.remove(refusal) && refusals.isEmpty() ? null : refusals);
   }
 
@@ -174,7 +178,7 @@ final class RefusalCheck {
 
   /** Refuses the open submissions of a new ID together, if they only wait for each other. */
   private void refuseDuplicates(Submission submission) {
-    Set<Refusal> duplicates = refusalsById.getOrDefault(submission.getKey(), Set.of());
+    Set<Refusal> duplicates = refusalsById.getOrDefault(submission.listKeys(), Set.of());
     if (duplicates.size() > 1
         && !submission.isFinished()
         && !reporter.mayBeRecorded(submission, duplicates.size())
@@ -184,7 +188,7 @@ final class RefusalCheck {
             .noneMatch(duplicate -> duplicate.isResubmission() || duplicate.isFinished())) {
       duplicates.forEach(duplicate -> reporter.withdrawSubmission(duplicate.submission()));
       duplicates.forEach(duplicate -> duplicate.submission().refuse(duplicate.cause()));
-      refusalsById.remove(submission.getKey());
+      refusalsById.remove(submission.listKeys());
     }
   }
 
@@ -196,7 +200,10 @@ final class RefusalCheck {
       lookupsByBank.remove(bank);
       return;
     }
-    List<Refusal> batch = getLookups(bank).stream().limit(AbsenceStatement.MAX_ID_COUNT).toList();
+    List<Refusal> batch =
+        getLookups(bank).stream()
+            .limit(AbsenceStatement.MAX_ID_COUNT / Transfer.MAX_KEY_COUNT)
+            .toList();
     List<Submission> submissions = batch.stream().map(Refusal::submission).toList();
     // An ID whose earlier requests have all expired can be proved absent for good.
     long beforeMillis =
@@ -207,7 +214,7 @@ final class RefusalCheck {
                 .max()
                 .orElse(0);
     int networkEpoch = trustedState.getState().networkEpoch();
-    SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions);
+    SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions, follower);
     TransferLookup lookup =
         new TransferLookup(
             session,
@@ -221,11 +228,11 @@ final class RefusalCheck {
         .whenComplete(
             (isDecided, failure) -> {
               for (Submission submission : submissions) {
-                if (lookup.isPending(submission.getId())
+                if (submission.getIds().stream().anyMatch(lookup::isPending)
                     && sentIds.findOpenExpiryMillis(submission) == 0) {
                   submission.markResubmission();
                   sentIds.recordForeignIds(List.of(submission));
-                } else if (beforeMillis > 1 && index.isAbsent(submission.getId())) {
+                } else if (beforeMillis > 1 && index.isAbsent(submission)) {
                   sentIds.recordAbsence(
                       submission, beforeMillis, networkEpoch, session.getClusterId());
                 }
@@ -235,7 +242,7 @@ final class RefusalCheck {
                 boolean isAnswered =
                     failure != null
                         || submission.isFinished()
-                        || index.isAbsent(submission.getId())
+                        || index.isAbsent(submission)
                         || reporter.mayBeRecorded(submission);
                 if (isAnswered || !isSuspension(refusal.cause())) {
                   refuseOrDefer(refusal);

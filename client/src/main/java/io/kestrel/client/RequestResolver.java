@@ -36,17 +36,30 @@ final class RequestResolver {
   private final TrustedState trustedState;
   private final SentIdRecorder sentIds;
   private final RefusalCheck refusals;
+  private final PaymentFollower follower;
   private final Set<BankQueue> busyBanks = new HashSet<>();
 
   RequestResolver(
       Scheduler scheduler,
       TrustedState trustedState,
       SentIdRecorder sentIds,
-      RefusalCheck refusals) {
+      RefusalCheck refusals,
+      PaymentFollower follower) {
     this.scheduler = scheduler;
     this.trustedState = trustedState;
     this.sentIds = sentIds;
     this.refusals = refusals;
+    this.follower = follower;
+  }
+
+  /**
+   * Has the transfers of a request in the wrong format signed again, or refused once that is safe.
+   */
+  void requeueRequest(SentRequest request) {
+    request.finish();
+    for (Submission submission : request.listOpenSubmissions()) {
+      refusals.refuseSubmission(submission, request.explainAbsence());
+    }
   }
 
   /** Starts look-ups for {@code requests}, which are of one session and oldest first. */
@@ -64,19 +77,24 @@ final class RequestResolver {
   private void startLookup(BankQueue bank, List<SentRequest> candidates) {
     List<SentRequest> requests = new ArrayList<>();
     List<Submission> submissions = new ArrayList<>();
+    int idCount = 0;
     for (SentRequest request : candidates) {
-      List<Submission> open = request.listOpenSubmissions();
-      if (submissions.size() + open.size() > AbsenceStatement.MAX_ID_COUNT) {
+      if (idCount >= AbsenceStatement.MAX_ID_COUNT) {
         break;
       }
       requests.add(request);
-      submissions.addAll(open);
+      for (Submission submission : request.listOpenSubmissions()) {
+        idCount += submission.getIds().size();
+        if (idCount <= AbsenceStatement.MAX_ID_COUNT) {
+          submissions.add(submission);
+        }
+      }
     }
     // A replaced request of a retired cluster may expire far ahead of this cluster's chain time.
     // RefusalCheck sends its IDs again, and refuses none of them before that expiry.
     long beforeMillis =
         requests.stream().mapToLong(SentRequest::getExpiryMillis).max().orElse(0) + 1;
-    SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions);
+    SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions, follower);
     int networkEpoch = trustedState.getState().networkEpoch();
     busyBanks.add(bank);
     new TransferLookup(
@@ -107,9 +125,7 @@ final class RequestResolver {
       return;
     }
     List<Submission> absent =
-        request.listOpenSubmissions().stream()
-            .filter(submission -> index.isAbsent(submission.getId()))
-            .toList();
+        request.listOpenSubmissions().stream().filter(index::isAbsent).toList();
     request.removeSubmissions(Set.copyOf(absent));
     for (Submission submission : absent) {
       sentIds.recordAbsence(

@@ -10,7 +10,9 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Generations;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +47,7 @@ final class RequestTracker {
   private final StatisticsCollector statistics;
   private final SentIdRecorder sentIds;
   private final RequestResolver resolver;
+  private final PaymentFollower follower;
   private final long lifetimeMillis;
 
   /** Oldest first; bounded by the limit on outstanding transfers. */
@@ -68,6 +71,7 @@ final class RequestTracker {
       Router router,
       SentIdRecorder sentIds,
       RequestResolver resolver,
+      PaymentFollower follower,
       StatisticsCollector statistics,
       Duration requestLifetime) {
     this.scheduler = scheduler;
@@ -76,6 +80,7 @@ final class RequestTracker {
     this.statistics = statistics;
     this.sentIds = sentIds;
     this.resolver = resolver;
+    this.follower = follower;
     this.lifetimeMillis = requestLifetime.toMillis();
     this.window = new RequestWindow(scheduler.getMonotonicNanos());
   }
@@ -136,17 +141,22 @@ final class RequestTracker {
     }
     BankQueue bank = submissions.get(0).getBank();
     Principal principal = bank.getPrincipal();
-    Request request =
-        Request.create(
+    boolean isLegacy = !bank.isMigrated() && transfers.stream().allMatch(Transfer::isPlain);
+    RequestHeader header =
+        new RequestHeader(
             session.getClusterId(),
             bank.getBankId(),
             principal.getKeyId(),
             session.estimateChainTimeMillis() + lifetimeMillis,
-            transfers,
-            message -> principal.sign(signing, Domain.REQUEST, message));
+            transfers.size(),
+            isLegacy ? null : Generations.INITIAL);
+    Request request =
+        Request.create(
+            header, transfers, message -> principal.sign(signing, Domain.REQUEST, message));
     statistics.countRequest(transfers.size());
     SentRequest pending =
-        new SentRequest(scheduler, statistics, finishListener, session, request, submissions);
+        new SentRequest(
+            scheduler, statistics, follower, finishListener, session, request, submissions);
     requests.add(pending);
     sentIds
         .recordSending(submissions, pending.getExpiryMillis(), session.getClusterId())
@@ -172,7 +182,7 @@ final class RequestTracker {
     request.listOpenSubmissions().forEach(Submission::refuseIfWaitFailed);
     for (Submission cancelled : sentIds.listCancelled(request.listOpenSubmissions())) {
       cancelled.finish(
-          OutcomeReporter.createUnknown(
+          new Outcome.Unknown(
               "not sent, because another process of the state file may have refused this ID"
                   + " while it waited"));
     }
@@ -211,7 +221,9 @@ final class RequestTracker {
         continue;
       }
       boolean isExpired = chainTimeMillis > request.getExpiryMillis();
-      if (!request.getSession().equals(home) || (isExpired && isRecent(request, nowNanos))) {
+      if (request.hasWrongFormat()) {
+        resolver.requeueRequest(request);
+      } else if (!request.getSession().equals(home) || (isExpired && isRecent(request, nowNanos))) {
         replaceRequest(request, home);
       } else if (isExpired) {
         expired.add(request);

@@ -9,6 +9,7 @@ import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -18,7 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,21 +77,35 @@ final class SentIdRecorder {
   }
 
   /**
-   * Returns the latest expiry of a request that may have recorded the ID, or 0 if there is none.
-   * Runs on any thread.
+   * Returns the latest expiry of a request that may have recorded one of the IDs, or 0 if there is
+   * none. Runs on any thread.
    */
   long findOpenExpiryMillis(Submission submission) {
     try {
-      return sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
+      return readOpenExpiryMillis(submission);
     } catch (IOException unreadable) {
       return SentIds.UNKNOWN_EXPIRY_MILLIS;
     }
   }
 
-  /** Returns whether the client is known to have never sent the ID. */
+  private long readOpenExpiryMillis(Submission submission) throws IOException {
+    long expiryMillis = 0;
+    for (UUID id : submission.getIds()) {
+      expiryMillis =
+          Math.max(expiryMillis, sentIds.findOpenExpiryMillis(submission.getBankId(), id));
+    }
+    return expiryMillis;
+  }
+
+  /** Returns whether the client is known to have sent none of the IDs. */
   boolean isNew(Submission submission) {
     try {
-      return sentIds.findExpiryMillis(submission.getBankId(), submission.getId()) == 0;
+      for (UUID id : submission.getIds()) {
+        if (sentIds.findExpiryMillis(submission.getBankId(), id) != 0) {
+          return false;
+        }
+      }
+      return true;
     } catch (IOException unreadable) {
       return false;
     }
@@ -99,7 +114,7 @@ final class SentIdRecorder {
   /** Returns why the store cannot tell whether the ID was sent. Runs on any thread. */
   Optional<String> findReadFailure(Submission submission) {
     try {
-      sentIds.findOpenExpiryMillis(submission.getBankId(), submission.getId());
+      readOpenExpiryMillis(submission);
       return Optional.empty();
     } catch (IOException unreadable) {
       return Optional.of(Failures.describeCause(unreadable));
@@ -146,7 +161,7 @@ final class SentIdRecorder {
     return awaitSync(sentIds.recordSent(bankId, ids, SentIds.UNKNOWN_EXPIRY_MILLIS));
   }
 
-  /** Notes a proof that no request that expires before {@code beforeMillis} records the ID. */
+  /** Notes a proof that no request that expires before {@code beforeMillis} records an open ID. */
   @SuppressWarnings("FutureReturnValueIgnored")
   void recordAbsence(Submission submission, long beforeMillis, int networkEpoch, int clusterId) {
     ClientState state = trustedState.getState();
@@ -155,11 +170,12 @@ final class SentIdRecorder {
         sentIds.recordRetirement(cluster.getClusterId(), state.networkEpoch());
       }
     }
-    awaitSync(
-        CompletableFuture.allOf(
-            sentIds.recordHome(submission.getBankId(), clusterId),
-            sentIds.recordAbsent(
-                submission.getBankId(), submission.getId(), beforeMillis, networkEpoch)));
+    for (UUID id : submission.listOpenIds()) {
+      awaitSync(
+          CompletableFuture.allOf(
+              sentIds.recordHome(submission.getBankId(), clusterId),
+              sentIds.recordAbsent(submission.getBankId(), id, beforeMillis, networkEpoch)));
+    }
   }
 
   /** Shows the other processes of the store that {@code submissions} wait unsent. */
@@ -176,8 +192,11 @@ final class SentIdRecorder {
     try {
       SentIds.WaitRecord wait =
           sentIds.recordWaiting(submissions.get(0).getBankId(), listIds(submissions));
-      for (int index = 0; index < submissions.size(); index++) {
-        submissions.get(index).setWaitCounter(wait.counters().get(index));
+      int offset = 0;
+      for (Submission submission : submissions) {
+        int end = offset + submission.getIds().size();
+        submission.setWaitCounters(List.copyOf(wait.counters().subList(offset, end)));
+        offset = end;
       }
       write = awaitSync(wait.write());
     } catch (IOException unreadable) {
@@ -209,7 +228,11 @@ final class SentIdRecorder {
 
   private CompletableFuture<Void> recordRefusal(Submission submission) {
     try {
-      return awaitSync(sentIds.cancelWaiting(submission.getBankId(), submission.getId()));
+      List<CompletableFuture<Void>> writes = new ArrayList<>();
+      for (UUID id : submission.getIds()) {
+        writes.add(sentIds.cancelWaiting(submission.getBankId(), id));
+      }
+      return awaitSync(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)));
     } catch (IOException unreadable) {
       return CompletableFuture.failedFuture(unreadable);
     }
@@ -290,10 +313,8 @@ final class SentIdRecorder {
         return older;
       }
       long[] sequences = sentIds.findRefusalSequences(older.get(0).getBankId(), listIds(older));
-      return IntStream.range(0, sequences.length)
-          .filter(index -> sequences[index] > older.get(index).getRefusalSequence())
-          .mapToObj(older::get)
-          .toList();
+      return selectExceeded(
+          older, sequences, (submission, idIndex) -> submission.getRefusalSequence());
     } catch (IOException unreadable) {
       return submissions;
     }
@@ -301,16 +322,14 @@ final class SentIdRecorder {
 
   private List<Submission> listCancelledWaits(List<Submission> submissions) {
     List<Submission> waiting =
-        submissions.stream().filter(submission -> submission.getWaitCounter() > 0).toList();
+        submissions.stream().filter(submission -> !submission.getWaitCounters().isEmpty()).toList();
     if (waiting.isEmpty()) {
       return waiting;
     }
     try {
       long[] counters = sentIds.findWaitCounters(waiting.get(0).getBankId(), listIds(waiting));
-      return IntStream.range(0, counters.length)
-          .filter(index -> counters[index] > waiting.get(index).getWaitCounter())
-          .mapToObj(waiting::get)
-          .toList();
+      return selectExceeded(
+          waiting, counters, (submission, idIndex) -> submission.getWaitCounters().get(idIndex));
     } catch (IOException unreadable) {
       return waiting;
     }
@@ -371,6 +390,29 @@ final class SentIdRecorder {
   }
 
   private static List<UUID> listIds(List<Submission> submissions) {
-    return submissions.stream().map(Submission::getId).toList();
+    List<UUID> ids = new ArrayList<>(submissions.size());
+    for (Submission submission : submissions) {
+      submission.getIds().forEach(ids::add);
+    }
+    return ids;
+  }
+
+  /**
+   * Returns the submissions with a value above its limit. {@code values} follow {@link #listIds}.
+   */
+  private static List<Submission> selectExceeded(
+      List<Submission> submissions, long[] values, ToLongBiFunction<Submission, Integer> getLimit) {
+    List<Submission> exceeded = new ArrayList<>();
+    int offset = 0;
+    for (Submission submission : submissions) {
+      boolean isExceeded = false;
+      for (int idIndex = 0; idIndex < submission.getIds().size(); idIndex++) {
+        isExceeded |= values[offset++] > getLimit.applyAsLong(submission, idIndex);
+      }
+      if (isExceeded) {
+        exceeded.add(submission);
+      }
+    }
+    return exceeded;
   }
 }

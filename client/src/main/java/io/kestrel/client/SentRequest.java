@@ -10,12 +10,14 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.Submit;
+import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,7 @@ final class SentRequest {
 
   private final Scheduler scheduler;
   private final StatisticsCollector statistics;
+  private final PaymentFollower follower;
   private final Consumer<SentRequest> finishListener;
   private final BankQueue bank;
   private final ClusterSession session;
@@ -65,12 +68,14 @@ final class SentRequest {
   SentRequest(
       Scheduler scheduler,
       StatisticsCollector statistics,
+      PaymentFollower follower,
       Consumer<SentRequest> finishListener,
       ClusterSession session,
       Request request,
       List<Submission> submissions) {
     this.scheduler = scheduler;
     this.statistics = statistics;
+    this.follower = follower;
     this.finishListener = finishListener;
     this.bank = submissions.get(0).getBank();
     this.session = session;
@@ -103,6 +108,12 @@ final class SentRequest {
 
   List<Submission> listOpenSubmissions() {
     return submissions.stream().filter(submission -> !submission.isFinished()).toList();
+  }
+
+  /** Returns whether a correct voter expects another version of the request. */
+  boolean hasWrongFormat() {
+    return rejection != null
+        && (rejection.getBankMigrated() || rejection.getCode() == ErrorCode.NOT_MIGRATED);
   }
 
   /** Returns why submissions that are proved absent after the expiry were not recorded. */
@@ -186,8 +197,7 @@ final class SentRequest {
         minRemainingNanos = Math.min(minRemainingNanos, remainingNanos);
       } else if (!submission.isFinished()) {
         submission.finish(
-            OutcomeReporter.createUnknown(
-                "no receipt before the deadline" + describeLastFailure()));
+            new Outcome.Unknown("no receipt before the deadline" + describeLastFailure()));
       }
     }
     nextDeadlineNanos = nowNanos + minRemainingNanos;
@@ -196,7 +206,7 @@ final class SentRequest {
 
   /** Ends the open submissions as unknown. */
   void completeAsUnknown(String cause) {
-    Outcome unknown = OutcomeReporter.createUnknown(cause);
+    Outcome unknown = new Outcome.Unknown(cause);
     submissions.forEach(submission -> submission.finish(unknown));
     finish();
   }
@@ -256,7 +266,7 @@ final class SentRequest {
       return;
     }
     if (index == null) {
-      index = new SubmissionIndex(bank.getBankId(), submissions);
+      index = new SubmissionIndex(bank.getBankId(), submissions, follower);
     }
     EntryReceipt.listEntries(receipt).forEach(index::acceptEntry);
   }
@@ -270,7 +280,9 @@ final class SentRequest {
     for (int offset = 0; offset < entries.size(); offset++) {
       byte[] entry = entries.get(offset);
       if (EntryLayout.getKind(entry) != EntryKind.TRANSFER
-          || EntryLayout.getBankId(entry) != bank.getBankId()) {
+          || EntryLayout.getBankId(entry) != bank.getBankId()
+          || EntryLayout.getResult(entry, 0).getDuplicateKeyIndex() != Transfer.NO_KEY
+          || EntryKeys.getKeyCount(entry, 0) == 0) {
         return false;
       }
       int start = request.getTransferOffset(offset);
@@ -291,7 +303,9 @@ final class SentRequest {
     }
     if (rejection == null && failures.addFailure(session, attempt.getLink(), failure)) {
       rejection = failure;
-      if (failure.getCode() != ErrorCode.EXPIRED) {
+      if (hasWrongFormat()) {
+        bank.setMigrationHint(failure.getBankMigrated());
+      } else if (failure.getCode() != ErrorCode.EXPIRED) {
         bank.resetAdmission();
       }
     }

@@ -3,6 +3,10 @@ package io.kestrel.client;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +18,17 @@ final class Submission {
 
   private final BankQueue bank;
   private final Transfer transfer;
+
+  /** What the outcome describes: {@link #transfer}, or the payment that it cancels. */
+  private final Transfer payment;
+
+  private final List<UUID> ids;
   private final long timeoutNanos;
   private final OutcomeReporter reporter;
   private final CompletableFuture<Outcome> future = new CompletableFuture<>();
   private long startNanos;
-  private long waitCounter;
+  private List<Long> waitCounters = List.of();
+  private Map<UUID, TransferReceipt> entries = Map.of();
   private @Nullable Failure waitFailure;
   private long refusalSequence;
   private int readGapCount;
@@ -31,11 +41,14 @@ final class Submission {
   Submission(
       BankQueue bank,
       Transfer transfer,
+      Transfer payment,
       long timeoutNanos,
       boolean isResubmission,
       OutcomeReporter reporter) {
     this.bank = bank;
     this.transfer = transfer;
+    this.payment = payment;
+    this.ids = new PaymentKeys(transfer.id(), transfer.alternateId()).toList();
     this.timeoutNanos = timeoutNanos;
     this.isResubmission = isResubmission;
     this.reporter = reporter;
@@ -53,12 +66,41 @@ final class Submission {
     return bank.getBankId();
   }
 
-  UUID getId() {
-    return transfer.id();
+  /** Returns the ID, and the alternate ID if there is one. */
+  List<UUID> getIds() {
+    return ids;
   }
 
-  TransferKey getKey() {
-    return TransferKey.create(getBankId(), getId());
+  /** Returns those of {@link #getIds} whose entries have not arrived. */
+  List<UUID> listOpenIds() {
+    return entries.isEmpty() ? ids : ids.stream().filter(id -> !entries.containsKey(id)).toList();
+  }
+
+  TransferKey createKey(UUID id) {
+    return TransferKey.create(getBankId(), id);
+  }
+
+  List<TransferKey> listKeys() {
+    return ids.stream().map(this::createKey).toList();
+  }
+
+  boolean isCancellation() {
+    return transfer.getKind() == TransferKind.CANCELLATION;
+  }
+
+  boolean needsMigratedBank() {
+    return !transfer.isPlain() && transfer.getKind() != TransferKind.MIGRATION;
+  }
+
+  void addEntry(UUID id, TransferReceipt entry) {
+    if (entries.isEmpty()) {
+      entries = new HashMap<>();
+    }
+    entries.put(id, entry);
+  }
+
+  PaymentResolver resolvePayment() {
+    return PaymentResolver.resolveTransfer(payment, entries::get);
   }
 
   /** Returns whether another client may have submitted the ID. */
@@ -101,13 +143,13 @@ final class Submission {
     isWithdrawn = true;
   }
 
-  /** Returns the value that {@link SentIdRecorder#recordWaiting} has set, or 0. */
-  long getWaitCounter() {
-    return waitCounter;
+  /** Returns the value that {@link SentIdRecorder#recordWaiting} has set for each ID, if any. */
+  List<Long> getWaitCounters() {
+    return waitCounters;
   }
 
-  void setWaitCounter(long counter) {
-    waitCounter = counter;
+  void setWaitCounters(List<Long> counters) {
+    waitCounters = counters;
   }
 
   void setWaitFailure(Failure failure) {
@@ -146,6 +188,7 @@ final class Submission {
     return ++storeTickCount > STORE_GRACE_TICK_COUNT && getRemainingNanos(nowNanos) <= 0;
   }
 
+  /** Returns whether the transfer needs no further request. Its outcome may still be open. */
   boolean isFinished() {
     return isFinished;
   }
@@ -154,11 +197,20 @@ final class Submission {
     finish(new Outcome.Refused(failure.getCode(), failure.getMessage()));
   }
 
-  /** Reports the outcome, unless one has been reported. */
+  /** Finishes the submission. The caller must call {@link #reportOutcome} once. */
+  void markFinished() {
+    isFinished = true;
+  }
+
+  void reportOutcome(Outcome outcome) {
+    reporter.reportOutcome(this, outcome);
+  }
+
+  /** Reports the outcome, unless the submission is finished. */
   void finish(Outcome outcome) {
     if (!isFinished) {
-      isFinished = true;
-      reporter.reportOutcome(this, outcome);
+      markFinished();
+      reportOutcome(outcome);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,30 +8,32 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 
-/** The unfinished submissions of one bank by transfer ID. Several may share an ID. */
+/** The unfinished submissions of one bank by their open keys. Several may share a key. */
 final class SubmissionIndex implements TransferLookup.Listener {
   private final int bankId;
+  private final PaymentFollower follower;
   private final Map<UUID, List<Submission>> submissionsById = new LinkedHashMap<>();
   private final Set<UUID> absentIds = new HashSet<>();
 
-  SubmissionIndex(int bankId, List<Submission> submissions) {
+  SubmissionIndex(int bankId, List<Submission> submissions, PaymentFollower follower) {
     this.bankId = bankId;
+    this.follower = follower;
     for (Submission submission : submissions) {
       if (!submission.isFinished()) {
-        submissionsById
-            .computeIfAbsent(submission.getTransfer().id(), id -> new ArrayList<>(1))
-            .add(submission);
+        for (UUID id : submission.listOpenIds()) {
+          submissionsById.computeIfAbsent(id, key -> new ArrayList<>(1)).add(submission);
+        }
       }
     }
   }
 
   @Override
-  public void onRecorded(Verified<TransferReceipt> receipt) {
-    // Another client may have recorded the ID after this one's requests were proved absent.
-    submissionsById
-        .getOrDefault(receipt.value().getTransfer().id(), List.of())
-        .forEach(Submission::markResubmission);
-    acceptEntry(receipt.value());
+  public void onRecorded(UUID id, TransferReceipt entry) {
+    for (Submission submission : submissionsById.getOrDefault(id, List.of())) {
+      // Another client may have recorded the ID after this one's requests were proved absent.
+      submission.markResubmission();
+      follower.acceptEntry(submission, id, entry);
+    }
   }
 
   @Override
@@ -40,24 +41,23 @@ final class SubmissionIndex implements TransferLookup.Listener {
     absentIds.add(id);
   }
 
-  /** Returns whether a look-up has proved the absence of {@code id}. */
-  boolean isAbsent(UUID id) {
-    return absentIds.contains(id);
+  /** Returns whether a look-up has proved the absence of each open key of {@code submission}. */
+  boolean isAbsent(Submission submission) {
+    List<UUID> openIds = submission.listOpenIds();
+    return !openIds.isEmpty() && absentIds.containsAll(openIds);
   }
 
   List<UUID> listIds() {
     return List.copyOf(submissionsById.keySet());
   }
 
-  /** Finishes the submissions whose ID {@code entry} records, as saved or in conflict. */
+  /** Gives {@code entry} to the submissions whose keys it records. */
   void acceptEntry(EntryReceipt entry) {
-    if (entry instanceof TransferReceipt receipt && receipt.getBankId() == bankId) {
-      Transfer recorded = receipt.getTransfer();
-      for (Submission submission : submissionsById.getOrDefault(recorded.id(), List.of())) {
-        submission.finish(
-            recorded.equals(submission.getTransfer())
-                ? new Outcome.Saved(receipt)
-                : new Outcome.Conflict(receipt));
+    if (entry instanceof TransferReceipt receipt) {
+      for (UUID id : receipt.listRecordedIds(bankId)) {
+        for (Submission submission : submissionsById.getOrDefault(id, List.of())) {
+          follower.acceptEntry(submission, id, receipt);
+        }
       }
     }
   }

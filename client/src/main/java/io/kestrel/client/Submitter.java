@@ -53,6 +53,7 @@ final class Submitter {
   private final OutcomeReporter reporter;
   private final SentIdRecorder sentIds;
   private final RefusalCheck refusals;
+  private final PaymentFollower follower;
   private final ClientSettings settings;
 
   // Shared with the application's threads.
@@ -82,6 +83,7 @@ final class Submitter {
       OutcomeReporter reporter,
       SentIdRecorder sentIds,
       RefusalCheck refusals,
+      PaymentFollower follower,
       ClientSettings settings) {
     this.scheduler = scheduler;
     this.connectionExecutor = connectionExecutor;
@@ -90,14 +92,30 @@ final class Submitter {
     this.reporter = reporter;
     this.sentIds = sentIds;
     this.refusals = refusals;
+    this.follower = follower;
     this.settings = settings;
     tracker.setCapacityListener(this::scheduleSend);
+    follower.setSubmitter(this);
   }
 
   /** Runs on any thread. */
   CompletableFuture<Outcome> submit(
       BankQueue bank, Transfer transfer, long timeoutNanos, boolean isResubmission) {
-    Submission submission = new Submission(bank, transfer, timeoutNanos, isResubmission, reporter);
+    return addSubmission(
+        new Submission(bank, transfer, transfer, timeoutNanos, isResubmission, reporter));
+  }
+
+  /** Runs on any thread. */
+  CompletableFuture<Outcome> cancel(BankQueue bank, Transfer payment, long timeoutNanos) {
+    Transfer cancellation =
+        Transfer.createCancellation(payment.id(), payment.alternateId())
+            .withDerivedId(payment.hasDerivedId());
+    return addSubmission(
+        new Submission(
+            bank, cancellation, payment, timeoutNanos, /* isResubmission= */ false, reporter));
+  }
+
+  private CompletableFuture<Outcome> addSubmission(Submission submission) {
     if (reporter.addOutstanding(submission) > settings.maxOutstandingTransfers()) {
       submission.finish(
           new Outcome.Refused(
@@ -247,16 +265,26 @@ final class Submitter {
       return;
     }
     tracker.sendOrRefuse(
-        session,
-        link,
-        bank.takeSubmissions(Math.min(allowedCount, settings.maxTransfersPerRequest())));
+        session, link, bank.takeRequest(Math.min(allowedCount, settings.maxTransfersPerRequest())));
     if (bank.getSize() > 0) {
       readyBanks.add(bank);
     }
   }
 
   private void refuseQueue(BankQueue bank, Failure cause) {
-    bank.takeAllSubmissions().forEach(submission -> refusals.refuseSubmission(submission, cause));
+    if (cause.getCode() != ErrorCode.NOT_MIGRATED) {
+      bank.takeAllSubmissions().forEach(submission -> refusals.refuseSubmission(submission, cause));
+      return;
+    }
+    bank.resetAdmission();
+    for (Submission submission : bank.takeSubmissionsIf(Submission::needsMigratedBank)) {
+      if (submission.isCancellation() && !submission.isSent()) {
+        submission.refuse(cause);
+      } else {
+        refusals.refuseSubmission(submission, cause);
+      }
+    }
+    flushBank(bank);
   }
 
   void flushBlockedBanks() {
@@ -282,6 +310,7 @@ final class Submitter {
       readyBanks.add(bank);
     }
     tracker.onTick();
+    follower.expireDeadlines(nowNanos);
     reporter.expireDeadlines(nowNanos);
     sendReadyBanks();
   }
@@ -300,6 +329,7 @@ final class Submitter {
     readyBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     refusals.close();
     tracker.close();
+    follower.close();
   }
 
   private void refuseInbox() {

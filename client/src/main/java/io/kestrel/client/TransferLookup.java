@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 final class TransferLookup implements VoterPoll.Counter {
   /** Receives each ID at most once. */
   interface Listener {
-    void onRecorded(Verified<TransferReceipt> receipt);
+    void onRecorded(UUID id, TransferReceipt entry);
 
     /** Reports that no request that expires before the look-up's time can ever record the ID. */
     void onAbsent(UUID id);
@@ -99,10 +99,12 @@ final class TransferLookup implements VoterPoll.Counter {
     if (statuses.getRecorded().getRangesCount() > 0) {
       Verified<List<EntryReceipt>> entries = basis.verifyEntries(session, statuses.getRecorded());
       for (EntryReceipt entry : entries.value()) {
-        if (entry instanceof TransferReceipt receipt
-            && receipt.getBankId() == bankId
-            && signersByOpenId.remove(receipt.getTransfer().id()) != null) {
-          listener.onRecorded(entries.withValue(receipt));
+        if (entry instanceof TransferReceipt receipt) {
+          for (UUID id : receipt.listRecordedIds(bankId)) {
+            if (signersByOpenId.remove(id) != null) {
+              listener.onRecorded(id, receipt);
+            }
+          }
         }
       }
     }

@@ -6,115 +6,86 @@ import io.kestrel.client.session.Router;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.protocol.transfer.TransferKey;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** Looks up transfers by ID. Runs on the connection's thread. */
+/** Looks up transfers by their keys. Runs on the connection's thread. */
 record TransferReads(
     LedgerReads reads, Scheduler scheduler, Router router, TrustedState trustedState) {
-  /** Asks one voter for the ID's entry, and others only if that one shows none. */
-  CompletableFuture<Verified<Optional<TransferReceipt>>> findTransfer(
-      CallContext callContext, Checkpoint head, int bankId, UUID id) {
+
+  /** Decides {@code keys}, and every key to which their entries lead. */
+  CompletableFuture<LookupResults> followKeys(
+      CallContext callContext,
+      Checkpoint head,
+      int bankId,
+      List<UUID> keys,
+      LookupResults results) {
+    List<UUID> openKeys =
+        keys.stream()
+            .map(key -> PaymentResolver.resolveKey(key, results.getEntries()::get))
+            .flatMap(resolver -> resolver.listMissingKeys().stream())
+            .filter(key -> !results.isDecided(key))
+            .distinct()
+            .toList();
+    return openKeys.isEmpty()
+        ? CompletableFuture.completedFuture(results)
+        : decideKeys(callContext, head, bankId, openKeys, results)
+            .thenCompose(ignored -> followKeys(callContext, head, bankId, keys, results));
+  }
+
+  /** Adds to {@code results} the entry or the absence of each of {@code keys}. */
+  CompletableFuture<LookupResults> decideKeys(
+      CallContext callContext,
+      Checkpoint head,
+      int bankId,
+      List<UUID> keys,
+      LookupResults results) {
     return callContext.retryUntilPresent(
         scheduler,
         () ->
-            reads
-                .readProvenEntries(
-                    callContext,
-                    router::findSettledHomeSession,
-                    head,
-                    TransferLookup.createCall(bankId, List.of(id), 0),
-                    reply -> reply.getTransferStatuses().getRecorded(),
-                    entries -> selectTransfer(entries, TransferKey.create(bankId, id)))
-                .thenCompose(
-                    found ->
-                        found.value().isPresent()
-                            ? CompletableFuture.completedFuture(Optional.of(found))
-                            : pollAbsence(callContext, bankId, id, found.checkpoint())));
+            keys.size() == 1
+                ? askOneVoter(callContext, head, bankId, keys.get(0), results)
+                    .thenCompose(ignored -> pollVoters(callContext, bankId, keys, results))
+                : pollVoters(callContext, bankId, keys, results));
   }
 
-  /** Removes each ID from {@code openIds} once it is decided, and ends when none is left. */
-  CompletableFuture<Map<UUID, TransferReceipt>> findTransfers(
-      CallContext callContext, int bankId, Set<UUID> openIds) {
-    Map<UUID, TransferReceipt> receipts = new HashMap<>();
-    TransferLookup.Listener listener =
-        new TransferLookup.Listener() {
-          @Override
-          public void onRecorded(Verified<TransferReceipt> receipt) {
-            UUID id = receipt.value().getTransfer().id();
-            receipts.put(id, receipt.value());
-            openIds.remove(id);
-          }
-
-          @Override
-          public void onAbsent(UUID id) {
-            openIds.remove(id);
-          }
-        };
-    return callContext.retryUntilPresent(
-        scheduler,
-        () -> {
-          ClusterSession session = router.findSettledHomeSession();
-          if (session == null) {
-            return CompletableFuture.completedFuture(Optional.empty());
-          }
-          return new TransferLookup(
-                  session,
-                  new ReadBasis(trustedState),
-                  bankId,
-                  List.copyOf(openIds),
-                  /* beforeMillis= */ 1,
-                  listener)
-              .start(scheduler, callContext)
-              .thenApply(isDecided -> openIds.isEmpty() ? Optional.of(receipts) : Optional.empty());
-        });
+  /** An entry needs no signature beyond those of {@code head}. */
+  private CompletableFuture<Void> askOneVoter(
+      CallContext callContext, Checkpoint head, int bankId, UUID key, LookupResults results) {
+    return reads
+        .readProvenEntries(
+            callContext,
+            router::findSettledHomeSession,
+            head,
+            TransferLookup.createCall(bankId, List.of(key), 0),
+            reply -> reply.getTransferStatuses().getRecorded(),
+            entries -> entries)
+        .thenAccept(
+            entries -> {
+              for (EntryReceipt entry : entries.value()) {
+                if (entry instanceof TransferReceipt receipt
+                    && receipt.listRecordedIds(bankId).contains(key)) {
+                  results.onRecorded(key, receipt);
+                }
+              }
+            });
   }
 
-  private static Optional<TransferReceipt> selectTransfer(
-      List<EntryReceipt> entries, TransferKey key) {
-    for (EntryReceipt entry : entries) {
-      if (entry instanceof TransferReceipt receipt && receipt.getEntry().getKey().equals(key)) {
-        return Optional.of(receipt);
-      }
+  private CompletableFuture<Optional<LookupResults>> pollVoters(
+      CallContext callContext, int bankId, List<UUID> keys, LookupResults results) {
+    List<UUID> openKeys = keys.stream().filter(key -> !results.isDecided(key)).toList();
+    if (openKeys.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.of(results));
     }
-    return Optional.empty();
-  }
-
-  private CompletableFuture<Optional<Verified<Optional<TransferReceipt>>>> pollAbsence(
-      CallContext callContext, int bankId, UUID id, Checkpoint checkpoint) {
-    ClusterSession session = router.findHomeSession();
+    ClusterSession session = router.findSettledHomeSession();
     if (session == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    List<Verified<Optional<TransferReceipt>>> answers = new ArrayList<>();
-    TransferLookup.Listener listener =
-        new TransferLookup.Listener() {
-          @Override
-          public void onRecorded(Verified<TransferReceipt> receipt) {
-            answers.add(receipt.withValue(Optional.of(receipt.value())));
-          }
-
-          @Override
-          public void onAbsent(UUID absentId) {
-            answers.add(new Verified<>(Optional.empty(), checkpoint));
-          }
-        };
-    // The basis makes each signer execute the checkpoint first, so chain time adds nothing.
-    return new TransferLookup(
-            session,
-            new ReadBasis(trustedState),
-            bankId,
-            List.of(id),
-            /* beforeMillis= */ 1,
-            listener)
+    return results
+        .createLookup(session, trustedState, bankId, openKeys)
         .start(scheduler, callContext)
-        .thenApply(isDecided -> answers.stream().findFirst());
+        .thenApply(isDecided -> isDecided ? Optional.of(results) : Optional.empty());
   }
 }

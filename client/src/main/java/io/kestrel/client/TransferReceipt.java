@@ -1,11 +1,14 @@
 package io.kestrel.client;
 
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferLayout;
+import java.util.List;
+import java.util.UUID;
 
 /** The receipt of a recorded transfer. */
 public final class TransferReceipt extends EntryReceipt {
@@ -46,5 +49,13 @@ public final class TransferReceipt extends EntryReceipt {
       return -transfer.amount();
     }
     return transfer.payeeAccount() == accountId ? transfer.amount() : 0;
+  }
+
+  /** Returns the IDs of {@code bankId} that this entry was the first to record. */
+  List<UUID> listRecordedIds(int bankId) {
+    return EntryKeys.listKeys(getEntryBytes()).stream()
+        .filter(key -> key.bankId() == bankId)
+        .map(key -> new UUID(key.idHigh(), key.idLow()))
+        .toList();
   }
 }

@@ -18,7 +18,7 @@ class PaymentKeysTest {
   @Test
   void derivesTheKeysOfEarlierReleases() {
     assertThat(PaymentKeys.parseId("PAY-0001"))
-        .isEqualTo(new PaymentKeys(NAME_KEY, TRANSACTION_KEY));
+        .isEqualTo(new PaymentKeys(NAME_KEY, TRANSACTION_KEY, true));
     assertThat(PaymentKeys.findId("pay-0001")).isEqualTo(NAME_KEY);
     assertThat(PaymentKeys.findId("007")).hasToString("21506491-33db-269e-17a9-6053eeab8f0c");
   }

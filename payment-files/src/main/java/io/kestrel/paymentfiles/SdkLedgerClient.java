@@ -44,7 +44,7 @@ final class SdkLedgerClient implements LedgerClient {
   @Override
   public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids) {
     List<Verified<Map<UUID, TransferReceipt>>> answers = new ArrayList<>();
-    lookupSizer.readPages(ids, page -> answers.add(bank.findTransfers(page).join()));
+    lookupSizer.readPages(ids, page -> answers.add(bank.findEntries(page).join()));
     Map<UUID, TransferReceipt> receipts = new HashMap<>();
     answers.forEach(answer -> receipts.putAll(answer.value()));
     return CompletableFuture.completedFuture(answers.getFirst().withValue(receipts));

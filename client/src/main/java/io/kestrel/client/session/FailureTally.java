@@ -12,9 +12,14 @@ import java.util.Map;
  * every field on which a caller acts.
  */
 public final class FailureTally {
-  private record Verdict(ErrorCode code, int resultCode, int homeClusterId) {
+  private record Verdict(
+      ErrorCode code, int resultCode, int homeClusterId, boolean isBankMigrated) {
     Verdict(Failure failure) {
-      this(failure.getCode(), failure.getResultCode(), failure.getHomeClusterId());
+      this(
+          failure.getCode(),
+          failure.getResultCode(),
+          failure.getHomeClusterId(),
+          failure.getBankMigrated());
     }
   }
 

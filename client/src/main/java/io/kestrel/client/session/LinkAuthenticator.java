@@ -76,7 +76,8 @@ final class LinkAuthenticator {
   /** Returns the failure to report for a call: that of its Authenticate names the real cause. */
   Failure explainFailure(Principal principal, Failure failure) {
     ErrorCode code = failure.getCode();
-    if (code != ErrorCode.UNAUTHENTICATED && code != ErrorCode.PERMISSION_DENIED) {
+    if (failure.getBankMigrated()
+        || (code != ErrorCode.UNAUTHENTICATED && code != ErrorCode.PERMISSION_DENIED)) {
       return failure;
     }
     // The key may have been revoked since it was accepted.

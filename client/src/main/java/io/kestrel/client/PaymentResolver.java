@@ -1,0 +1,173 @@
+package io.kestrel.client;
+
+import io.kestrel.client.legacy.LegacyClaims;
+import io.kestrel.client.legacy.LegacyReferences;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives a payment's outcome from the entries of its keys (docs/outcomes.md). Submissions,
+ * cancellations and look-ups all use it. It does no I/O.
+ *
+ * <p>A key leads through duplicate entries, each of which names an earlier key, to a <em>first
+ * entry</em>: a payment, a failure or a cancellation.
+ */
+public final class PaymentResolver {
+  private final Transfer transfer;
+  private final Function<UUID, @Nullable TransferReceipt> entries;
+
+  /** Without repetitions; that of the transfer's {@code id} is first. */
+  private final List<TransferReceipt> firstEntries = new ArrayList<>(1);
+
+  private final List<TransferReceipt> duplicates = new ArrayList<>(0);
+  private final Set<UUID> missingKeys = new LinkedHashSet<>();
+  private final Set<UUID> uetrs = new HashSet<>();
+
+  private PaymentResolver(Transfer transfer, Function<UUID, @Nullable TransferReceipt> entries) {
+    this.transfer = transfer;
+    this.entries = entries;
+  }
+
+  /**
+   * Follows the keys of {@code transfer}.
+   *
+   * @param entries gives the verified entry that recorded a key, or null if none is known
+   */
+  public static PaymentResolver resolveTransfer(
+      Transfer transfer, Function<UUID, @Nullable TransferReceipt> entries) {
+    PaymentResolver resolver = new PaymentResolver(transfer, entries);
+    resolver.addUetr(transfer);
+    resolver.followKey(transfer.id());
+    if (transfer.alternateId() != null && !resolver.isLegacyFilePayment()) {
+      resolver.followKey(transfer.alternateId());
+    }
+    return resolver;
+  }
+
+  /** Follows one key, for a look-up. */
+  public static PaymentResolver resolveKey(
+      UUID key, Function<UUID, @Nullable TransferReceipt> entries) {
+    // A cancellation has no content either, so it gets the same answer.
+    return resolveTransfer(Transfer.createCancellation(key, null), entries);
+  }
+
+  /** Returns the keys whose entries are needed, and were not given. */
+  public List<UUID> listMissingKeys() {
+    return List.copyOf(missingKeys);
+  }
+
+  /**
+   * Returns {@link Outcome.Saved} or {@link Outcome.Conflict}, or null if the keys lead to no
+   * payment. It assumes that the keys of {@link #listMissingKeys} are not recorded.
+   */
+  public @Nullable Outcome findOutcome() {
+    if (firstEntries.isEmpty()) {
+      // Only a claim ends a path early. The payment can still be made under the claim's target.
+      boolean isPayable = !missingKeys.isEmpty() && uetrs.size() <= 1;
+      return isPayable || duplicates.isEmpty() ? null : new Outcome.Conflict(duplicates.get(0));
+    }
+    TransferReceipt first =
+        firstEntries.stream()
+            .filter(PaymentResolver::hasTakenEffect)
+            .findFirst()
+            .orElse(firstEntries.get(0));
+    return firstEntries.size() == 1 && uetrs.size() <= 1 && hasContentOf(first.getTransfer())
+        ? new Outcome.Saved(first)
+        : new Outcome.Conflict(first);
+  }
+
+  /** Requires a duplicate on the path, as every conflict of {@link #resolveKey} has. */
+  TransferReceipt getNearestDuplicate() {
+    return duplicates.get(0);
+  }
+
+  private static boolean hasTakenEffect(TransferReceipt entry) {
+    return entry.getResult().isSuccess() && entry.getResult() != ResultCode.CANCELLED;
+  }
+
+  /** A cancellation has the content of the nearest duplicate that has any, or else equals all. */
+  private boolean hasContentOf(Transfer first) {
+    return isCancellation(first)
+        || Stream.concat(Stream.of(transfer), duplicates.stream().map(TransferReceipt::getTransfer))
+            .filter(candidate -> !isCancellation(candidate))
+            .limit(1)
+            .allMatch(content -> PaymentComparison.hasEqualContent(content, first));
+  }
+
+  private static boolean isCancellation(Transfer candidate) {
+    return candidate.getKind() == TransferKind.CANCELLATION;
+  }
+
+  /** Earlier releases paid under a UETR although its {@code TxId} belonged to another payment. */
+  private boolean isLegacyFilePayment() {
+    TransferReceipt entry = entries.apply(transfer.id());
+    return entry != null
+        && !firstEntries.isEmpty()
+        && entry.getResult() == ResultCode.OK
+        && LegacyReferences.mayBeDerived(entry.getTransfer());
+  }
+
+  private void followKey(UUID firstKey) {
+    Set<UUID> visitedKeys = new HashSet<>();
+    Transfer source = transfer;
+    UUID key = firstKey;
+    // A claim can name a later entry, so a path can be a cycle.
+    while (key != null && visitedKeys.add(key)) {
+      TransferReceipt entry = entries.apply(key);
+      if (entry == null) {
+        missingKeys.add(key);
+        return;
+      }
+      Transfer recorded = entry.getTransfer();
+      key =
+          LegacyClaims.isClaim(recorded) && !LegacyClaims.isClaim(transfer)
+              ? visitClaim(recorded, source)
+              : visitEntry(entry, recorded);
+      source = recorded;
+    }
+  }
+
+  /** Returns the next key of the path, or null. */
+  private @Nullable UUID visitEntry(TransferReceipt entry, Transfer recorded) {
+    addUetr(recorded);
+    ResultCode result = entry.getResult();
+    if (result == ResultCode.DUPLICATE_ID || result == ResultCode.DUPLICATE_ALTERNATE_ID) {
+      duplicates.add(entry);
+      return result == ResultCode.DUPLICATE_ID ? recorded.id() : recorded.alternateId();
+    }
+    if (firstEntries.stream().noneMatch(first -> first.getPosition() == entry.getPosition())) {
+      firstEntries.add(entry);
+    }
+    return null;
+  }
+
+  private @Nullable UUID visitClaim(Transfer claim, Transfer source) {
+    UUID targetId = LegacyClaims.findTargetId(claim);
+    // The claim of a TxId names a UETR.
+    if (targetId != null && hasUetr(source) && claim.id().equals(source.alternateId())) {
+      uetrs.add(targetId);
+    }
+    return targetId;
+  }
+
+  private void addUetr(Transfer candidate) {
+    if (hasUetr(candidate)) {
+      uetrs.add(candidate.id());
+    }
+  }
+
+  /** A sole ID may be either identifier of a payment. */
+  private static boolean hasUetr(Transfer candidate) {
+    return candidate.alternateId() != null && !candidate.hasDerivedId();
+  }
+}
