@@ -47,4 +47,6 @@ public interface AgreementEngine {
   @Nullable BatchHeader findLockedHeader();
 
   AgreementStatus getStatus();
+
+  LeaderTimeouts getLeaderTimeouts();
 }

@@ -52,9 +52,10 @@ public final class AgreementEngines {
               throw new IllegalArgumentException(
                   "engineName=%s, expected one of %s".formatted(engineName, NAMES));
         };
+    SyncTimer syncTimer = new SyncTimer(scheduler);
     VoteGate gate =
         new VoteGate(
-            host,
+            host, syncTimer,
             voteState == null ? VoteState.LOST : ByteReader.decode(voteState, VoteState::decode));
     RestartNonce nonce = new RestartNonce(random.nextLong(), random.nextLong());
     return new TwoPhaseEngine(
@@ -64,7 +65,7 @@ public final class AgreementEngines {
         routing,
         gate,
         new RestartGuard(host, scheduler, diagnostics, gate, nonce, leaderTimeoutNanos),
-        new FailureDetector(scheduler, leaderTimeoutNanos, host::getEventLoopLagNanos),
+        new FailureDetector(scheduler, leaderTimeoutNanos, host, syncTimer),
         configuration -> new VoterSet(host, signing, configuration, identityKey));
   }
 

@@ -27,8 +27,11 @@ public interface AgreementHost {
   /** Returns whether this replica can afford more messages in exchange for fewer delays. */
   boolean hasIdleCores();
 
-  /** Returns how long the last write of the vote state took to become durable. */
-  default long getLastSyncNanos() {
+  /** Returns whether {@code peer} is connected, and has recently sent a message of any kind. */
+  boolean isPeerResponsive(PublicKey peer);
+
+  /** Returns for how long the oldest record that the leaders have left out has waited, or 0. */
+  default long getBacklogAgeNanos() {
     return 0;
   }
 

@@ -1,19 +1,26 @@
 package io.kestrel.consensus;
 
+import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
+import io.kestrel.consensus.message.ViewStatus;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.BitSet;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Suspects the leader after a timeout. Every limit is a fraction of one timeout, which grows by
- * half its base value with each leader change and shrinks by as much with each prompt commit. A
- * replica that is short of CPU adds its event loop's lag for the messages that a limit covers.
+ * Suspects the leader after a timeout. Every limit is a fraction of one {@link TimeoutEstimator}'s
+ * timeout, plus the measured delays of the messages and the syncs that the limit covers.
  */
 final class FailureDetector {
-  /** Limits the timeout to 8 times its base value, unless CPU is short. */
-  private static final int MAX_BACKOFF_LEVEL = 14;
+  /** Limits the backoff of the timers that replace nobody, so that lost messages are repeated. */
+  private static final int MAX_REPETITION_FACTOR = 8;
+
+  /** A voter's return resets a timeout that has backed off beyond this factor. */
+  private static final int MAX_FACTOR_AFTER_RETURN = 4;
+
+  /** Keeps the arithmetic on a peer's report from overflowing. */
+  private static final long MAX_SYNC_NANOS = TimeUnit.DAYS.toNanos(1);
 
   private static final int MIN_TICKS_PER_TIMEOUT = 7;
   private static final int RETRANSMISSIONS_PER_TIMEOUT = 4;
@@ -32,19 +39,27 @@ final class FailureDetector {
 
   private static final int SLOW_ROUND_DIVISOR = 6;
   private static final int SLOW_TIMEOUT_COUNT = 2;
-  private static final int SLOW_VOTERS_TIMEOUT_COUNT = 80;
+
+  /** The first commit of a view waits for the writes of the view and of the lock. */
+  private static final int WRITES_PER_COMMIT = 2;
 
   private final Scheduler scheduler;
   private final long baseTimeoutNanos;
-  private final LongSupplier eventLoopLagNanos;
+  private final AgreementHost host;
+  private final SyncTimer syncTimer;
+  private final TimeoutEstimator estimator;
 
   /** The voters whose connection broke after their last message. */
   private final BitSet disconnectedVoters = new BitSet();
 
-  /** The voters that have reported being able to vote since the timeout last grew. */
-  private final BitSet presentVoters = new BitSet();
+  /** Each voter resets the backoff at most once between commits, so liars cannot keep it low. */
+  private final BitSet returnedVoters = new BitSet();
 
-  private int backoffLevel;
+  private QuorumTracker quorum;
+
+  /** The sync time of a quorum or of this voter at the last tick, whichever is longer. */
+  private long syncNanos;
+
   private long viewStartNanos;
   private long progressNanos;
   private long proposalNanos;
@@ -52,24 +67,35 @@ final class FailureDetector {
   private long meanRoundNanos;
   private boolean proposalReceived;
   private boolean awaitingAnnouncement;
-  private long announcementTimeoutNanos;
+  private boolean leaderDisconnected;
 
   /** The time spent in slow rounds, less a credit for each prompt round. */
   private long slowNanos;
 
-  private int slowViewCount;
-  private boolean areVotersSlow;
-
-  FailureDetector(Scheduler scheduler, long baseTimeoutNanos, LongSupplier eventLoopLagNanos) {
-    this.eventLoopLagNanos = eventLoopLagNanos;
+  FailureDetector(Scheduler scheduler, long baseTimeoutNanos, AgreementHost host, SyncTimer syncTimer) {
     this.scheduler = scheduler;
     this.baseTimeoutNanos = baseTimeoutNanos;
+    this.host = host;
+    this.syncTimer = syncTimer;
+    this.estimator =
+        new TimeoutEstimator(scheduler, baseTimeoutNanos, () -> LAGS_PER_ROUND * host.getEventLoopLagNanos());
+    this.quorum = new QuorumTracker(host.getTip().nextConfiguration(), _ -> false, scheduler);
   }
 
-  long getTimeoutNanos() {
-    return baseTimeoutNanos
-        + getBackoffLevel() * (baseTimeoutNanos / 2)
-        + computeLagNanos(LAGS_PER_ROUND);
+  LeaderTimeouts getLeaderTimeouts() {
+    return new LeaderTimeouts(estimator.getScale(), getRoundDelayNanos(), getCommitTimeoutNanos());
+  }
+
+  /** Returns how long a peer's suspicion counts unless the peer repeats it. */
+  long getMessageLifetimeNanos() {
+    return estimator.getCappedTimeoutNanos(MAX_REPETITION_FACTOR);
+  }
+
+  /** Returns the value of {@link ViewStatus#syncNanos} for this replica. */
+  long getOwnSyncNanos(boolean isVoting) {
+    return isVoting && !syncTimer.isHung(estimator.getCappedTimeoutNanos(1))
+        ? syncTimer.getSyncNanos()
+        : ViewStatus.UNAVAILABLE;
   }
 
   long getTickNanos() {
@@ -77,7 +103,7 @@ final class FailureDetector {
   }
 
   long getRetransmissionNanos() {
-    return getTimeoutNanos() / RETRANSMISSIONS_PER_TIMEOUT;
+    return getMessageLifetimeNanos() / RETRANSMISSIONS_PER_TIMEOUT;
   }
 
   /** Returns how long a new leader waits for the reports beyond the quorum. */
@@ -87,7 +113,7 @@ final class FailureDetector {
 
   /** Returns how long a certificate may arrive after the next proposal before peers are asked. */
   long getProbeDelayNanos() {
-    return getTimeoutNanos() / PROBE_DIVISOR;
+    return getMessageLifetimeNanos() / PROBE_DIVISOR;
   }
 
   /** Returns how long a leader that seems silent has to answer a status. */
@@ -97,7 +123,9 @@ final class FailureDetector {
 
   /** Returns how long the leader of the current view has to show that it is running. */
   long getAnnouncementTimeoutNanos() {
-    return announcementTimeoutNanos;
+    return leaderDisconnected
+        ? getTimeoutNanos() / DISCONNECTED_ANNOUNCEMENT_DIVISOR
+        : getTimeoutNanos() / ANNOUNCEMENT_DIVISOR + computeLagNanos(1);
   }
 
   /** Returns whether the leader has had the time to work off what its predecessor left. */
@@ -105,36 +133,51 @@ final class FailureDetector {
     return scheduler.getMonotonicNanos() - viewStartNanos >= getTimeoutNanos() / 2;
   }
 
-  void onEpochStarted() {
+  void onEpochStarted(VoterSet voters) {
     disconnectedVoters.clear();
-    presentVoters.clear();
+    quorum =
+        new QuorumTracker(
+            voters.getConfiguration(),
+            index -> index != voters.getOwnIndex() && host.isPeerResponsive(voters.getIdentityKey(index)),
+            scheduler);
     restartTimers();
     awaitingAnnouncement = false;
   }
 
-  void onViewChanged(int leaderIndex, Configuration configuration) {
-    slowViewCount += slowNanos > 0 ? 1 : 0;
-    // One of f + 1 slow leaders in a row is correct, so another change is unlikely to help.
-    areVotersSlow = slowViewCount > configuration.getFaultTolerance();
-    // Without a quorum no timeout is long enough, and a long one would only delay the recovery.
-    if (presentVoters.cardinality() + 1 >= configuration.getQuorumSize()) {
-      backoffLevel = getBackoffLevel() + 1;
-      presentVoters.clear();
+  void onViewChanged(long view, int leaderIndex, Configuration configuration) {
+    if (quorum.takeRespondingQuorum(view)) {
+      estimator.backOff(configuration.getFaultTolerance());
     }
     restartTimers();
     awaitingAnnouncement = true;
-    announcementTimeoutNanos =
-        disconnectedVoters.get(leaderIndex)
-            ? getTimeoutNanos() / DISCONNECTED_ANNOUNCEMENT_DIVISOR
-            : getTimeoutNanos() / ANNOUNCEMENT_DIVISOR + computeLagNanos(1);
+    leaderDisconnected = disconnectedVoters.get(leaderIndex);
+  }
+
+  void onTick(boolean isVoting) {
+    OptionalLong quorumSyncNanos = quorum.findQuorumSyncNanos(getOwnSyncNanos(isVoting));
+    // Without a quorum no timeout is long enough, and a long one would only delay the recovery.
+    if (quorumSyncNanos.isEmpty()) {
+      estimator.discardStallTime();
+    }
+    syncNanos = Math.min(Math.max(quorumSyncNanos.orElse(0), syncTimer.getSyncNanos()), MAX_SYNC_NANOS);
+  }
+
+  /**
+   * Takes a status of this epoch. While a voter is absent, a liar can complete a quorum that
+   * responds and never commits, so the backoff of that time says nothing once the voter returns.
+   */
+  void onStatus(int senderIndex, ViewStatus status) {
+    boolean hasReturned = quorum.recordStatus(senderIndex, status, 2 * getMessageLifetimeNanos());
+    if (hasReturned
+        && !returnedVoters.get(senderIndex)
+        && getTimeoutNanos() > estimator.getCappedTimeoutNanos(MAX_FACTOR_AFTER_RETURN)) {
+      returnedVoters.set(senderIndex);
+      estimator.resetBackoff();
+    }
   }
 
   void onVoterConnectionChanged(int voterIndex, boolean connected) {
     disconnectedVoters.set(voterIndex, !connected);
-  }
-
-  void onVoterPresent(int voterIndex) {
-    presentVoters.set(voterIndex);
   }
 
   void onLeaderAnnounced() {
@@ -173,25 +216,22 @@ final class FailureDetector {
             proposalDueNanos + timeoutNanos / 2);
   }
 
-  /** The leader is not slow for the part of a round that this voter's own sync takes too. */
-  void onCommit(long ownSyncNanos) {
+  void onCommit() {
     long nowNanos = scheduler.getMonotonicNanos();
     long roundNanos = proposalReceived ? nowNanos - proposalNanos : 0;
+    long slowRoundNanos = getTimeoutNanos() / SLOW_ROUND_DIVISOR + getRoundDelayNanos();
     if (proposalReceived) {
-      meanRoundNanos += (roundNanos - meanRoundNanos) / SMOOTHING_ROUND_COUNT;
+      meanRoundNanos += (Math.min(roundNanos, getTimeoutNanos()) - meanRoundNanos) / SMOOTHING_ROUND_COUNT;
     }
-    long slowRoundNanos = getTimeoutNanos() / SLOW_ROUND_DIVISOR;
     slowNanos =
-        roundNanos - ownSyncNanos - computeLagNanos(LAGS_PER_ROUND) > slowRoundNanos
-            ? slowNanos + roundNanos
-            : Math.max(0, slowNanos - slowRoundNanos);
-    if (roundNanos < slowRoundNanos / 2 && nowNanos - progressNanos < getTimeoutNanos() / 2) {
-      backoffLevel = Math.max(0, getBackoffLevel() - 1);
-    }
-    if (slowNanos == 0 && meanRoundNanos < baseTimeoutNanos / SLOW_ROUND_DIVISOR * 3 / 4) {
-      slowViewCount = 0;
-      areVotersSlow = false;
-    }
+        roundNanos > slowRoundNanos ? slowNanos + roundNanos : Math.max(0, slowNanos - slowRoundNanos);
+    // The measured delays have their own allowance, so they need no backoff.
+    long waitNanos = Math.max(proposalReceived ? 0 : nowNanos - progressNanos, host.getBacklogAgeNanos());
+    estimator.recordProgress(
+        Math.max(
+            SLOW_ROUND_DIVISOR * (roundNanos - getRoundDelayNanos()),
+            waitNanos - WRITES_PER_COMMIT * getWriteNanos()));
+    returnedVoters.clear();
     progressNanos = nowNanos;
     proposalReceived = false;
   }
@@ -202,28 +242,33 @@ final class FailureDetector {
     if (!progressExpected) {
       progressNanos = nowNanos;
     }
-    if (awaitingAnnouncement && nowNanos - viewStartNanos >= announcementTimeoutNanos) {
+    if (awaitingAnnouncement && nowNanos - viewStartNanos >= getAnnouncementTimeoutNanos()) {
       return "it has not entered its view";
     }
-    if (nowNanos - progressNanos >= getTimeoutNanos()) {
+    if (nowNanos - progressNanos >= getCommitTimeoutNanos()) {
       return "it certified no batch within the leader timeout";
     }
-    return isPersistentlySlow() ? "it is persistently slow" : null;
+    return slowNanos > SLOW_TIMEOUT_COUNT * getCommitTimeoutNanos() ? "it is persistently slow" : null;
   }
 
-  private boolean isPersistentlySlow() {
-    return slowNanos
-        > (areVotersSlow ? SLOW_VOTERS_TIMEOUT_COUNT : SLOW_TIMEOUT_COUNT) * getTimeoutNanos();
+  private long getTimeoutNanos() {
+    return estimator.getTimeoutNanos();
   }
 
-  private int getBackoffLevel() {
-    return eventLoopLagNanos.getAsLong() > 0
-        ? backoffLevel
-        : Math.min(backoffLevel, MAX_BACKOFF_LEVEL);
+  private long getCommitTimeoutNanos() {
+    return getTimeoutNanos() + WRITES_PER_COMMIT * getWriteNanos();
+  }
+
+  private long getRoundDelayNanos() {
+    return getWriteNanos() + computeLagNanos(LAGS_PER_ROUND);
+  }
+
+  private long getWriteNanos() {
+    return SyncTimer.SYNCS_PER_WRITE * syncNanos;
   }
 
   private long computeLagNanos(int lagCount) {
-    return lagCount * eventLoopLagNanos.getAsLong();
+    return lagCount * host.getEventLoopLagNanos();
   }
 
   private void restartTimers() {

@@ -170,6 +170,11 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
   }
 
   @Override
+  public LeaderTimeouts getLeaderTimeouts() {
+    return detector.getLeaderTimeouts();
+  }
+
+  @Override
   public void onVote(SignedVote vote) {
     history.recordVote(vote);
     if (vote.getVoterIndex() == voters.getOwnIndex()) {
@@ -206,7 +211,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     if (tip.header().height() < round.height()) {
       return;
     }
-    detector.onCommit(host.getLastSyncNanos());
+    detector.onCommit();
     if (routing.requiresCertificateBroadcast() && votingRound.hasProposal()) {
       withholding.recordRound(votingRound.hasCommitCertificate());
     }
@@ -229,7 +234,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     history = new VoteHistory(voters.getVoterCount());
     synchronizer = new ViewSynchronizer(voters, scheduler, gate.getState());
     restartGuard.onEpochStarted();
-    detector.onEpochStarted();
+    detector.onEpochStarted(voters);
     futureMessages.retainSenders(voters);
     enterView();
     replayFutureMessages();
@@ -246,7 +251,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
         voters.getConfiguration().epoch(),
         synchronizer.getView(),
         voters.getConfiguration().voters().get(leaderIndex).member().name());
-    detector.onViewChanged(leaderIndex, voters.getConfiguration());
+    detector.onViewChanged(synchronizer.getView(), leaderIndex, voters.getConfiguration());
     scheduler.schedule(detector.getAnnouncementTimeoutNanos(), this::checkLeader);
     int previousLeaderIndex = votingRound.getLeaderIndex();
     boolean isFirstChange = viewHasCommitted;
@@ -433,11 +438,9 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
 
   /** Handles the part of a status of this epoch that is independent of its height. */
   private void onStatus(int senderIndex, ViewStatus status) {
-    if (status.voting()) {
-      detector.onVoterPresent(senderIndex);
-    }
+    detector.onStatus(senderIndex, status);
     try {
-      synchronizer.onStatus(senderIndex, status, detector.getTimeoutNanos());
+      synchronizer.onStatus(senderIndex, status, detector.getMessageLifetimeNanos());
     } finally {
       // A valid timeout certificate counts even if the suspicion beside it is invalid.
       followView();
@@ -475,6 +478,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     followTip();
     restartGuard.onTick(voters);
     advanceRound();
+    detector.onTick(isVoting());
     checkLeader();
     checkSilence();
     retransmitIfStalled();
@@ -532,7 +536,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     }
     boolean isNew = synchronizer.findOwnSuspicion() == null;
     Round round = votingRound.getRound();
-    synchronizer.addOwnSuspicion(detector.getTimeoutNanos() / 2);
+    synchronizer.addOwnSuspicion(detector.getMessageLifetimeNanos() / 2);
     if (isNew) {
       diagnostics.recordEvent("leader_suspected", "%s: %s", round, reason);
       if (synchronizer.getView() == round.view()) {
@@ -571,6 +575,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     return new ViewStatus(
         round,
         votingRound.mayVote(),
+        detector.getOwnSyncNanos(isVoting()),
         gate.getLockView(round.height()),
         synchronizer.findTimeoutCertificate(),
         synchronizer.findOwnSuspicion(),

@@ -31,6 +31,7 @@ final class VoteGate {
   private record PendingVote(long writeNumber, Runnable release) {}
 
   private final AgreementHost host;
+  private final SyncTimer syncTimer;
 
   /** One entry for each phase, since only the votes of the current round matter. */
   private final Map<Phase, PendingVote> pendingVotes = new EnumMap<>(Phase.class);
@@ -47,7 +48,8 @@ final class VoteGate {
   private long viewWriteNumber;
   private long openingWriteNumber;
 
-  VoteGate(AgreementHost host, VoteState state) {
+  VoteGate(AgreementHost host, SyncTimer syncTimer, VoteState state) {
+    this.syncTimer = syncTimer;
     this.host = host;
     this.state = state;
   }
@@ -181,11 +183,11 @@ final class VoteGate {
     long writeNumber = ++writeCount;
     host.writeVoteState(
         newState.toBytes(),
-        () -> {
+        syncTimer.measureWrite(() -> {
           durableWriteCount = Math.max(durableWriteCount, writeNumber);
           releaseIfDurable(Phase.PREPARE);
           releaseIfDurable(Phase.COMMIT);
-        });
+        }));
     return writeNumber;
   }
 

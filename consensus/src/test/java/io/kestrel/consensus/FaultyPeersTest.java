@@ -69,7 +69,7 @@ class FaultyPeersTest {
         new SignedVote(Phase.PREPARE, vote, new VoterSignature(0, other.signature()));
 
     peers.deliverMessage(
-        1, new ViewStatus(other.round(), true, ViewStatus.NO_LOCK, null, null, relayed));
+        1, new ViewStatus(other.round(), true, 0, ViewStatus.NO_LOCK, null, null, relayed));
 
     assertThat(peers.listSentMessages(EquivocationNotice.class)).hasSize(1);
   }
@@ -95,7 +95,7 @@ class FaultyPeersTest {
         new SignedVote(Phase.PREPARE, vote, new VoterSignature(0, real.signature()));
 
     peers.deliverMessage(
-        1, new ViewStatus(real.round(), true, ViewStatus.NO_LOCK, null, null, relayed));
+        1, new ViewStatus(real.round(), true, 0, ViewStatus.NO_LOCK, null, null, relayed));
 
     assertThat(peers.getReplica().getChargedPeers()).containsExactly(TestKeys.getPublicKey(0));
   }

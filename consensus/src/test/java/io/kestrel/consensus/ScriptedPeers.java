@@ -119,7 +119,7 @@ final class ScriptedPeers {
                         signing.sign(TestKeys.getPrivateKey(id), Domain.TIMEOUT_VOTE, timeoutVote)))
             .toList();
     Round round = new Round(0, replica.getHeight() + 1, view);
-    return new ViewStatus(round, true, lockView, new SignatureSet(signatures), null, null);
+    return new ViewStatus(round, true, 0, lockView, new SignatureSet(signatures), null, null);
   }
 
   void enterView(long view) {

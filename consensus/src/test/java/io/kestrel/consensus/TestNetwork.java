@@ -35,6 +35,10 @@ final class TestNetwork {
     blocked = isBlocked;
   }
 
+  boolean isBlocked(TestReplica sender, TestReplica receiver) {
+    return blocked.test(sender, receiver);
+  }
+
   void setSenderDelayNanos(Function<TestReplica, Long> delayNanos) {
     senderDelayNanos = delayNanos;
   }

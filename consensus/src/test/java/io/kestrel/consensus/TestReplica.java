@@ -55,6 +55,8 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   private boolean running = true;
   private boolean acceptingBatches = true;
   private long nextBatchNanos;
+  private long eventLoopLagNanos;
+  private long diskResumeNanos;
 
   TestReplica(TestCluster cluster, int replicaId, TestDisk disk) {
     this.cluster = cluster;
@@ -90,6 +92,26 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   @Override
   public long getProposalDueNanos() {
     return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isPeerResponsive(PublicKey peer) {
+    return cluster.listProcesses(TestKeys.getReplicaId(peer)).stream()
+        .anyMatch(sender -> !cluster.getNetwork().isBlocked(sender, this));
+  }
+
+  @Override
+  public long getEventLoopLagNanos() {
+    return eventLoopLagNanos;
+  }
+
+  void setEventLoopLagMillis(long millis) {
+    eventLoopLagNanos = VirtualClock.toNanos(millis);
+  }
+
+  /** Completes no sync for {@code millis}. */
+  void hangDisk(long millis) {
+    diskResumeNanos = getMonotonicNanos() + VirtualClock.toNanos(millis);
   }
 
   int getReplicaId() {
@@ -256,7 +278,7 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
     disk.append(new TestDisk.State(ByteReader.decode(voteState, VoteState::decode)));
     int recordCount = disk.getRecords().size();
     schedule(
-        SYNC_NANOS,
+        Math.max(0, diskResumeNanos - getMonotonicNanos()) + SYNC_NANOS,
         () -> {
           disk.markDurable(recordCount);
           onDurable.run();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * that is behind. A cluster that commits steadily sends none.
  *
  * @param voting whether the sender may vote in {@code round}
+ * @param syncNanos how long the sender's writes take to become durable, or {@link #UNAVAILABLE}
  * @param lockView the view of the sender's lock at this height, or {@link #NO_LOCK}
  * @param timeoutCertificate the suspicions that ended the previous view; absent in view 0
  * @param suspicion the sender's timeout vote, while it asks for this view to end
@@ -24,12 +25,16 @@ import org.jspecify.annotations.Nullable;
 public record ViewStatus(
     Round round,
     boolean voting,
+    long syncNanos,
     long lockView,
     @Nullable SignatureSet timeoutCertificate,
     @Nullable Signature suspicion,
     @Nullable SignedVote leaderVote)
     implements RoundMessage {
   public static final long NO_LOCK = -1;
+
+  /** The sender's disk hangs, it has no signing key, or its restart protocol has not finished. */
+  public static final long UNAVAILABLE = Long.MAX_VALUE;
 
   private static final int TIMEOUT_VOTE_VERSION = 1;
 
@@ -45,6 +50,7 @@ public record ViewStatus(
     return new ViewStatus(
         Round.decode(reader),
         reader.readBoolean(),
+        reader.readNonNegativeLong("syncNanos"),
         reader.readLong(),
         reader.readOptional(SignatureSet::decode),
         reader.readOptional(Signature::decode),
@@ -58,7 +64,7 @@ public record ViewStatus(
 
   @Override
   public void encodeBody(ByteWriter writer) {
-    writer.write(round).writeBoolean(voting).writeLong(lockView);
+    writer.write(round).writeBoolean(voting).writeLong(syncNanos).writeLong(lockView);
     writer.writeOptional(timeoutCertificate).writeOptional(suspicion).writeOptional(leaderVote);
   }
 }

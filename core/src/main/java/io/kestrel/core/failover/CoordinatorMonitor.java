@@ -1,5 +1,6 @@
 package io.kestrel.core.failover;
 
+import io.kestrel.consensus.TimeoutEstimator;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
@@ -49,10 +50,6 @@ public final class CoordinatorMonitor implements ChainListener {
 
   private static final int MAX_RECOVERY_EXPONENT = 4;
   private static final long STABLE_TERM_NANOS = TimeUnit.MINUTES.toNanos(1);
-  private static final int MAX_BACKOFF_EXPONENT = 2;
-
-  /** Leaves a change of coordinator the time to end within the 10 s of promise P6. */
-  private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   /** Longer than a change of the coordinator's leader; see journal/fast-failover.md. */
   private static final double SILENCE_PER_LEADER_TIMEOUT = 0.5;
@@ -75,7 +72,7 @@ public final class CoordinatorMonitor implements ChainListener {
   private final WriteAvailability availability;
   private final ControlRecordPool controlRecords;
   private final EpochKeys epochKeys;
-  private final long orderingTimeoutNanos;
+  private final TimeoutEstimator estimator;
   private final long silenceTimeoutNanos;
   private final BatchPacer pacer;
   private final IntToLongFunction lastDeliveryNanos;
@@ -89,17 +86,19 @@ public final class CoordinatorMonitor implements ChainListener {
   private long termStartNanos;
   private long lastOrderedHeight;
   private long lastOrderedNanos;
+
+  /** The age of the oldest unordered batch at the last tick. */
+  private long lastUnorderedNanos;
+
+  /** Whether the current term has ordered a batch of this cluster within the timeout. */
+  private boolean termMetTimeout;
+
   private long nextLateComplaintNanos = Long.MIN_VALUE;
   private long ownSlowNanos;
   private long timeoutStartNanos = Long.MIN_VALUE;
   private long preferredLateNanos;
   private int recoveryExponent;
   private long nextComplaintNanos = Long.MIN_VALUE;
-  private int backoffExponent;
-
-  /** The terms in a row that have ordered nothing while CPU was short. */
-  private int starvedTermCount;
-
   private int chosenClusterId;
   private long choiceExpiryNanos = Long.MIN_VALUE;
 
@@ -126,7 +125,8 @@ public final class CoordinatorMonitor implements ChainListener {
     this.availability = availability;
     this.controlRecords = controlRecords;
     this.epochKeys = epochKeys;
-    this.orderingTimeoutNanos = settings.orderingTimeoutNanos();
+    this.estimator = new TimeoutEstimator(environment.scheduler(), settings.orderingTimeoutNanos(),
+ () -> Math.min(LAGS_PER_CUT * pacer.getEventLoopLagNanos(), MAX_LAG_EXTENSION_NANOS));
     this.silenceTimeoutNanos = (long) (SILENCE_PER_LEADER_TIMEOUT * settings.leaderTimeoutNanos());
     this.pacer = pacer;
     this.lastDeliveryNanos = lastDeliveryNanos;
@@ -160,17 +160,19 @@ public final class CoordinatorMonitor implements ChainListener {
       HealthyPeriod period = findCurrentPeriod(header.clusterId(), nowNanos);
       long startNanos = period == null ? nowNanos : period.startNanos();
       healthByClusterId.put(
-          header.clusterId(), new HealthyPeriod(startNanos, nowNanos + getHealthTimeoutNanos()));
+          header.clusterId(), new HealthyPeriod(startNanos, nowNanos + estimator.getTimeoutNanos()));
     }
     lags.recordAcceptances(nowNanos);
     MergeFields merge = header.merge();
     if (header.clusterId() == chains.getOwnClusterId()
         && (merge.term() != parent.merge().term()
             || merge.networkEpoch() != parent.merge().networkEpoch())) {
-      boolean previousTermFailed = executor.getLastProgressNanos() < termStartNanos;
-      backoffExponent =
-          previousTermFailed ? Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT) : 0;
-      starvedTermCount = previousTermFailed ? starvedTermCount + 1 : 0;
+      // A majority has asked for this term, so it responds. No cluster lies.
+      if (!termMetTimeout) {
+        estimator.backOff(/* faultTolerance= */ 0);
+      }
+      termMetTimeout = false;
+      estimator.discardStallTime();
       long previousTerm = parent.merge().term();
       if (previousTerm > 0
           && MergeRules.getCoordinatorId(ledger.getTopology(), previousTerm)
@@ -197,7 +199,10 @@ public final class CoordinatorMonitor implements ChainListener {
     if (orderedHeight != lastOrderedHeight) {
       lastOrderedHeight = orderedHeight;
       lastOrderedNanos = nowNanos;
+      termMetTimeout |= lastUnorderedNanos < estimator.getTimeoutNanos();
+      estimator.recordProgress(lastUnorderedNanos);
     }
+    lastUnorderedNanos = availability.getUnorderedNanos();
     if (chain == null) {
       return;
     }
@@ -229,7 +234,6 @@ public final class CoordinatorMonitor implements ChainListener {
       lags.sampleCluster(clusterId, getToleranceNanos(), nowNanos);
     }
     boolean isCpuShort = pacer.getEventLoopLagNanos() > 0;
-    starvedTermCount = isCpuShort ? starvedTermCount : 0;
     if (isCpuShort || nowNanos - own.getLastLink().getArrivalNanos() > getToleranceNanos()) {
       ownSlowNanos = nowNanos;
     }
@@ -246,7 +250,7 @@ public final class CoordinatorMonitor implements ChainListener {
    * slow, another coordinator cannot help.
    */
   private boolean isFailing(int coordinatorId, long nowNanos) {
-    long timeoutNanos = Math.max(silenceTimeoutNanos, 3 * getToleranceNanos());
+    long timeoutNanos = Math.max((long) (estimator.getScale() * silenceTimeoutNanos), 3 * getToleranceNanos());
     long lastBatchNanos = chains.getChain(coordinatorId).getLastLink().getArrivalNanos();
     boolean silent =
         nowNanos - Math.max(lastBatchNanos, ownSlowNanos) > timeoutNanos
@@ -266,22 +270,14 @@ public final class CoordinatorMonitor implements ChainListener {
   }
 
   private long getToleranceNanos() {
-    return TOLERATED_INTERVAL_COUNT * pacer.getBaseIntervalNanos();
+    return (long) (estimator.getScale() * TOLERATED_INTERVAL_COUNT * pacer.getBaseIntervalNanos());
   }
 
   /** Returns the term that this replica wants, which is {@code currentTerm} while all is well. */
   private long selectTerm(Topology topology, long currentTerm, long nowNanos) {
     int clusterCount = topology.clusterIds().size();
-    // The backoff gives a new term the time to start, and ends once the term has ordered a cut.
     boolean termStarted = executor.getExecutedCut().term() == currentTerm;
-    long timeoutNanos =
-        Math.min(
-            (orderingTimeoutNanos << (termStarted ? 0 : backoffExponent))
-                + Math.min(LAGS_PER_CUT * pacer.getEventLoopLagNanos(), MAX_LAG_EXTENSION_NANOS),
-            MAX_TIMEOUT_NANOS);
-    if (!termStarted) {
-      timeoutNanos += pacer.getEventLoopLagNanos() * LAGS_PER_CUT * starvedTermCount;
-    }
+    long timeoutNanos = estimator.getTimeoutNanos();
     long ageNanos = availability.getUnorderedNanos();
     if (ageNanos > timeoutNanos
         && !hasMajority(
@@ -290,6 +286,7 @@ public final class CoordinatorMonitor implements ChainListener {
       // gets half of the timeout.
       timeoutStartNanos = nowNanos - timeoutNanos / 2;
       ownSlowNanos = nowNanos;
+      estimator.discardStallTime();
     }
     long unorderedNanos =
         Math.min(ageNanos, nowNanos - Math.max(termStartNanos, timeoutStartNanos));
@@ -302,6 +299,10 @@ public final class CoordinatorMonitor implements ChainListener {
         if (findCurrentPeriod(MergeRules.getCoordinatorId(topology, term), nowNanos) != null) {
           return term;
         }
+      }
+      // No cluster makes a batch within the timeout. If this one makes them at all, it is too short.
+      if (nowNanos - chains.getChain(chains.getOwnClusterId()).getLastLink().getArrivalNanos() < ageNanos / 2) {
+        estimator.backOff(/* faultTolerance= */ 0);
       }
       return currentTerm;
     }
@@ -349,10 +350,7 @@ public final class CoordinatorMonitor implements ChainListener {
     return own != null
         && missingHeight <= own.getHeight()
         && nowNanos - own.getLink(Math.max(missingHeight, own.getBaseHeight())).getArrivalNanos()
-            > getHealthTimeoutNanos();
+            > estimator.getTimeoutNanos();
   }
 
-  private long getHealthTimeoutNanos() {
-    return orderingTimeoutNanos + LAGS_PER_CUT / 2 * pacer.getEventLoopLagNanos();
-  }
 }

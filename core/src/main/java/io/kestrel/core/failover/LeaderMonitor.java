@@ -1,5 +1,6 @@
 package io.kestrel.core.failover;
 
+import io.kestrel.consensus.LeaderTimeouts;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.proposal.BatchBuilder;
@@ -17,16 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Detects a leader that certifies batches but leaves out or delays what this voter holds. The
  * engine itself detects one that certifies nothing.
  *
- * <p>An overloaded cluster looks like one with a slow leader. The limits therefore double with each
- * leader that is suspected, and return to normal after a quiet period.
+ * <p>Its limits follow the engine's {@link LeaderTimeouts}, and have no backoff of their own.
  */
 public final class LeaderMonitor implements LeaderObserver {
 
-  private static final int WINDOW_SAMPLE_COUNT = 30;
+  private static final int WINDOW_TIMEOUT_COUNT = 4;
   private static final int SLOW_BATCH_INTERVAL_COUNT = 12;
-  private static final int LAGS_PER_BATCH = 6;
-  private static final int MAX_BACKOFF_EXPONENT = 4;
-  private static final long BACKOFF_DECAY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /**
    * Over this period a correct leader advances chain time by half as much at least, whatever the
@@ -50,9 +47,6 @@ public final class LeaderMonitor implements LeaderObserver {
   private long epochChangeDueNanos = Long.MAX_VALUE;
   private long urgentSinceNanos = Long.MAX_VALUE;
   private long leaderStartNanos;
-  private long backoffChangeNanos;
-  private int backoffExponent;
-  private boolean leaderSuspected;
   private int sampleCount;
   private int slowSampleCount;
   private boolean chainTimeBehind;
@@ -74,23 +68,14 @@ public final class LeaderMonitor implements LeaderObserver {
   @Override
   public void onLeaderChanged() {
     leaderStartNanos = scheduler.getMonotonicNanos();
-    if (leaderSuspected) {
-      backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
-      backoffChangeNanos = leaderStartNanos;
-    }
-    leaderSuspected = false;
     sampleCount = 0;
     slowSampleCount = 0;
   }
 
   @Override
   public @Nullable String sampleLeader(
-      Chain chain, PublicKey leader, long ownSyncNanos, long eventLoopLagNanos) {
+      Chain chain, PublicKey leader, LeaderTimeouts timeouts) {
     long nowNanos = scheduler.getMonotonicNanos();
-    if (backoffExponent > 0 && nowNanos - backoffChangeNanos > BACKOFF_DECAY_NANOS) {
-      backoffExponent--;
-      backoffChangeNanos = nowNanos;
-    }
     if (builder.isBlocked(chain)) {
       // The leader waits for another cluster, so its limits start again.
       leaderStartNanos = nowNanos;
@@ -107,23 +92,18 @@ public final class LeaderMonitor implements LeaderObserver {
     // leader neither for a slow agreement, nor when this replica is cut off or behind.
     long builtAfterNanos =
         chain.getLink(Math.max(chain.getHeight() - 1, chain.getBaseHeight())).getArrivalNanos();
-    long lagNanos = LAGS_PER_BATCH * eventLoopLagNanos;
-    long omissionLimitNanos = (settings.leaderTimeoutNanos() << backoffExponent) + lagNanos;
-    String reason = null;
+    long omissionLimitNanos = timeouts.scaleLimit(settings.leaderTimeoutNanos());
     if (builtAfterNanos - omissionLimitNanos > Math.max(recordNanos, leaderStartNanos)) {
-      reason = "it leaves out a request, a control record or a change of epoch";
-    } else if (builtAfterNanos - omissionLimitNanos - builder.getFullImportIntervalNanos()
-        > Math.max(expectedImportsNanos, leaderStartNanos)) {
-      reason = "it leaves out imports " + expectedImports;
-    } else if (isPersistentlySlow(
-        Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos),
-        nowNanos - ownSyncNanos - lagNanos)) {
-      reason = "it is persistently slow";
-    } else if (isChainTimeStalled(chain, nowNanos)) {
-      reason = "it does not advance chain time";
+      return "it leaves out a request, a control record or a change of epoch";
     }
-    leaderSuspected |= reason != null;
-    return reason;
+    if (builtAfterNanos - omissionLimitNanos - builder.getFullImportIntervalNanos()
+        > Math.max(expectedImportsNanos, leaderStartNanos)) {
+      return "it leaves out imports " + expectedImports;
+    }
+    if (isPersistentlySlow(Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos), timeouts)) {
+      return "its batches are persistently late";
+    }
+    return isChainTimeStalled(chain, nowNanos) ? "it does not advance chain time" : null;
   }
 
   private void trackExpectations(Chain chain, @Nullable MergePlan plan, long nowNanos) {
@@ -175,13 +155,13 @@ public final class LeaderMonitor implements LeaderObserver {
   }
 
   /** Returns true at the end of a window in a third of which a due batch was late. */
-  private boolean isPersistentlySlow(long batchDueNanos, long nowNanos) {
+  private boolean isPersistentlySlow(long batchDueNanos, LeaderTimeouts timeouts) {
     long limitNanos =
-        (SLOW_BATCH_INTERVAL_COUNT * builder.getBaseIntervalNanos()) << backoffExponent;
-    if (batchDueNanos < nowNanos - limitNanos) {
+        timeouts.scaleLimit(SLOW_BATCH_INTERVAL_COUNT * builder.getBaseIntervalNanos()) + timeouts.roundDelayNanos();
+    if (batchDueNanos < scheduler.getMonotonicNanos() - limitNanos) {
       slowSampleCount++;
     }
-    if (++sampleCount < WINDOW_SAMPLE_COUNT) {
+    if (++sampleCount < WINDOW_TIMEOUT_COUNT * timeouts.commitTimeoutNanos() / Scheduler.TICK_NANOS) {
       return false;
     }
     boolean slow = slowSampleCount * 3 > sampleCount;

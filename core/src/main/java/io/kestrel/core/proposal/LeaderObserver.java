@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.consensus.LeaderTimeouts;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.protocol.crypto.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +9,6 @@ import org.jspecify.annotations.Nullable;
 public interface LeaderObserver {
   void onLeaderChanged();
 
-  /**
-   * Takes one sample, and returns the reason to replace the leader, or null.
-   *
-   * @param ownSyncNanos the time of this voter's sync, by which any leader's batch would be late
-   */
-  @Nullable String sampleLeader(
-      Chain chain, PublicKey leader, long ownSyncNanos, long eventLoopLagNanos);
+  /** Takes one sample, and returns the reason to replace the leader, or null. */
+  @Nullable String sampleLeader(Chain chain, PublicKey leader, LeaderTimeouts timeouts);
 }

@@ -197,9 +197,20 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     return engine == null ? null : engine.findLockedHeader();
   }
 
-  @Override
+  /** Returns how long the last write of the vote state took to become durable. */
   public long getLastSyncNanos() {
     return lastSyncNanos;
+  }
+
+  @Override
+  public boolean isPeerResponsive(PublicKey peer) {
+    return directory.isResponsive(peer);
+  }
+
+  @Override
+  public long getBacklogAgeNanos() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    return nowNanos - Math.min(nowNanos, builder.getOldestRecordNanos(getOwnChain()));
   }
 
   @Override
@@ -492,7 +503,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     if (status.voting() && !status.leader().equals(directory.getIdentityKey())) {
       String reason =
           leaderObserver.sampleLeader(
-              chain, status.leader(), lastSyncNanos, getEventLoopLagNanos());
+              chain, status.leader(), engine.getLeaderTimeouts());
       if (reason != null) {
         engine.suspectLeader(reason);
       }

@@ -50,7 +50,7 @@ final class EquivocatingNetwork extends LyingNetwork {
           List.of(
               new ViewStatus(
                       status.round(),
-                      status.voting(),
+                      status.voting(), status.syncNanos(),
                       ViewStatus.NO_LOCK,
                       status.timeoutCertificate(),
                       null,

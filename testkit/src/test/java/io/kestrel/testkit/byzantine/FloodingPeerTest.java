@@ -156,7 +156,7 @@ class FloodingPeerTest {
     VoterSignature suspicion =
         key.sign(
             Domain.TIMEOUT_VOTE, ViewStatus.createTimeoutVote(key.configuration(), round.view()));
-    return new ViewStatus(round, true, ViewStatus.NO_LOCK, null, suspicion.signature(), null)
+    return new ViewStatus(round, true, 0, ViewStatus.NO_LOCK, null, suspicion.signature(), null)
         .toBytes();
   }
 
@@ -168,7 +168,7 @@ class FloodingPeerTest {
       case FORGED_CERTIFICATE -> {
         Round round = new Round(0, getNewestBatch(0).getHeader().height() + 1, 1);
         yield new ViewStatus(
-                round, true, ViewStatus.NO_LOCK, key.forgeQuorum(signature), null, null)
+                round, true, 0, ViewStatus.NO_LOCK, key.forgeQuorum(signature), null, null)
             .toBytes();
       }
       case FORGED_BATCH -> {

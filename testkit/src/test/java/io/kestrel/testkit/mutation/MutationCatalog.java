@@ -29,7 +29,7 @@ final class MutationCatalog {
             listNetworkEpochMutations(),
             AcceptanceMutations.listMutations(),
             MembershipMutations.listMutations(),
-            HandoverMutations.listMutations(),
+            HandoverMutations.listMutations(), TimeoutMutations.listMutations(),
             CommandMutations.listMutations(),
             JumpMutations.listMutations(),
             listSavedDataMutations(),

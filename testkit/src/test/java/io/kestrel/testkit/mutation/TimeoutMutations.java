@@ -1,0 +1,47 @@
+package io.kestrel.testkit.mutation;
+
+import java.util.List;
+
+/** The injected bugs in the timeouts that replace a leader or the coordinator. */
+final class TimeoutMutations {
+  private static final Detector SLOW_QUORUM =
+      createDetector("quorumWithASlowDiskCommitsAtItsRateAndKeepsItsLeader", 7, 3_000, true);
+
+  private TimeoutMutations() {}
+
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "timeout ignores the quorum's disks",
+            "consensus.FailureDetector",
+            "quorumSyncNanos.orElse(0)",
+            "0",
+            SLOW_QUORUM,
+            "two batches commit"),
+        new Mutation(
+            "timeout overridden by a second monitor",
+            "core.proposal.LocalAgreement",
+            "engine.getLeaderTimeouts()",
+            "new io.kestrel.consensus.LeaderTimeouts(1, 0, 750_000_000)",
+            SLOW_QUORUM,
+            "two batches commit"),
+        new Mutation(
+            "timeout without a backoff",
+            "consensus.TimeoutEstimator",
+            "Math.min(shareNanos, baseNanos + backoffNanos)",
+            "0",
+            createDetector("slowRegionsReplaceALostCoordinatorAndKeepItsSuccessor", 3_000),
+            "executed height"),
+        new Mutation(
+            "timeout backs off during an outage",
+            "core.failover.CoordinatorMonitor",
+            "timeoutStartNanos = nowNanos - timeoutNanos / 2;",
+            "timeoutStartNanos = nowNanos - timeoutNanos / 2; estimator.backOff(0);",
+            createDetector("longOutageOfAMajorityDoesNotDelayTheReplacementOfTheCoordinator"),
+            "to be less than|get a receipt"));
+  }
+
+  private static Detector createDetector(String methodName, Object... arguments) {
+    return Detector.create("simulator.SlowDiskTest", methodName, arguments);
+  }
+}
