@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletionException;
 import io.kestrel.client.scripted.ScriptedCluster;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.AdditionProofs;
@@ -157,7 +158,7 @@ class HomeSearchTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail("A receipt file cannot hold the proof of an addition in place of its receipt")
+  @ExpectedToFail(value = "A receipt file cannot hold the proof of an addition in place of its receipt", withExceptions = CompletionException.class)
   void exportsAReceiptOfASuccessorThatNoKnownRegionHasProved() {
     network = createNetwork(4);
     ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);

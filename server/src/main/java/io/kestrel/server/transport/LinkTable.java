@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.netty.util.concurrent.Future;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -69,6 +70,16 @@ final class LinkTable {
     long tickMillis = limits.tickMillis();
     var _ =
         loop.scheduleWithFixedDelay(this::onTick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs {@code tickCount} ticks at once, so that a test need not wait for them. */
+  Future<?> runTicks(int tickCount) {
+    return loop.submit(
+        () -> {
+          for (int tick = 0; tick < tickCount; tick++) {
+            onTick();
+          }
+        });
   }
 
   Listener getListener() {

@@ -182,6 +182,10 @@ public final class NettyNetwork implements Network {
     return orderingLinks.takePacketCounts(peer);
   }
 
+  LinkTable getOrderingLinks() {
+    return orderingLinks;
+  }
+
   private NetworkListener getListener() {
     return Objects.requireNonNull(listener, "start must precede every other call");
   }

@@ -35,7 +35,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DatagramTransportTest {
   private static final SigningContext SIGNING = new SigningContext(Ed25519.INSTANCE, Hash.ZERO);
   private static final int MAX_RECORDS_PER_KEY = 1_000;
-  private static final int IDLE_TIMEOUT_TICKS = 300;
+
+  /** Five minutes, so only {@link #runLinkTicks} reaches it. */
+  private static final int IDLE_TIMEOUT_TICKS = 30_000;
+
   private static final TransportLimits LIMITS =
       new TransportLimits(
           10, 2, Integer.MAX_VALUE, IDLE_TIMEOUT_TICKS, 8 << 20, 2, 1024, MAX_RECORDS_PER_KEY);
@@ -191,20 +194,18 @@ class DatagramTransportTest {
   }
 
   @Test
-  void datagramsKeepTheConnectionFromItsIdleTimeout() {
+  void datagramsKeepTheConnectionFromItsIdleTimeout() throws InterruptedException {
     waitForDatagramPath();
-    long endNanos =
-        System.nanoTime()
-            + TimeUnit.MILLISECONDS.toNanos(IDLE_TIMEOUT_TICKS * LIMITS.tickMillis() * 4 / 3);
 
-    waitUntil(
-        () -> {
-          sender.send(receiver, Topic.EXCHANGE);
-          return System.nanoTime() > endNanos;
-        });
+    for (int round = 0; round < 4; round++) {
+      assertDelivered(createBytes(16));
+      runLinkTicks(IDLE_TIMEOUT_TICKS / 3);
+    }
 
     assertThat(sender.disconnected).isEmpty();
     assertThat(receiver.disconnected).isEmpty();
+    runLinkTicks(IDLE_TIMEOUT_TICKS);
+    assertThat(sender.disconnected).contains(receiver.key);
   }
 
   @Test
@@ -245,6 +246,11 @@ class DatagramTransportTest {
     receiver.addAddressOf(sender);
     receiver.send(sender, Topic.AGREEMENT);
     takeNext(sender.received);
+  }
+
+  private void runLinkTicks(int tickCount) throws InterruptedException {
+    sender.network.getOrderingLinks().runTicks(tickCount).sync();
+    receiver.network.getOrderingLinks().runTicks(tickCount).sync();
   }
 
   private void waitForDatagramPath() {

@@ -3,6 +3,7 @@ package io.kestrel.tools.local;
 import static io.kestrel.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.parallel.Isolated;
 import io.kestrel.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,11 +15,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs workloads on real replica processes. Exit code 0 means that the checker found nothing. */
+@Isolated("It inspects the child processes of this JVM")
 class BenchCommandTest {
   @TempDir private Path directory;
 
   @Test
   void smokeWorkloadKeepsEveryPromiseAndLeavesNothingBehind() throws IOException {
+    List<ProcessHandle> earlierChildren = ProcessHandle.current().children().toList();
+
     JsonNode report = runWorkload(Path.of("../workloads/smoke.toml"));
 
     assertThat(report.get("regions").propertyNames())
@@ -33,7 +37,7 @@ class BenchCommandTest {
         .hasSize(12)
         .allMatch(replica -> replica.get("ledger_size").asLong() == ledgerSize);
     assertThat(directory.resolve("data")).isEmptyDirectory();
-    assertThat(ProcessHandle.current().descendants()).isEmpty();
+    assertThat(ProcessHandle.current().children()).isSubsetOf(earlierChildren);
   }
 
   @Test
