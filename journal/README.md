@@ -17,6 +17,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One fsync per batch](one-fsync-per-batch.md)
 - [Suspicions do not bind](non-binding-suspicions.md)
 - [Failover in hundreds of milliseconds](fast-failover.md)
+- [One timeout policy](timeout-policy.md)
 - [Who checks a bank's signature](bank-signature-checks.md)
 - [Padding in batches](batch-padding.md)
 

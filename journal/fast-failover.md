@@ -44,3 +44,5 @@ The run with a degraded coordinator is void: an earlier event had already moved 
   a wide-area fetch: 1.2 s instead of 0.6 s in two of seven simulated runs. The standbys now get that batch unasked. The figures above precede that change.
 - With slow disks everywhere, three agreements lie in series. Each has a sync, and each waits for the previous height, whose sync is as slow. Only two heights at once would remove those waits.
 - A returning region executes everything that it missed before its own transfers. Nothing was built to shorten that.
+
+[One timeout policy](timeout-policy.md) later replaced the rule about f + 1 slow leaders.

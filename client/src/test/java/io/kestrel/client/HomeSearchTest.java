@@ -2,7 +2,6 @@ package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletionException;
 import io.kestrel.client.scripted.ScriptedCluster;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.AdditionProofs;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.api.ServerFrame;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,7 +158,9 @@ class HomeSearchTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "A receipt file cannot hold the proof of an addition in place of its receipt", withExceptions = CompletionException.class)
+  @ExpectedToFail(
+      value = "A receipt file cannot hold the proof of an addition in place of its receipt",
+      withExceptions = CompletionException.class)
   void exportsAReceiptOfASuccessorThatNoKnownRegionHasProved() {
     network = createNetwork(4);
     ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);

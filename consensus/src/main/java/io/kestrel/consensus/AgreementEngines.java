@@ -55,7 +55,8 @@ public final class AgreementEngines {
     SyncTimer syncTimer = new SyncTimer(scheduler);
     VoteGate gate =
         new VoteGate(
-            host, syncTimer,
+            host,
+            syncTimer,
             voteState == null ? VoteState.LOST : ByteReader.decode(voteState, VoteState::decode));
     RestartNonce nonce = new RestartNonce(random.nextLong(), random.nextLong());
     return new TwoPhaseEngine(

@@ -1,11 +1,11 @@
 package io.kestrel.consensus;
 
-import java.util.concurrent.TimeUnit;
-import java.util.OptionalLong;
 import io.kestrel.consensus.message.ViewStatus;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.BitSet;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,13 +72,15 @@ final class FailureDetector {
   /** The time spent in slow rounds, less a credit for each prompt round. */
   private long slowNanos;
 
-  FailureDetector(Scheduler scheduler, long baseTimeoutNanos, AgreementHost host, SyncTimer syncTimer) {
+  FailureDetector(
+      Scheduler scheduler, long baseTimeoutNanos, AgreementHost host, SyncTimer syncTimer) {
     this.scheduler = scheduler;
     this.baseTimeoutNanos = baseTimeoutNanos;
     this.host = host;
     this.syncTimer = syncTimer;
     this.estimator =
-        new TimeoutEstimator(scheduler, baseTimeoutNanos, () -> LAGS_PER_ROUND * host.getEventLoopLagNanos());
+        new TimeoutEstimator(
+            scheduler, baseTimeoutNanos, () -> LAGS_PER_ROUND * host.getEventLoopLagNanos());
     this.quorum = new QuorumTracker(host.getTip().nextConfiguration(), _ -> false, scheduler);
   }
 
@@ -138,7 +140,9 @@ final class FailureDetector {
     quorum =
         new QuorumTracker(
             voters.getConfiguration(),
-            index -> index != voters.getOwnIndex() && host.isPeerResponsive(voters.getIdentityKey(index)),
+            index ->
+                index != voters.getOwnIndex()
+                    && host.isPeerResponsive(voters.getIdentityKey(index)),
             scheduler);
     restartTimers();
     awaitingAnnouncement = false;
@@ -159,7 +163,8 @@ final class FailureDetector {
     if (quorumSyncNanos.isEmpty()) {
       estimator.discardStallTime();
     }
-    syncNanos = Math.min(Math.max(quorumSyncNanos.orElse(0), syncTimer.getSyncNanos()), MAX_SYNC_NANOS);
+    syncNanos =
+        Math.min(Math.max(quorumSyncNanos.orElse(0), syncTimer.getSyncNanos()), MAX_SYNC_NANOS);
   }
 
   /**
@@ -221,12 +226,16 @@ final class FailureDetector {
     long roundNanos = proposalReceived ? nowNanos - proposalNanos : 0;
     long slowRoundNanos = getTimeoutNanos() / SLOW_ROUND_DIVISOR + getRoundDelayNanos();
     if (proposalReceived) {
-      meanRoundNanos += (Math.min(roundNanos, getTimeoutNanos()) - meanRoundNanos) / SMOOTHING_ROUND_COUNT;
+      meanRoundNanos +=
+          (Math.min(roundNanos, getTimeoutNanos()) - meanRoundNanos) / SMOOTHING_ROUND_COUNT;
     }
     slowNanos =
-        roundNanos > slowRoundNanos ? slowNanos + roundNanos : Math.max(0, slowNanos - slowRoundNanos);
+        roundNanos > slowRoundNanos
+            ? slowNanos + roundNanos
+            : Math.max(0, slowNanos - slowRoundNanos);
     // The measured delays have their own allowance, so they need no backoff.
-    long waitNanos = Math.max(proposalReceived ? 0 : nowNanos - progressNanos, host.getBacklogAgeNanos());
+    long waitNanos =
+        Math.max(proposalReceived ? 0 : nowNanos - progressNanos, host.getBacklogAgeNanos());
     estimator.recordProgress(
         Math.max(
             SLOW_ROUND_DIVISOR * (roundNanos - getRoundDelayNanos()),
@@ -248,7 +257,9 @@ final class FailureDetector {
     if (nowNanos - progressNanos >= getCommitTimeoutNanos()) {
       return "it certified no batch within the leader timeout";
     }
-    return slowNanos > SLOW_TIMEOUT_COUNT * getCommitTimeoutNanos() ? "it is persistently slow" : null;
+    return slowNanos > SLOW_TIMEOUT_COUNT * getCommitTimeoutNanos()
+        ? "it is persistently slow"
+        : null;
   }
 
   private long getTimeoutNanos() {

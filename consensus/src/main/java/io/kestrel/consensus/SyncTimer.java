@@ -47,7 +47,9 @@ final class SyncTimer {
    * predicts. A disk that is syncing a backlog of earlier writes does not hang.
    */
   boolean isHung(long toleranceNanos) {
-    return measuring && scheduler.getMonotonicNanos() - lastActivityNanos > SYNCS_PER_WRITE * lastSampleNanos + toleranceNanos;
+    return measuring
+        && scheduler.getMonotonicNanos() - lastActivityNanos
+            > SYNCS_PER_WRITE * lastSampleNanos + toleranceNanos;
   }
 
   private long getPendingNanos() {

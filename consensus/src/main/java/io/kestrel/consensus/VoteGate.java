@@ -183,11 +183,12 @@ final class VoteGate {
     long writeNumber = ++writeCount;
     host.writeVoteState(
         newState.toBytes(),
-        syncTimer.measureWrite(() -> {
-          durableWriteCount = Math.max(durableWriteCount, writeNumber);
-          releaseIfDurable(Phase.PREPARE);
-          releaseIfDurable(Phase.COMMIT);
-        }));
+        syncTimer.measureWrite(
+            () -> {
+              durableWriteCount = Math.max(durableWriteCount, writeNumber);
+              releaseIfDurable(Phase.PREPARE);
+              releaseIfDurable(Phase.COMMIT);
+            }));
     return writeNumber;
   }
 

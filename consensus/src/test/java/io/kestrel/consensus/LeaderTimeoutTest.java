@@ -54,7 +54,9 @@ class LeaderTimeoutTest {
                     ? List.of(message)
                     : List.of());
 
-    cluster.getNetwork().setSenderDelayNanos(sender -> sender.getReplicaId() == 0 ? 0 : toNanos(5_000));
+    cluster
+        .getNetwork()
+        .setSenderDelayNanos(sender -> sender.getReplicaId() == 0 ? 0 : toNanos(5_000));
 
     cluster.waitForBatches(5, 600_000);
   }
@@ -93,7 +95,8 @@ class LeaderTimeoutTest {
     makeStallingLiar(0, 0);
     cluster
         .getNetwork()
-        .blockLinks((sender, receiver) -> sender.getReplicaId() == 1 || receiver.getReplicaId() == 1);
+        .blockLinks(
+            (sender, receiver) -> sender.getReplicaId() == 1 || receiver.getReplicaId() == 1);
     cluster.getClock().advanceMillis(OUTAGE_MILLIS);
     cluster.waitUntil(() -> getLeaderId() != 0, 10 * OUTAGE_MILLIS);
     cluster.waitUntil(() -> getLeaderId() == 0, 10 * OUTAGE_MILLIS);
@@ -126,7 +129,8 @@ class LeaderTimeoutTest {
     // A round has two messages of the leader after the proposal, and is slow from a sixth.
     cluster
         .getNetwork()
-        .setSenderDelayNanos(sender -> sender.getReplicaId() == 0 ? toNanos(getTimeoutMillis()) / 20 : 0);
+        .setSenderDelayNanos(
+            sender -> sender.getReplicaId() == 0 ? toNanos(getTimeoutMillis()) / 20 : 0);
 
     cluster.waitUntil(() -> getTimeoutMillis() == 750, 40 * getTimeoutMillis());
   }
@@ -141,7 +145,13 @@ class LeaderTimeoutTest {
                 message instanceof ViewStatus status
                     ? List.<AgreementMessage>of(
                         new ViewStatus(
-                            status.round(), true, syncNanos, ViewStatus.NO_LOCK, status.timeoutCertificate(), null, null))
+                            status.round(),
+                            true,
+                            syncNanos,
+                            ViewStatus.NO_LOCK,
+                            status.timeoutCertificate(),
+                            null,
+                            null))
                     : List.of());
   }
 

@@ -70,7 +70,7 @@ final class MessageForger implements Function<AgreementMessage, List<AgreementMe
                 round.height() + random.nextInt(2) * 1_000_000L,
                 round.view() + random.nextInt(2)),
             true,
- random.nextLong(Long.MAX_VALUE),
+            random.nextLong(Long.MAX_VALUE),
             random.nextLong(-1, round.view() + 2),
             status.timeoutCertificate(),
             status.suspicion(),

@@ -125,8 +125,11 @@ public final class CoordinatorMonitor implements ChainListener {
     this.availability = availability;
     this.controlRecords = controlRecords;
     this.epochKeys = epochKeys;
-    this.estimator = new TimeoutEstimator(environment.scheduler(), settings.orderingTimeoutNanos(),
- () -> Math.min(LAGS_PER_CUT * pacer.getEventLoopLagNanos(), MAX_LAG_EXTENSION_NANOS));
+    this.estimator =
+        new TimeoutEstimator(
+            environment.scheduler(),
+            settings.orderingTimeoutNanos(),
+            () -> Math.min(LAGS_PER_CUT * pacer.getEventLoopLagNanos(), MAX_LAG_EXTENSION_NANOS));
     this.silenceTimeoutNanos = (long) (SILENCE_PER_LEADER_TIMEOUT * settings.leaderTimeoutNanos());
     this.pacer = pacer;
     this.lastDeliveryNanos = lastDeliveryNanos;
@@ -160,7 +163,8 @@ public final class CoordinatorMonitor implements ChainListener {
       HealthyPeriod period = findCurrentPeriod(header.clusterId(), nowNanos);
       long startNanos = period == null ? nowNanos : period.startNanos();
       healthByClusterId.put(
-          header.clusterId(), new HealthyPeriod(startNanos, nowNanos + estimator.getTimeoutNanos()));
+          header.clusterId(),
+          new HealthyPeriod(startNanos, nowNanos + estimator.getTimeoutNanos()));
     }
     lags.recordAcceptances(nowNanos);
     MergeFields merge = header.merge();
@@ -250,7 +254,8 @@ public final class CoordinatorMonitor implements ChainListener {
    * slow, another coordinator cannot help.
    */
   private boolean isFailing(int coordinatorId, long nowNanos) {
-    long timeoutNanos = Math.max((long) (estimator.getScale() * silenceTimeoutNanos), 3 * getToleranceNanos());
+    long timeoutNanos =
+        Math.max((long) (estimator.getScale() * silenceTimeoutNanos), 3 * getToleranceNanos());
     long lastBatchNanos = chains.getChain(coordinatorId).getLastLink().getArrivalNanos();
     boolean silent =
         nowNanos - Math.max(lastBatchNanos, ownSlowNanos) > timeoutNanos
@@ -300,8 +305,10 @@ public final class CoordinatorMonitor implements ChainListener {
           return term;
         }
       }
-      // No cluster makes a batch within the timeout. If this one makes them at all, it is too short.
-      if (nowNanos - chains.getChain(chains.getOwnClusterId()).getLastLink().getArrivalNanos() < ageNanos / 2) {
+      // No cluster makes a batch within the timeout. If this one makes them at all, it is too
+      // short.
+      if (nowNanos - chains.getChain(chains.getOwnClusterId()).getLastLink().getArrivalNanos()
+          < ageNanos / 2) {
         estimator.backOff(/* faultTolerance= */ 0);
       }
       return currentTerm;
@@ -352,5 +359,4 @@ public final class CoordinatorMonitor implements ChainListener {
         && nowNanos - own.getLink(Math.max(missingHeight, own.getBaseHeight())).getArrivalNanos()
             > estimator.getTimeoutNanos();
   }
-
 }

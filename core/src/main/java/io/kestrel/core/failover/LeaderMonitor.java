@@ -73,8 +73,7 @@ public final class LeaderMonitor implements LeaderObserver {
   }
 
   @Override
-  public @Nullable String sampleLeader(
-      Chain chain, PublicKey leader, LeaderTimeouts timeouts) {
+  public @Nullable String sampleLeader(Chain chain, PublicKey leader, LeaderTimeouts timeouts) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (builder.isBlocked(chain)) {
       // The leader waits for another cluster, so its limits start again.
@@ -100,7 +99,8 @@ public final class LeaderMonitor implements LeaderObserver {
         > Math.max(expectedImportsNanos, leaderStartNanos)) {
       return "it leaves out imports " + expectedImports;
     }
-    if (isPersistentlySlow(Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos), timeouts)) {
+    if (isPersistentlySlow(
+        Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos), timeouts)) {
       return "its batches are persistently late";
     }
     return isChainTimeStalled(chain, nowNanos) ? "it does not advance chain time" : null;
@@ -157,11 +157,13 @@ public final class LeaderMonitor implements LeaderObserver {
   /** Returns true at the end of a window in a third of which a due batch was late. */
   private boolean isPersistentlySlow(long batchDueNanos, LeaderTimeouts timeouts) {
     long limitNanos =
-        timeouts.scaleLimit(SLOW_BATCH_INTERVAL_COUNT * builder.getBaseIntervalNanos()) + timeouts.roundDelayNanos();
+        timeouts.scaleLimit(SLOW_BATCH_INTERVAL_COUNT * builder.getBaseIntervalNanos())
+            + timeouts.roundDelayNanos();
     if (batchDueNanos < scheduler.getMonotonicNanos() - limitNanos) {
       slowSampleCount++;
     }
-    if (++sampleCount < WINDOW_TIMEOUT_COUNT * timeouts.commitTimeoutNanos() / Scheduler.TICK_NANOS) {
+    if (++sampleCount
+        < WINDOW_TIMEOUT_COUNT * timeouts.commitTimeoutNanos() / Scheduler.TICK_NANOS) {
       return false;
     }
     boolean slow = slowSampleCount * 3 > sampleCount;

@@ -502,8 +502,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     AgreementStatus status = engine.getStatus();
     if (status.voting() && !status.leader().equals(directory.getIdentityKey())) {
       String reason =
-          leaderObserver.sampleLeader(
-              chain, status.leader(), engine.getLeaderTimeouts());
+          leaderObserver.sampleLeader(chain, status.leader(), engine.getLeaderTimeouts());
       if (reason != null) {
         engine.suspectLeader(reason);
       }

@@ -1,12 +1,12 @@
 package io.kestrel.server.transport;
 
-import io.netty.util.concurrent.Future;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

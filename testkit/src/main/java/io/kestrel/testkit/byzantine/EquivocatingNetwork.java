@@ -50,7 +50,8 @@ final class EquivocatingNetwork extends LyingNetwork {
           List.of(
               new ViewStatus(
                       status.round(),
-                      status.voting(), status.syncNanos(),
+                      status.voting(),
+                      status.syncNanos(),
                       ViewStatus.NO_LOCK,
                       status.timeoutCertificate(),
                       null,

@@ -146,7 +146,15 @@ final class ForgingNetwork extends LyingNetwork {
   /** Returns a status that reports a lock that does not exist. */
   private static byte[] forgeViewStatus(
       Round round, @Nullable SignatureSet timeoutCertificate, @Nullable Signature suspicion) {
-    return new ViewStatus(round, true, ViewStatus.UNAVAILABLE - 1, FAR_FUTURE, timeoutCertificate, suspicion, null).toBytes();
+    return new ViewStatus(
+            round,
+            true,
+            ViewStatus.UNAVAILABLE - 1,
+            FAR_FUTURE,
+            timeoutCertificate,
+            suspicion,
+            null)
+        .toBytes();
   }
 
   private static VoterSignature signTimeoutVote(VoterKey key, long view) {

@@ -63,7 +63,9 @@ class CpuShortageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "About one seed in three refuses a few transfers", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "About one seed in three refuses a few transfers",
+      withExceptions = AssertionError.class)
   void costlyTasksMoveNoCoordinatorAndRefuseNoTransfer() {
     for (long seed = 1; seed <= 20; seed++) {
       startNetwork(seed, replica -> replica.setTaskDuration(Duration.ofMillis(4)));

@@ -18,8 +18,15 @@ class SlowDiskTest {
 
   @ParameterizedTest
   @CsvSource({
-    "4, 500, true", "4, 1000, false", "4, 2000, true", "4, 2000, false", "4, 3000, true",
-    "4, 10000, true", "4, 10000, false", "7, 3000, true", "13, 3000, true"
+    "4, 500, true",
+    "4, 1000, false",
+    "4, 2000, true",
+    "4, 2000, false",
+    "4, 3000, true",
+    "4, 10000, true",
+    "4, 10000, false",
+    "7, 3000, true",
+    "13, 3000, true"
   })
   void quorumWithASlowDiskCommitsAtItsRateAndKeepsItsLeader(
       int voterCount, int syncMillis, boolean leaderCrashes) {
@@ -31,20 +38,27 @@ class SlowDiskTest {
     voters.getLast().setSyncDuration(sync);
     simulation.runFor(Duration.ofSeconds(1));
 
-    voters.stream().skip(leaderCrashes ? 0 : 1).limit((voterCount - 1) / 3).forEach(SimulatedReplica::kill);
+    voters.stream()
+        .skip(leaderCrashes ? 0 : 1)
+        .limit((voterCount - 1) / 3)
+        .forEach(SimulatedReplica::kill);
 
     long crashHeight = getStatus().ordering().height();
     simulation.runUntil(
-        "two batches commit", () -> getStatus().ordering().height() >= crashHeight + 2, sync.multipliedBy(6));
+        "two batches commit",
+        () -> getStatus().ordering().height() >= crashHeight + 2,
+        sync.multipliedBy(6));
     simulation.runFor(sync.multipliedBy(2));
     ReplicaStatus before = getStatus();
     simulation.runFor(sync.multipliedBy(12));
     assertThat(getStatus().ordering().view()).as("view").isEqualTo(before.ordering().view());
-    assertThat(getStatus().ordering().height() - before.ordering().height()).isGreaterThanOrEqualTo(6);
+    assertThat(getStatus().ordering().height() - before.ordering().height())
+        .isGreaterThanOrEqualTo(6);
 
     voters.getLast().setSyncDuration(Duration.ZERO);
     simulation.runFor(sync);
-    assertThat(simulation.getBanks().awaitReceipts(List.of(0), TIMEOUT)).isLessThan(Duration.ofSeconds(1));
+    assertThat(simulation.getBanks().awaitReceipts(List.of(0), TIMEOUT))
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   @Test
@@ -57,7 +71,8 @@ class SlowDiskTest {
 
     simulation.findLeader(0).setPaused(true);
 
-    assertThat(simulation.getBanks().awaitReceipts(List.of(0), TIMEOUT)).isLessThan(Duration.ofSeconds(2));
+    assertThat(simulation.getBanks().awaitReceipts(List.of(0), TIMEOUT))
+        .isLessThan(Duration.ofSeconds(2));
   }
 
   @ParameterizedTest
@@ -75,7 +90,9 @@ class SlowDiskTest {
     assertThat(getStatus().chains().getLast().executedHeight())
         .as("executed height")
         .isGreaterThan(before.ordering().height());
-    assertThat(getStatus().ordering().term()).as("term").isLessThanOrEqualTo(before.ordering().term() + 2);
+    assertThat(getStatus().ordering().term())
+        .as("term")
+        .isLessThanOrEqualTo(before.ordering().term() + 2);
   }
 
   @Test
@@ -88,7 +105,8 @@ class SlowDiskTest {
 
     hungVoters.forEach(voter -> voter.setDiskHung(false));
 
-    assertThat(simulation.getBanks().awaitReceipts(List.of(1, 2), TIMEOUT)).isLessThan(Duration.ofSeconds(5));
+    assertThat(simulation.getBanks().awaitReceipts(List.of(1, 2), TIMEOUT))
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   private void setEverySyncDuration(Duration duration) {
