@@ -1,6 +1,7 @@
 package io.kestrel.cli.bootstrap;
 
 import io.kestrel.protocol.membership.HostPort;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,6 +12,7 @@ import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +24,19 @@ final class TargetConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final int HELLO_TIMEOUT_MILLIS = 30_000;
   private static final int RESPONSE_TIMEOUT_MILLIS = 750;
+  private static final int RETRY_TIMEOUT_MILLIS = 30_000;
   private static final int POLL_INTERVAL_MILLIS = 25;
   private static final int MAX_HELLO_BYTES = 32 << 10;
 
   interface HostResolver {
     InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
+
+  /** The connection to a target has ended, and that of the client is still usable. */
+  private static final class TargetFailure extends IOException {
+    TargetFailure(IOException cause) {
+      super(cause);
+    }
   }
 
   private final Socket client;
@@ -38,8 +48,9 @@ final class TargetConnector {
   }
 
   /**
-   * Tries {@code addresses} in random order, and then a silent one without a timeout, since all may
-   * be slow. Every byte that this method reads from either side has been passed on when it returns.
+   * Tries {@code addresses} in random order, and then the silent ones with a longer timeout, since
+   * all may be slow. Every byte that this method reads from either side has been passed on when it
+   * returns.
    */
   static Socket connectToTarget(Socket client, List<String> addresses) throws IOException {
     return connectToTarget(client, addresses, InetAddress::getAllByName);
@@ -57,18 +68,23 @@ final class TargetConnector {
         continue;
       }
       try {
-        target.getOutputStream().write(connector.hello, 0, connector.helloSizeBytes);
-        if (index >= addresses.size() || connector.awaitResponse(target)) {
+        boolean isRetry = index >= addresses.size();
+        if (connector.awaitResponse(
+            target, isRetry ? RETRY_TIMEOUT_MILLIS : RESPONSE_TIMEOUT_MILLIS)) {
           return target;
         }
-        attempts.add(attempts.get(index));
+        if (!isRetry) {
+          attempts.add(attempts.get(index));
+        }
+      } catch (TargetFailure _) {
+        // A TCP proxy without a backend accepts a connection, and then closes or resets it.
       } catch (IOException exception) {
         target.close();
         throw exception;
       }
       target.close();
     }
-    throw new IOException("none of addresses=" + addresses + " accepts a connection");
+    throw new IOException("none of addresses=" + addresses + " answers");
   }
 
   /** Returns a connection to the host's first IP address that accepts one, or null. */
@@ -93,36 +109,55 @@ final class TargetConnector {
     return null;
   }
 
-  /** Returns whether {@code target} answers in time. */
-  private boolean awaitResponse(Socket target) throws IOException {
+  /**
+   * Sends the hello to {@code target}, and returns whether it answers within {@code timeoutMillis}.
+   */
+  private boolean awaitResponse(Socket target, int timeoutMillis) throws IOException {
     if (helloSizeBytes == 0) {
       client.setSoTimeout(HELLO_TIMEOUT_MILLIS);
-      forwardHelloBytes(target);
+      readHelloBytes();
       client.setSoTimeout(0);
     }
-    target.setSoTimeout(POLL_INTERVAL_MILLIS);
-    for (int count = 0; count < RESPONSE_TIMEOUT_MILLIS / POLL_INTERVAL_MILLIS; count++) {
+    int sentByteCount = 0;
+    for (int pollCount = 0; pollCount < timeoutMillis / POLL_INTERVAL_MILLIS; pollCount++) {
+      // The target may be waiting for a further segment of the hello.
       if (client.getInputStream().available() > 0) {
-        forwardHelloBytes(target);
+        readHelloBytes();
       }
-      try {
-        client.getOutputStream().write(target.getInputStream().readNBytes(1));
-        target.setSoTimeout(0);
+      OptionalInt firstByte = pollTarget(target, sentByteCount);
+      if (firstByte.isPresent()) {
+        client.getOutputStream().write(firstByte.getAsInt());
         return true;
-      } catch (SocketTimeoutException _) {
-        // The target may be waiting for a further segment of the hello.
       }
+      sentByteCount = helloSizeBytes;
     }
     return false;
   }
 
-  private void forwardHelloBytes(Socket target) throws IOException {
+  /**
+   * Sends the hello from {@code offset} on, and returns the response's first byte if it has
+   * arrived.
+   */
+  private OptionalInt pollTarget(Socket target, int offset) throws TargetFailure {
+    try {
+      target.getOutputStream().write(hello, offset, helloSizeBytes - offset);
+      target.setSoTimeout(POLL_INTERVAL_MILLIS);
+      int firstByte = new DataInputStream(target.getInputStream()).readUnsignedByte();
+      target.setSoTimeout(0);
+      return OptionalInt.of(firstByte);
+    } catch (SocketTimeoutException _) {
+      return OptionalInt.empty();
+    } catch (IOException exception) {
+      throw new TargetFailure(exception);
+    }
+  }
+
+  private void readHelloBytes() throws IOException {
     int byteCount =
         client.getInputStream().read(hello, helloSizeBytes, hello.length - helloSizeBytes);
     if (byteCount <= 0) {
       throw new EOFException("the hello is incomplete or exceeds maxBytes=" + MAX_HELLO_BYTES);
     }
-    target.getOutputStream().write(hello, helloSizeBytes, byteCount);
     helloSizeBytes += byteCount;
   }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TcpForwarderTest {
@@ -65,6 +67,36 @@ class TcpForwarderTest {
 
         assertThat(target.getInputStream().read()).isEqualTo(1);
         connection.get().close();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void triesAnotherTargetIfOneEndsTheConnectionWithoutAnAnswer(boolean isReset) throws IOException {
+    try (ServerSocket target = new ServerSocket(0, 2, LOOPBACK);
+        TcpForwarder forwarder =
+            new TcpForwarder(
+                new InetSocketAddress(LOOPBACK, 0),
+                () -> Collections.nCopies(2, "127.0.0.1:" + target.getLocalPort()));
+        Socket client = new Socket(LOOPBACK, forwarder.getPort())) {
+      client.getOutputStream().write(1);
+      try (Socket broken = target.accept()) {
+        assertThat(broken.getInputStream().read()).isEqualTo(1);
+        broken.setSoLinger(isReset, 0);
+      }
+      Thread.startVirtualThread(() -> echoConnections(target));
+
+      assertThat(client.getInputStream().read()).isEqualTo(1);
+    }
+  }
+
+  private static void echoConnections(ServerSocket listener) {
+    while (!listener.isClosed()) {
+      try (Socket connection = listener.accept()) {
+        connection.getInputStream().transferTo(connection.getOutputStream());
+      } catch (IOException _) {
+        // The forwarder's attempt has timed out, or the test has ended.
       }
     }
   }
