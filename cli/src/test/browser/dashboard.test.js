@@ -111,7 +111,7 @@ test("shows a replacement, and then its history", async () => {
 
 test("shows a lost quorum, and then the retirement", async () => {
   await runKestrel("dev down --directory . --replica lagos-1,lagos-2");
-  await waitForText("#health", /^Writes refused in lagos$/);
+  await waitForText("#health", /^Writes refused in lagos · lagos-1: silent · lagos-2: silent$/);
   await waitForText("article.unavailable", /Quorum margin-1.*lagos-1unreachablesilent/);
   await saveScreenshot("outage");
 
@@ -155,8 +155,53 @@ test("names a degraded replica and the cause", async () => {
   await page.unrouteAll();
 });
 
+/** Serves the current view, after `editView` has changed it, for the rest of the test. */
+async function replaceView(context, editView) {
+  await waitForText("#health", "All regions accept writes");
+  const view = await (await fetch(`${url}network.json`)).json();
+  editView(Object.fromEntries(view.regions.map((region) => [region.name, region])));
+  await page.route("**/network.json", (route) => route.fulfill({ json: view }));
+  context.after(() => page.unrouteAll());
+}
+
+function setRegionState(region, state, ledgerSize) {
+  Object.assign(region, { state, ledger_size: ledgerSize });
+  region.replicas.forEach((replica) => (replica.ledger_size = ledgerSize));
+}
+
+test("compares a cut-off region with the others", async (context) => {
+  await replaceView(context, ({ frankfurt, sydney }) => {
+    setRegionState(frankfurt, "available", 103);
+    setRegionState(sydney, "unavailable", 3);
+  });
+  const text = await page.locator("article.unavailable").innerText();
+  assert.match(text, /100 behind/);
+  assert.doesNotMatch(text, /in sync/);
+  await waitForText("article.available", "in sync");
+});
+
+test("names every kind of problem, and calls nothing in sync without a commit", async (context) => {
+  await replaceView(context, ({ frankfurt, sydney }) => {
+    setRegionState(frankfurt, "unknown", null);
+    setRegionState(sydney, "unavailable", 3);
+    sydney.replicas[0].cause = "slow_disk";
+  });
+  assert.doesNotMatch(await page.locator("article.unavailable").innerText(), /in sync/);
+  assert.match(
+    await page.locator("#health").innerText(),
+    /^No status from frankfurt · Writes refused in sydney · sydney-\d: slow disk/,
+  );
+});
+
+test("shows a region without any answer as an outage", async (context) => {
+  await replaceView(context, ({ sydney }) => setRegionState(sydney, "unknown", null));
+  await waitForText("#health", "No status from sydney");
+  assert.equal(await page.locator("#health").getAttribute("class"), "badge bad");
+});
+
 test("says when it is out of date", async () => {
   await runKestrel("dev down --directory .");
   await waitForText("#health", "Out of date");
+  assert.match(await page.locator("#health").innerText(), /Last update \d+ s ago, at .* UTC/);
   assert.deepEqual(pageErrors, []);
 });

@@ -12,10 +12,14 @@ const CHART_HEIGHT = 30;
 const STATE_STYLES = {
   available: "good",
   unavailable: "bad",
-  unknown: "warning",
+  unknown: "bad",
   pending: "warning",
 };
-const STATE_LABELS = { available: "accepts writes", unavailable: "refuses writes" };
+const STATE_LABELS = {
+  available: "accepts writes",
+  unavailable: "refuses writes",
+  unknown: "no status",
+};
 const ROLE_STYLES = { leader: "accent", follower: "", unreachable: "bad", retiring: "muted" };
 
 /** The latest views, oldest first, each with its time, ledger size and rate. */
@@ -36,11 +40,16 @@ function formatNumber(value, unit = "") {
   return value === null ? "–" : Math.round(value).toLocaleString("en-US") + unit;
 }
 
+function formatTime(timeMillis) {
+  return new Date(timeMillis).toISOString().slice(0, 19).replace("T", " ");
+}
+
 function addSample(view) {
   const sizes = view.regions.map((region) => region.ledger_size).filter((size) => size !== null);
   const sample = {
     view,
     timeMillis: performance.now(),
+    wallClockMillis: Date.now(),
     ledgerSize: sizes.length > 0 ? Math.max(...sizes) : null,
     rate: null,
   };
@@ -98,36 +107,40 @@ function renderHealth(text, style) {
   setText("health", text);
 }
 
-function describeHealth(regions) {
-  const listNames = (condition) =>
-    regions
-      .filter(condition)
-      .map(({ name }) => name)
-      .join(", ");
-  const refusing = listNames(({ state }) => state === "unavailable");
-  const marginless = listNames(({ quorum_margin: margin }) => margin !== null && margin <= 0);
-  if (refusing) {
-    return [`Writes refused in ${refusing}`, "bad"];
-  }
-  const unknown = listNames(({ state }) => state === "unknown");
-  if (unknown) {
-    return [`No status from ${unknown}`, "warning"];
-  }
-  const warnings = regions
+/** A region without any answer is one problem, so its replicas are not listed. */
+function listReplicaProblems(regions) {
+  const problems = regions
+    .filter(({ state }) => state !== "unknown")
     .flatMap(({ replicas }) => replicas)
-    .filter(({ cause }) => cause !== "none")
-    .map(({ name, cause }) => `${name}: ${cause.replace("_", " ")}`);
-  if (warnings.length > MAX_WARNING_COUNT) {
-    warnings.splice(MAX_WARNING_COUNT, Infinity, `${warnings.length - MAX_WARNING_COUNT} more`);
+    .filter(({ cause, role }) => cause !== "none" || role === "unreachable")
+    .map(
+      ({ name, cause, role }) => `${name}: ${cause === "none" ? role : cause.replace("_", " ")}`,
+    );
+  if (problems.length > MAX_WARNING_COUNT) {
+    problems.splice(MAX_WARNING_COUNT, Infinity, `${problems.length - MAX_WARNING_COUNT} more`);
   }
-  if (marginless) {
-    warnings.unshift(`No quorum margin in ${marginless}`);
-  }
-  if (warnings.length > 0) {
-    return [warnings.join(" · "), "warning"];
-  }
-  return listNames(({ state }) => state === "connecting")
-    ? ["Connecting", "muted"]
+  return problems;
+}
+
+/** Returns a text with every kind of problem, worst first, and the style of the worst. */
+function describeHealth(regions) {
+  const describeRegions = (prefix, style, condition) => {
+    const names = regions.filter(condition).map(({ name }) => name);
+    return names.length > 0 ? [[`${prefix} ${names.join(", ")}`, style]] : [];
+  };
+  const problems = [
+    ...describeRegions("No status from", "bad", ({ state }) => state === "unknown"),
+    ...describeRegions("Writes refused in", "bad", ({ state }) => state === "unavailable"),
+    ...describeRegions(
+      "No quorum margin in",
+      "warning",
+      ({ state, quorum_margin: margin }) => state === "available" && margin <= 0,
+    ),
+    ...listReplicaProblems(regions).map((text) => [text, "warning"]),
+    ...describeRegions("Connecting to", "muted", ({ state }) => state === "connecting"),
+  ];
+  return problems.length > 0
+    ? [problems.map(([text]) => text).join(" · "), problems[0][1]]
     : ["All regions accept writes", "good"];
 }
 
@@ -160,11 +173,15 @@ function describeProgress(replica, region) {
     bar.value = replica.sync_fraction;
     return [bar, `${Math.floor(replica.sync_fraction * 100)}%`];
   }
-  if (replica.ledger_size === null || region.ledger_size === null) {
+  if (replica.ledger_size === null) {
     return [];
   }
-  const lag = region.ledger_size - replica.ledger_size;
-  return [lag > 0 ? formatNumber(lag, " behind") : "in sync"];
+  const lag = (samples.at(-1).ledgerSize ?? 0) - replica.ledger_size;
+  if (lag > 0) {
+    return [formatNumber(lag, " behind")];
+  }
+  // A region that refuses writes may be cut off, together with this dashboard, from a longer ledger.
+  return [region.state === "available" ? "in sync" : formatNumber(replica.ledger_size, " entries")];
 }
 
 function createReplicaRows(replica, region) {
@@ -232,11 +249,7 @@ function createHistoryRow({ time_millis, region, epoch, joined, left, position }
   return createElement(
     "tr",
     "",
-    createElement(
-      "td",
-      "muted",
-      new Date(time_millis).toISOString().slice(0, 19).replace("T", " "),
-    ),
+    createElement("td", "muted", formatTime(time_millis)),
     createElement("td", "", region),
     createElement("td", "", epoch),
     createElement("td", "", changes.join("; ") || "same voters, new signing keys"),
@@ -270,12 +283,22 @@ async function fetchView() {
   }
 }
 
+function describeStaleness() {
+  const text = "Out of date: kestrel dashboard does not answer";
+  if (samples.length === 0) {
+    return text;
+  }
+  const { wallClockMillis } = samples.at(-1);
+  const age = formatNumber((Date.now() - wallClockMillis) / 1_000, " s");
+  return `${text} · Last update ${age} ago, at ${formatTime(wallClockMillis)} UTC`;
+}
+
 async function refreshPage() {
   const view = await fetchView();
   setTimeout(refreshPage, POLL_INTERVAL_MILLIS);
   document.querySelector("main").classList.toggle("stale", view === null);
   if (view === null) {
-    renderHealth("Out of date: kestrel dashboard does not answer", "bad");
+    renderHealth(describeStaleness(), "bad");
   } else {
     renderView(view);
   }
