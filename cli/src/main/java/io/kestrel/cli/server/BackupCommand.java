@@ -6,7 +6,10 @@ import io.kestrel.command.CommandFailure;
 import io.kestrel.command.GenesisOption;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
+import io.kestrel.core.merge.DayHistory;
+import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.ReplicaConfiguration;
@@ -21,6 +24,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,15 +73,17 @@ public final class BackupCommand {
     Path source = configuration.dataDirectory();
     new DataOwnership(source).requireNetwork(genesis.getNetworkId());
     boolean isRunning = FileStorage.isInUse(source);
+    int clusterId = configuration.resolveClusterId(genesis);
     awaitSnapshot(
-        source, backup -> !isRunning || findStaleness(backup, genesis, Instant.now()) == null);
+        source,
+        backup -> !isRunning || findStaleness(backup, genesis, clusterId, Instant.now()) == null);
     Backup backup = Backup.open(source);
-    String staleness = findStaleness(backup, genesis, Instant.now());
+    String staleness = findStaleness(backup, genesis, clusterId, Instant.now());
     Result result = copyBackup(backup, directory, genesis, /* requiresAllProofs= */ true, output);
     String text = result.formatText("Wrote the backup to " + directory + ".");
     if (staleness != null && isRunning) {
       throw new CommandFailure(
-          "wrote %s, but %s; the replica has left or does not execute, so back up a current one"
+          "wrote %s, but %s; unless this machine's clock is wrong, the replica has left or does not execute, so back up a current one"
               .formatted(directory, staleness));
     }
     output.print(
@@ -90,10 +96,11 @@ public final class BackupCommand {
    * ahead long after a clock fault, so the file must be recent too. A modification time in the
    * future is from a wrong clock, and proves no age.
    */
-  static @Nullable String findStaleness(Backup backup, Genesis genesis, Instant now) {
+  static @Nullable String findStaleness(
+      Backup backup, Genesis genesis, int clusterId, Instant now) {
     long intervalMillis = genesis.getSnapshotInterval().durationMillis();
     long maxAgeMillis = intervalMillis + Math.max(MIN_WRITE_ALLOWANCE_MILLIS, intervalMillis / 3);
-    long ageMillis = now.toEpochMilli() - backup.getSnapshot().timestampMillis();
+    long ageMillis = now.toEpochMilli() - estimateTimeMillis(backup.getSnapshot(), clusterId);
     if (ageMillis > maxAgeMillis) {
       return "the backup is stale: its snapshot has ageMillis=%d, expected at most %d"
           .formatted(ageMillis, maxAgeMillis);
@@ -102,6 +109,26 @@ public final class BackupCommand {
         ? null
         : "the backup is stale: its snapshot was written at %s, expected within %d ms of %s"
             .formatted(Instant.ofEpochMilli(backup.getWriteTimeMillis()), maxAgeMillis, now);
+  }
+
+  /**
+   * Returns when the snapshot's cut was made. Its own timestamp has the clocks of the coordinator
+   * alone, which may be wrong. The chain of {@code clusterId} has those of this machine's region,
+   * but stops while that region lacks a quorum, so the time of a majority of the chains counts too.
+   */
+  private static long estimateTimeMillis(Snapshot snapshot, int clusterId) {
+    List<BatchHeader> headers =
+        snapshot.point().chains().stream().map(ExecutionPoint.ChainPoint::header).toList();
+    if (headers.isEmpty()) {
+      return snapshot.timestampMillis();
+    }
+    long majorityMillis =
+        DayHistory.selectMajorityTime(
+            headers.stream().mapToLong(BatchHeader::timestampMillis).toArray());
+    return headers.stream()
+        .filter(header -> header.clusterId() == clusterId)
+        .mapToLong(BatchHeader::timestampMillis)
+        .reduce(majorityMillis, Math::max);
   }
 
   @Command(

@@ -149,11 +149,58 @@ class BackupCommandTest {
             .minus(Duration.ofHours(1));
 
     Files.setLastModifiedTime(file, FileTime.from(now.minusSeconds(5)));
-    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, now)).isNull();
+    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, 0, now)).isNull();
 
     Files.setLastModifiedTime(file, FileTime.from(now.plus(Duration.ofMinutes(offsetMinutes))));
-    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, now))
+    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, 0, now))
         .contains("the backup is stale");
+  }
+
+  /** Cluster 0 is the replica's own, and cluster 1 the coordinator. */
+  @ParameterizedTest
+  @CsvSource({
+    "slow coordinator, 5 125 5, false",
+    "slow coordinator of two regions, 5 125, false",
+    "own region without a quorum, 125 5 5, false",
+    "lagging replica, 125 125 125, true",
+    "lagging replica and fast coordinator, 125 5 125, true"
+  })
+  void ageOfASnapshotDoesNotDependOnTheClocksOfTheCoordinator(
+      String scenario, String chainAgesSeconds, boolean isStale, @TempDir Path directory)
+      throws IOException {
+    Genesis genesis = GenesisFile.read(network.getGenesisFile());
+    Snapshot original = Backup.open(backup).getSnapshot();
+    Instant now = Instant.ofEpochMilli(original.timestampMillis());
+    List<ChainPoint> chains = new ArrayList<>();
+    for (String ageSeconds : chainAgesSeconds.split(" ", -1)) {
+      Instant chainTime = now.minusSeconds(Long.parseLong(ageSeconds));
+      chains.add(copyChainPoint(original.point().chains().getFirst(), chains.size(), chainTime));
+    }
+    copyWithChains(directory, chains, chains.get(1).header().timestampMillis());
+    Files.setLastModifiedTime(
+        findFile(directory.resolve("snapshots"), ".snapshot"), FileTime.from(now));
+
+    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, 0, now) != null)
+        .as(scenario)
+        .isEqualTo(isStale);
+  }
+
+  private static ChainPoint copyChainPoint(ChainPoint chain, int clusterId, Instant chainTime) {
+    BatchHeader header = chain.header();
+    return new ChainPoint(
+        new BatchHeader(
+            header.networkId(),
+            clusterId,
+            header.epoch(),
+            header.configurationHash(),
+            header.height(),
+            header.parentHash(),
+            chainTime.toEpochMilli(),
+            header.payloadHash(),
+            header.nextConfigurationHash(),
+            header.imports(),
+            header.merge()),
+        chain.nextConfiguration());
   }
 
   @Test
@@ -403,17 +450,24 @@ class BackupCommandTest {
   }
 
   private void copyWithChainPoint(Path copy, UnaryOperator<ChainPoint> edit) throws IOException {
+    Snapshot snapshot = Backup.open(backup).getSnapshot();
+    copyWithChains(
+        copy, snapshot.point().chains().stream().map(edit).toList(), snapshot.timestampMillis());
+  }
+
+  private void copyWithChains(Path copy, List<ChainPoint> chains, long cutTimeMillis)
+      throws IOException {
     PathUtils.copyDirectory(backup, copy);
     Snapshot snapshot = Backup.open(copy).getSnapshot();
     ExecutionPoint point = snapshot.point();
     Snapshot forged =
         new Snapshot(
             snapshot.sequence(),
-            snapshot.timestampMillis(),
+            cutTimeMillis,
             new ExecutionPoint(
                 point.cut(),
                 point.networkEpochStart(),
-                point.chains().stream().map(edit).toList(),
+                chains,
                 point.termHistory(),
                 point.dayHistory()),
             snapshot.frontier(),

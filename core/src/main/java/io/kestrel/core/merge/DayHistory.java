@@ -86,7 +86,7 @@ public record DayHistory(List<DayStart> starts) implements Encodable {
   }
 
   /** Returns the latest time that a majority of the chains has reached. */
-  static long selectMajorityTime(long... chainTimesMillis) {
+  public static long selectMajorityTime(long... chainTimesMillis) {
     long[] sortedMillis = chainTimesMillis.clone();
     Arrays.sort(sortedMillis);
     return sortedMillis[(sortedMillis.length - 1) / 2];

@@ -94,7 +94,8 @@ public record ReplicaConfiguration(
     }
   }
 
-  private int resolveClusterId(Genesis genesis) {
+  /** Returns the ID of this replica's cluster in the network of {@code genesis}. */
+  public int resolveClusterId(Genesis genesis) {
     if (clusterId != null) {
       return clusterId;
     }
