@@ -66,6 +66,6 @@ their first attempt in each region: the Java SDK, the TypeScript client, the gat
 
 ## What remains
 
-- A lying voter can keep a command of an ended process and have it ordered later, until the author uses that sequence number. That costs a renewal, and no vote.
+- A lying voter can keep a command of an ended process and have it ordered later, until [it expires](bugs/replayed-command-of-ended-process.md). That costs a renewal, and no vote.
 - A process that runs on an empty disk until its renewal is certified makes the real disk an old one. That voter counts toward f until its next renewal.
 - An added region has no chain to carry proofs. Its members report ready only on fresh proofs from all, but a lying member can send the last report late.

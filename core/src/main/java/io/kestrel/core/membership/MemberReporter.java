@@ -41,6 +41,12 @@ final class MemberReporter {
   /** Shorter than the log's retention, so members that have stopped meanwhile need no snapshot. */
   private static final long READY_REPORT_LIFETIME_MILLIS = 15_000;
 
+  /**
+   * A report describes the disk of its process, and a lying voter can keep it after that process
+   * has ended. So it expires. Each retry adds {@link #RETRY_NANOS}, in case ordering is slow.
+   */
+  private static final long FIRST_LIFETIME_MILLIS = 4_000;
+
   private final SigningContext signing;
   private final PrivateKey identityKey;
   private final Scope.ReplicaScope scope;
@@ -52,6 +58,7 @@ final class MemberReporter {
   private @Nullable NewKeys newKeys;
   private @Nullable Command submittedCommand;
   private long retryAtNanos;
+  private int retryCount;
   private long ledgerTimeMillis;
 
   /** Durable keys for the command of one sequence number, so that none is registered twice. */
@@ -74,7 +81,9 @@ final class MemberReporter {
     this.environment = environment;
   }
 
-  /** Notes a time at which the coordinator orders a command, and execution does not drop it. */
+  /**
+   * Notes a time at which a chain orders this replica's command, and execution does not drop it.
+   */
   void recordLedgerTime(long timeMillis) {
     ledgerTimeMillis = timeMillis;
   }
@@ -201,8 +210,11 @@ final class MemberReporter {
               "sequence=%d operations=%s",
               command.sequence(),
               operations.stream().map(Operation::getType).toList());
+      retryCount = 0;
     } else if (nowNanos < retryAtNanos) {
       return;
+    } else {
+      retryCount++;
     }
     submittedCommand = command;
     retryAtNanos = nowNanos + RETRY_NANOS;
@@ -211,17 +223,22 @@ final class MemberReporter {
             .toEncodedCommand());
   }
 
-  /** A pending cluster's last report of readiness activates it, without any further proof. */
   private Command addExpiry(Command command) {
-    return getCluster().getStatus() == ClusterStatus.PENDING
-            && ledger.getRulesVersion() > Rules.V1
-            && command.operations().contains(new ReplicaOperation.ReportReady())
+    return ledger.getRules().hasPendingCommands()
         ? new Command(
-            scope,
-            command.sequence(),
-            1,
-            ledgerTimeMillis + READY_REPORT_LIFETIME_MILLIS,
-            command.operations())
+            scope, command.sequence(), 1, selectExpiryMillis(command), command.operations())
         : command;
+  }
+
+  private long selectExpiryMillis(Command command) {
+    if (getCluster().getStatus() == ClusterStatus.PENDING
+        && command.operations().contains(new ReplicaOperation.ReportReady())) {
+      // The last such report activates the cluster, so it must come from a recent executed state.
+      return ledgerTimeMillis + READY_REPORT_LIFETIME_MILLIS;
+    }
+    // The ledger's time is old just after the installation of a snapshot.
+    return Math.max(ledgerTimeMillis, environment.scheduler().getWallClockMillis())
+        + FIRST_LIFETIME_MILLIS
+        + retryCount * TimeUnit.NANOSECONDS.toMillis(RETRY_NANOS);
   }
 }

@@ -122,7 +122,9 @@ public final class MembershipAgent implements ExecutionListener {
   @Override
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     prover.recordCut(cut);
-    reporter.recordLedgerTime(Math.max(cut.timestampMillis(), networkTimeMillis.getAsLong()));
+    long chainTimeMillis =
+        chains.findOwnChain() == null ? cut.timestampMillis() : chains.getChainTimeMillis();
+    reporter.recordLedgerTime(Math.max(chainTimeMillis, networkTimeMillis.getAsLong()));
     boolean wasReporting = isReporting();
     if (started) {
       reportingEndNanos = scheduler.getMonotonicNanos() + MAX_CUT_AGE_NANOS;

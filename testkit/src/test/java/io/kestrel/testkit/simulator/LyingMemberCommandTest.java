@@ -29,17 +29,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Liars offer validly signed commands of replicas. */
 class LyingMemberCommandTest extends ReviewScenario {
   private final Map<SimulatedReplica, Network> networks = new HashMap<>();
 
   @Test
-  @ExpectedToFail(
-      value = "a replica's command is valid until its sequence number is used",
-      withExceptions = AssertionFailedError.class)
   void replayedCommandOfAnEndedProcessCausesNoEpoch() {
     createNetwork(4);
     SimulatedReplica liar = simulation.getReplicas().get(1);
