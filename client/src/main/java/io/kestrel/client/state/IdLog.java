@@ -32,6 +32,9 @@ final class IdLog implements IdMap {
   private final IdArchive archive;
   private final StateLock lock;
 
+  /** Never acquired: it only finds the senders of other machines. */
+  private final SenderLock senderLock;
+
   /** Its monitor serializes the syncs. That of this object is never held during a write. */
   private final IdLogWriter writer;
 
@@ -54,6 +57,7 @@ final class IdLog implements IdMap {
   IdLog(Path path, StateLock lock, Executor mergeExecutor) {
     this.path = path;
     this.lock = lock;
+    this.senderLock = createSenderLock();
     this.writer = new IdLogWriter(path);
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
     this.currentReader = new IdLogReader(path);
@@ -176,6 +180,7 @@ final class IdLog implements IdMap {
   private void appendEntries(IdTable entries) throws IOException {
     try {
       byte[] records = IdLogFormat.addTrailers(entries.encodeRecords());
+      senderLock.requireSingleMachine();
       writer.appendRecords(records);
       rememberFirstRecord(ByteBuffer.wrap(records));
     } finally {

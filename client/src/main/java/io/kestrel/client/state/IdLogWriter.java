@@ -20,8 +20,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends to the current file of an {@link IdLog}, which other processes extend and rotate at any
- * time. Not thread-safe.
+ * Appends to the current file of an {@link IdLog}, which other processes of this machine extend and
+ * rotate at any time. {@link SenderLock} excludes other machines, whose appends would not be
+ * atomic. Not thread-safe.
  */
 final class IdLogWriter {
   private static final int MAX_ATTEMPT_COUNT = 8;

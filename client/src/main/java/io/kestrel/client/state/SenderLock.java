@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shows that a connection may send transfers, without a write: its process locks one random byte of
  * an empty file. The kernel releases the lock however the process ends. Thread-safe.
+ *
+ * <p>The byte lies in a range that depends on the machine. Only one kernel makes the appends to an
+ * {@link IdLog} atomic and visible at once, so one machine at a time may use the log.
  */
 public final class SenderLock {
   private record ProcessLock(
@@ -33,14 +37,37 @@ public final class SenderLock {
    */
   private static final Map<Path, ProcessLock> PROCESS_LOCKS = new HashMap<>();
 
+  private static final long MACHINE_RANGE_BYTES = 1L << 20;
+
+  /** Ends the ranges of all machines. A lock beyond it names no machine. */
+  private static final long RANGES_END = MACHINE_RANGE_BYTES << 24;
+
+  /** Containers share their kernel's ID. */
+  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private final long rangeStart;
   private final Path path;
   private final Path directory;
   private volatile @Nullable ProcessLock heldLock;
   private boolean isClosed;
 
   SenderLock(Path path) {
+    this(path, hashBootId());
+  }
+
+  SenderLock(Path path, int machineHash) {
+    this.rangeStart = Math.floorMod(machineHash * MACHINE_RANGE_BYTES, RANGES_END);
     this.path = path;
     this.directory = requireNonNull(path.getParent());
+  }
+
+  /** Returns 0 on a system other than Linux, whose machines are therefore not distinguished. */
+  static int hashBootId() {
+    try {
+      return Files.readString(BOOT_ID_FILE).hashCode();
+    } catch (IOException absent) {
+      return 0;
+    }
   }
 
   /** Does nothing if the lock is held or closed. */
@@ -67,17 +94,40 @@ public final class SenderLock {
     return directory.toRealPath().resolve(path.getFileName());
   }
 
-  private static ProcessLock lockRandomByte(Path realPath) throws IOException {
-    long position = new SecureRandom().nextLong(1, Long.MAX_VALUE - 1);
+  private ProcessLock lockRandomByte(Path realPath) throws IOException {
+    long position = rangeStart + new SecureRandom().nextLong(MACHINE_RANGE_BYTES);
     FileChannel channel = FileChannel.open(realPath, CREATE, READ, WRITE);
     try {
       if (channel.tryLock(position, 1, /* shared= */ false) == null) {
         throw new LockTimeoutException(realPath);
       }
+      requireSingleMachine(channel);
       return new ProcessLock(realPath, channel, position, new HashSet<>());
     } catch (IOException exception) {
       channel.close();
       throw exception;
+    }
+  }
+
+  /** Throws if a process of another machine holds the lock. */
+  void requireSingleMachine() throws IOException {
+    synchronized (PROCESS_LOCKS) {
+      // A lock of this process keeps the other machines out.
+      if (Files.isRegularFile(path) && !PROCESS_LOCKS.containsKey(resolveRealPath())) {
+        try (FileChannel channel = FileChannel.open(path)) {
+          requireSingleMachine(channel);
+        }
+      }
+    }
+  }
+
+  private void requireSingleMachine(FileChannel channel) throws IOException {
+    if (isRangeLocked(channel, 0, rangeStart)
+        || isRangeLocked(channel, rangeStart + MACHINE_RANGE_BYTES, RANGES_END)) {
+      throw new FileSystemException(
+          path.toString(),
+          null,
+          "a process of another machine uses this state file, expected one state file per machine");
     }
   }
 
@@ -105,6 +155,10 @@ public final class SenderLock {
 
   private static boolean isRangeLocked(FileChannel channel, long start, long end)
       throws IOException {
+    if (start == end) {
+      // A lock of size 0 would extend to the end of the file.
+      return false;
+    }
     try (FileLock probe = channel.tryLock(start, end - start, /* shared= */ true)) {
       return probe == null;
     }

@@ -12,13 +12,18 @@ final class LockHolder {
   private LockHolder() {}
 
   static Process startProcess(Path lockFile) throws IOException {
+    return startProcess(lockFile, SenderLock.hashBootId());
+  }
+
+  static Process startProcess(Path lockFile, int machineHash) throws IOException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
                 LockHolder.class.getName(),
-                lockFile.toString())
+                lockFile.toString(),
+                Integer.toString(machineHash))
             .start();
     assertThat(process.inputReader().lines().anyMatch(READY_LINE::equals)).isTrue();
     return process;
@@ -27,7 +32,7 @@ final class LockHolder {
   public static void main(String[] arguments) throws IOException {
     Path lockFile = Path.of(arguments[0]);
     if (arguments[0].endsWith(".sent.lock")) {
-      new SenderLock(lockFile).acquireLock();
+      new SenderLock(lockFile, Integer.parseInt(arguments[1])).acquireLock();
       awaitEndOfInput();
     } else {
       new StateLock(lockFile).runTask(LockHolder::awaitEndOfInput);

@@ -240,6 +240,32 @@ class SentIdsTest {
   }
 
   @Test
+  @Timeout(120)
+  void appendsNothingWhileAnotherMachineUsesTheStateFile() throws Exception {
+    Path lockFile = directory.resolve("state.sent.lock");
+    SenderLock lock = new SenderLock(lockFile);
+    SentIds ids = new StateFile(directory.resolve("state")).getSentIds();
+
+    Process holder = LockHolder.startProcess(lockFile, SenderLock.hashBootId() + 1);
+    try {
+      var write = ids.recordSent(BANK_ID, List.of(ID), 7);
+      ids.sync();
+      assertThatThrownBy(write::join).hasMessageContaining("another machine");
+      assertThatThrownBy(lock::acquireLock).hasMessageContaining("another machine");
+      assertThat(lock.mayHaveOtherHolders()).isTrue();
+      assertThat(directory.resolve("state.sent")).doesNotExist();
+    } finally {
+      holder.destroyForcibly().waitFor();
+    }
+
+    lock.acquireLock();
+    var write = ids.recordSent(BANK_ID, List.of(ID), 7);
+    ids.sync();
+    assertThat(write).isCompleted();
+    lock.close();
+  }
+
+  @Test
   void followsAnotherProcessThroughRotationsInBoundedFiles() throws IOException {
     SentIds writer = new StateFile(directory.resolve("state")).getSentIds();
     SentIds reader = new StateFile(directory.resolve("state")).getSentIds();
