@@ -15,6 +15,6 @@ With an unreachable sender, that gave 40 to 64 batches a second of a chain that 
 
 **A failed attempt.** The rule first required a successful fetch. The relay then tried the unreachable peers whose claims it still held, and the region recovered 4 s later.
 
-**Cost.** If the direct link returns during such a fetch, one answer of up to 4 MiB arrives twice. While a wrong clock makes the third region's chain look old, the relay fetches as slowly as before.
+**Cost.** If the direct link returns during such a fetch, one answer of up to 4 MiB arrives twice. [Clock skew](clock-skew-stops-catch-up.md) needed a further fix.
 
 **Test.** `PartialPartitionTest`. It failed 4 of 4 seeds before the fix, and passed 6 of 6 after it.

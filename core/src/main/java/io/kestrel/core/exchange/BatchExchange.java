@@ -71,7 +71,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     this.warmUp =
         new WarmUpTracker(chains.getOwnClusterId(), directory, lag, environment.scheduler());
     this.roundTrips = new RoundTripTable(directory, environment.scheduler());
-    this.timing = new ExchangeTiming(directory, environment.scheduler());
+    this.timing = new ExchangeTiming(chains, lag, directory, environment.scheduler());
     this.publisher = new BatchPublisher(chains, log, directory, warmUp, timing, environment);
     this.policy = new VerificationPolicy(chains);
   }

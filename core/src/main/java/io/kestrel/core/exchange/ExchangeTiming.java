@@ -1,5 +1,7 @@
 package io.kestrel.core.exchange;
 
+import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -23,6 +25,8 @@ final class ExchangeTiming {
   /** The peak lag loses one part in this many with each tick. */
   private static final int LAG_DECAY_COUNT = 64;
 
+  private final ChainStore chains;
+  private final LagTracker lag;
   private final PeerDirectory directory;
   private final Scheduler scheduler;
   private long tickDueNanos = Long.MAX_VALUE;
@@ -30,7 +34,9 @@ final class ExchangeTiming {
   private long peakLagNanos;
   private long activeUntilNanos = Long.MIN_VALUE;
 
-  ExchangeTiming(PeerDirectory directory, Scheduler scheduler) {
+  ExchangeTiming(ChainStore chains, LagTracker lag, PeerDirectory directory, Scheduler scheduler) {
+    this.chains = chains;
+    this.lag = lag;
     this.directory = directory;
     this.scheduler = scheduler;
   }
@@ -47,11 +53,24 @@ final class ExchangeTiming {
   }
 
   /**
-   * Returns whether {@code header} is less than half a lease old. A wrong clock costs only speed.
+   * Returns whether {@code header} is less than half a lease old. Its timestamp tells that only if
+   * two regions' clocks agree, so the batch of the own chain that it imports bounds its age too.
    */
   boolean isRecent(BatchHeader header) {
-    return TimeUnit.MILLISECONDS.toNanos(scheduler.getWallClockMillis() - header.timestampMillis())
-        < policy.leaseNanos() / 2 + policy.jitterNanos();
+    long maxAgeNanos = policy.leaseNanos() / 2 + policy.jitterNanos();
+    long ageMillis = scheduler.getWallClockMillis() - header.timestampMillis();
+    return TimeUnit.MILLISECONDS.toNanos(ageMillis) < maxAgeNanos
+        || importsRecentOwnBatch(header, maxAgeNanos);
+  }
+
+  private boolean importsRecentOwnBatch(BatchHeader header, long maxAgeNanos) {
+    Chain own = chains.findOwnChain();
+    long height = header.imports().getHeight(chains.getOwnClusterId());
+    // A lagging replica receives old batches of its own chain.
+    return own != null
+        && own.holdsHeight(height)
+        && scheduler.getMonotonicNanos() - own.getLink(height).getArrivalNanos() < maxAgeNanos
+        && !lag.isLagging();
   }
 
   /** Notes a batch with ledger records, of any chain. */

@@ -16,9 +16,14 @@ class PartialPartitionTest {
 
   /** Links that work for a moment leave claims of peers that then answer no fetch. */
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 500"})
-  void regionCatchesUpThroughAThirdRegion(long seed, long fullyConnectedMillis) {
+  @CsvSource({"1, 0, 0, 0", "2, 500, 0, 0", "1, 0, 2, 60", "1, 0, 2, -60", "1, 0, 1, -60"})
+  void regionCatchesUpThroughAThirdRegion(
+      long seed, long fullyConnectedMillis, int skewedClusterId, long skewSeconds) {
     ExchangeScenario scenario = new ExchangeScenario(SimulationSettings.create(seed, 4, 4, 4));
+    scenario
+        .simulation
+        .getReplicas(skewedClusterId)
+        .forEach(voter -> voter.setClockOffsetMillis(skewSeconds * 1_000));
     LinkModel links = scenario.simulation.getLinks();
     String region = scenario.simulation.getRegions().getLast();
     List<String> pair = List.of(scenario.simulation.getRegions().getFirst(), region);
