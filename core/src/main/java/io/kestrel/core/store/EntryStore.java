@@ -70,6 +70,15 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
     return start + readEntries(new PositionRange(start, getSize()), maxBytes).size();
   }
 
+  /**
+   * Reads the ends of at most {@code maxFileCount} files from {@code start} on. A truncated file
+   * becomes a missing range. Returns the position at which to continue, or {@code start} if no file
+   * remains. Blocks.
+   */
+  default long checkFileEnds(long start, int maxFileCount) {
+    return start;
+  }
+
   /** Returns the missing ranges in ascending order, split at segment boundaries. Thread-safe. */
   List<PositionRange> getMissingRanges();
 

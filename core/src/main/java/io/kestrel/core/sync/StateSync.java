@@ -24,6 +24,7 @@ import io.kestrel.core.sync.history.HistoryHandover;
 import io.kestrel.core.sync.history.ProofBackfill;
 import io.kestrel.core.sync.history.ProofScrubber;
 import io.kestrel.core.sync.history.RetirementPoll;
+import io.kestrel.core.sync.history.SegmentEndCheck;
 import io.kestrel.core.sync.history.StoredHistory;
 import io.kestrel.core.sync.index.HistoryIndexer;
 import io.kestrel.core.sync.message.SnapshotManifest;
@@ -98,6 +99,7 @@ public final class StateSync implements ExecutionListener {
   private final HistoryIndexer indexer;
   private final EntryScrubber scrubber;
   private final ProofScrubber proofScrubber;
+  private final SegmentEndCheck segmentEndCheck;
   private final StoredHistory storedHistory;
   private final HistoryHandover handover;
   private final ClusterHistoryPoll clusterHistory;
@@ -221,6 +223,7 @@ public final class StateSync implements ExecutionListener {
     proofBackfill =
         new ProofBackfill(
             ledger, importer, sources, selectorFactory.get(), workers, environment.diagnostics());
+    segmentEndCheck = new SegmentEndCheck(storage.entries(), entryBackfill, environment.workers());
     proofScrubber = new ProofScrubber(ledger, storage.proofs(), environment);
   }
 
@@ -241,6 +244,7 @@ public final class StateSync implements ExecutionListener {
     entryBackfill.compareReplayedEntries();
     scrubber.start();
     proofScrubber.start();
+    segmentEndCheck.start();
     scheduler.schedule(0, this::runTick);
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
@@ -384,6 +388,7 @@ public final class StateSync implements ExecutionListener {
 
   private boolean holdsWholeHistory() {
     return entryBackfill.isComplete()
+        && segmentEndCheck.hasEnded()
         && proofScrubber.hasReadAllProofs()
         && proofBackfill.isComplete();
   }

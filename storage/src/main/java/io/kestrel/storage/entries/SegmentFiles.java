@@ -159,6 +159,29 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
+  /**
+   * Quarantines the sealed files without a trailer, and returns the end of the last visited file.
+   */
+  long checkTrailers(long start, int maxFileCount) {
+    long end = start;
+    for (SegmentFile file :
+        filesByStart.tailMap(start).values().stream().limit(maxFileCount).toList()) {
+      synchronized (getSegmentLock(file.start())) {
+        if (file.writer() == null && file.equals(findFile(file.start())) && !hasTrailer(file)) {
+          quarantineFile(file);
+        }
+      }
+      end = file.end();
+    }
+    return end;
+  }
+
+  private boolean hasTrailer(SegmentFile file) {
+    try (DiskFile diskFile = directory.openForReading(file.getName())) {
+      return diskFile != null && SegmentTrailer.readTrailerFrame(diskFile) != null;
+    }
+  }
+
   /** Makes all written blocks durable. */
   void sync() {
     for (SegmentFile file : filesByStart.tailMap(advanceSealedPrefix()).values()) {

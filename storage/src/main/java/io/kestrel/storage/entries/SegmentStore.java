@@ -119,6 +119,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
+  public long checkFileEnds(long start, int maxFileCount) {
+    return files.checkTrailers(start, maxFileCount);
+  }
+
+  @Override
   public long getFirstRecentPosition() {
     return recentEntries.getFirstPosition();
   }

@@ -16,14 +16,24 @@ record SegmentTrailer(long indexOffset) implements Encodable {
 
   /** Returns the body of the file's index, or null if it or the trailer is damaged. */
   static @Nullable ByteReader readIndexFrame(DiskFile file) {
-    long offset = file.getSize() - Frames.HEADER_BYTES - BODY_BYTES;
-    ByteReader trailer = offset < 0 ? null : Frames.read(file, offset, BODY_BYTES, offset);
+    ByteReader trailer = readTrailerFrame(file);
     if (trailer == null) {
       return null;
     }
     trailer.expectVersion("segment trailer", VERSION);
     long indexOffset = trailer.readNonNegativeLong("indexOffset");
-    return Frames.read(file, indexOffset, (int) (offset - indexOffset), indexOffset);
+    return Frames.read(
+        file, indexOffset, (int) (getTrailerOffset(file) - indexOffset), indexOffset);
+  }
+
+  /** Returns the body of the file's trailer, or null if it is damaged or the file is truncated. */
+  static @Nullable ByteReader readTrailerFrame(DiskFile file) {
+    long offset = getTrailerOffset(file);
+    return offset < 0 ? null : Frames.read(file, offset, BODY_BYTES, offset);
+  }
+
+  private static long getTrailerOffset(DiskFile file) {
+    return file.getSize() - Frames.HEADER_BYTES - BODY_BYTES;
   }
 
   @Override

@@ -100,6 +100,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public long checkFileEnds(long start, int maxFileCount) {
+    return delegate.checkFileEnds(start, maxFileCount);
+  }
+
+  @Override
   public long scrubEntries(long start, int maxBytes) {
     return delegate.scrubEntries(start, maxBytes);
   }

@@ -15,6 +15,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.storage.DirectoryStorage;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -244,6 +245,24 @@ class StateTransferSimulationTest extends MembershipScenario {
     damageOldestSegment(replica);
 
     runUntil("a backfill", () -> getEventCount("backfill_finished") > 0);
+
+    assertThat(getSyncStatus(replica).backfilledBytes()).isPositive();
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void replicaWithATruncatedSegmentReportsACompleteHistoryOnlyAfterItsRepair() {
+    startNetwork(4, 4, 4);
+    simulation.runFor(Duration.ofSeconds(15));
+    SimulatedReplica replica = listFollowers(FRANKFURT).getFirst();
+    replica.kill();
+    Directory entries = replica.getDisk().getRoot().openSubdirectory("entries");
+    try (DiskFile segment = entries.openForWriting(entries.listFiles(".segment").get(2))) {
+      segment.truncate(segment.getSize() / 2);
+    }
+    replica.start();
+
+    runUntil("a complete history", () -> getSyncStatus(replica).historyComplete());
 
     assertThat(getSyncStatus(replica).backfilledBytes()).isPositive();
     simulation.finish(TIMEOUT);
