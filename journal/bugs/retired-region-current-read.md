@@ -9,6 +9,6 @@ A successor's voters take no request of a moved bank for 3.3 s. The lease clears
 
 Waiting for a batch from after the nonce needs no clock, but would add a heartbeat and a wide-area round to every read. It was not built.
 
-**Cost.** Moved banks wait 3.3 s longer, also at a voter that has just restarted. Reads wait while ordering stalls for more than about 2 s. The lease assumes monotonic clocks that keep running, which a frozen virtual machine may not have. A lying voter of the successor can skip the delay.
+**Cost.** Moved banks wait 3.3 s longer, also at a voter that has just restarted. Reads wait while ordering stalls for more than about 2 s. A [frozen machine](frozen-region-confirms-reads.md) needs a further check. A lying voter of the successor can skip the delay.
 
 **Test.** `CurrentReadTest.callsNoReadCurrentAtARetiredHomeThatRestarts` and `givesAMovedBankNoReceiptWhileItsRetiredHomeConfirmsReads`.

@@ -189,7 +189,8 @@ final class ProgressPoll {
       ConfirmProgress.Builder call =
           ConfirmProgress.newBuilder()
               .setNonce(FrameBytes.encode(nonce))
-              .setAwaitDrained(needsDrained);
+              .setAwaitDrained(needsDrained)
+              .setClientTimeMillis(scheduler.getWallClockMillis());
       startCall(
           ClientFrame.newBuilder().setConfirmProgress(call),
           reply -> addStatement(reply, needsDrained),

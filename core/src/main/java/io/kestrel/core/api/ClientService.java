@@ -127,7 +127,13 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 backend.coverage(),
                 signer,
                 steps),
-            new ProgressReads(state, backend.chains(), backend.agreement(), statements, steps),
+            new ProgressReads(
+                state,
+                backend.chains(),
+                backend.agreement(),
+                statements,
+                steps,
+                environment.scheduler()),
             new ConfigurationReads(storage.proofs(), ledger, steps),
             new OperatorCommands(
                 backend.clusterStoresHistory(),

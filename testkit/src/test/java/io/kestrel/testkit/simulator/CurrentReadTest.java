@@ -18,7 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of a client that has not seen the receipts that they must include. */
 class CurrentReadTest {
@@ -178,6 +181,45 @@ class CurrentReadTest {
         .isInstanceOf(Outcome.Saved.class);
 
     assertThat(await(reader.getLedgerHead()).freshness().isStale()).isTrue();
+  }
+
+  /** The wall clock of a frozen virtual machine either stays behind, or is set when it resumes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsNoReadCurrentAtAHomeThatWasRetiredWhileFrozen(boolean isWallClockSet) {
+    List<SimulatedReplica> voters = simulation.getReplicas(2);
+    AtomicLong frozenNanos = new AtomicLong();
+    voters.forEach(voter -> voter.setHooks(FreezableClock.createHooks(frozenNanos)));
+    simulation.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    long freezeNanos = simulation.getEvents().getNowNanos();
+    cutOffRegion(2);
+    voters.forEach(voter -> voter.setPaused(true));
+    var _ = await(simulation.getOperator().retireRegion(2, 0));
+    int bankId = SimulatedBanks.getFirstBankId(2);
+    Transfer transfer = simulation.getBanks().createTransfer(bankId);
+    assertThat(await(simulation.getBanks().submitThrough(openBank("payer", bankId, 0), transfer)))
+        .isInstanceOf(Outcome.Saved.class);
+
+    frozenNanos.set(simulation.getEvents().getNowNanos() - freezeNanos);
+    for (SimulatedReplica voter : voters) {
+      voter.setClockOffsetMillis(isWallClockSet ? 0 : -frozenNanos.get() / 1_000_000);
+      voter.setPaused(false);
+    }
+
+    assertThat(await(openBank("reader", bankId, 2).getLedgerHead()).freshness().isStale()).isTrue();
+  }
+
+  @Test
+  void readIsCurrentAlthoughTheClocksOfTheHomeAreBehindTheClient() {
+    simulation.getReplicas(2).forEach(voter -> voter.setClockOffsetMillis(-3_600_000));
+    simulation.start();
+    BankClient reader = openBank("reader", SimulatedBanks.getFirstBankId(2), 2);
+
+    for (int index = 0; index < 20; index++) {
+      simulation.runFor(Duration.ofMillis(3_000 + 50 * index));
+      assertThat(await(reader.getLedgerHead()).freshness()).isEqualTo(Freshness.CURRENT);
+    }
   }
 
   private void cutOffRegion(int clusterId) {

@@ -12,6 +12,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.ProgressStatement;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -31,6 +32,7 @@ public final class ProgressReads {
   private final LocalAgreement agreement;
   private final StatementReads statements;
   private final ReadSteps steps;
+  private final LeaseClock clock;
 
   /**
    * No earlier process of this replica executed the own chain above this height. Execution does not
@@ -43,15 +45,18 @@ public final class ProgressReads {
       ChainStore chains,
       LocalAgreement agreement,
       StatementReads statements,
-      ReadSteps steps) {
+      ReadSteps steps,
+      Scheduler scheduler) {
     this.state = state;
     this.chains = chains;
     this.agreement = agreement;
     this.statements = statements;
     this.steps = steps;
+    this.clock = new LeaseClock(scheduler);
   }
 
   public void onTick() {
+    clock.detectStep();
     Chain chain = chains.findOwnChain();
     // The restart protocol ends at most one height below every batch that was certified before it.
     if (restartHeight == Long.MAX_VALUE && chain != null && agreement.isReadyToVote()) {
@@ -65,7 +70,7 @@ public final class ProgressReads {
     Hash nonce = Call.decodeField("nonce", request.getNonce(), Hash::decode);
     var _ = state.requireConfiguration();
     long height = getNewestHeader().height();
-    long callNanos = steps.getNowNanos();
+    LeaseClock.CallTime callTime = clock.readCallTime(request.getClientTimeMillis());
     Runnable reply =
         () ->
             statements.replySigned(
@@ -75,12 +80,12 @@ public final class ProgressReads {
                     state.getEpoch(),
                     nonce,
                     state.getSize(),
-                    isDrained(height) && holdsLease(callNanos),
-                    isMonotonic(callNanos)));
+                    isDrained(height) && holdsLease(callTime),
+                    isMonotonic(callTime)));
     steps.awaitCondition(
         call,
-        () -> !request.getAwaitDrained() || (isDrained(height) && holdsLease(callNanos)),
-        ReadSteps.WAIT_TIMEOUT_NANOS,
+        () -> !request.getAwaitDrained() || (isDrained(height) && holdsLease(callTime)),
+        LEASE_NANOS,
         () ->
             Failures.create(
                 ErrorCode.BEHIND,
@@ -102,20 +107,20 @@ public final class ProgressReads {
         >= (chain.holdsHeight(height) ? chain.getLink(height).getLastLedgerHeight() : height);
   }
 
-  private boolean isMonotonic(long callNanos) {
+  private boolean isMonotonic(LeaseClock.CallTime callTime) {
     BatchHeader newest = getNewestHeader();
     long nextEpoch = newest.epoch() + (newest.nextConfigurationHash() == null ? 0 : 1);
     return state.getExecutedHeight() >= restartHeight
-        && holdsLease(callNanos)
+        && holdsLease(callTime)
         && nextEpoch == state.getEpoch();
   }
 
   /** A replica votes for a batch only after its parent has arrived. */
-  private boolean holdsLease(long callNanos) {
+  private boolean holdsLease(LeaseClock.CallTime callTime) {
     Chain chain = getOwnChain();
     long parentHeight = state.getExecutedHeight() - 1;
     return chain.holdsHeight(parentHeight)
-        && callNanos - chain.getLink(parentHeight).getArrivalNanos() <= LEASE_NANOS;
+        && callTime.isAtMostAfter(chain.getLink(parentHeight).getArrivalNanos(), LEASE_NANOS);
   }
 
   private Chain getOwnChain() {

@@ -48,10 +48,6 @@ public final class ReadSteps {
     this.scheduler = environment.scheduler();
   }
 
-  long getNowNanos() {
-    return scheduler.getMonotonicNanos();
-  }
-
   public void onExecutionAdvanced() {
     if (!executionWaits.isEmpty()) {
       executionWaits.release(state);
