@@ -23,7 +23,7 @@ import java.util.function.Function;
 
 /**
  * Refuses a command that could take the last source of some entries from the network. Replicas do
- * that too, but those of Kestrel 0.2.0 do not, and a submission reaches only one.
+ * that too, but they check a removal only if it is submitted through the member's own region.
  */
 final class HistorySourceCheck {
   /** A voter's first answer after a change only starts its flush. */

@@ -6,7 +6,6 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
-import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -82,20 +81,27 @@ public final class ProposalCommand {
     try (OperatorSession session =
         new OperatorSession(options.readProfile(), options.timeout, incompleteHistory.isAllowed)) {
       proposal.requireNetwork(session.getNetworkId());
-      Operators operators = session.getAdministrator().getOperators(proposal.getCommand().scope());
-      // Under rules version 1, a voter of 0.2.0 does not recognize a command that has executed.
-      boolean mayExecute =
-          (proposal.getCommand().getFirstRulesVersion() >= Rules.V2
-                  || operators.getNextSequence() <= proposal.getCommand().sequence())
-              && session.getAdministrator().checkUnsigned(proposal.getCommand());
-      if (mayExecute) {
+      if (checkUnsigned(session, proposal)) {
         RulesCommand.Activate.checkProposal(session, proposal, options);
         ClusterIdCheck.checkAddition(session, proposal, /* allowsLaterId= */ false);
-      }
-      if (mayExecute && !incompleteHistory.isAllowed) {
-        HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);
+        if (!incompleteHistory.isAllowed) {
+          HistorySourceCheck.checkCommand(session, proposal.getCommand(), options);
+        }
       }
       submitter.submitAndFollow(session, proposal.signedCommand(), options);
+    }
+  }
+
+  /** Returns false if the command has executed. A region may hold an earlier submission of it. */
+  private static boolean checkUnsigned(OperatorSession session, CommandProposal proposal) {
+    try {
+      return session.getAdministrator().checkUnsigned(proposal.getCommand());
+    } catch (KestrelException exception) {
+      throw exception.isFinalRejection()
+          ? exception
+          : exception.appendLine(
+              "This run submitted nothing. An earlier submission that got no result can still take"
+                  + " effect, unless you run 'kestrel proposal withdraw'.");
     }
   }
 

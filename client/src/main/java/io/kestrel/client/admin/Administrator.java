@@ -200,17 +200,7 @@ public final class Administrator {
    */
   public void checkWithdrawal(Scope scope, WithdrawCommand withdrawal, long sequence) {
     Command probe = new Command(scope, sequence, List.of(withdrawal));
-    if (Futures.joinUnwrapped(operator.checkCommand(SignedCommand.createUnsigned(probe)))
-        .getWithdrawalChecked()) {
-      return;
-    }
-    long nextSequence = getOperators(scope).getNextSequence();
-    if (sequence < nextSequence) {
-      throw KestrelException.createRejection(
-          ResultCode.SEQUENCE_USED,
-          "the command to withdraw may have executed before sequence=%d, which voters of version 0.2.0 do not check; nothing was withdrawn. Pass its file or its --sequence, or upgrade the voters"
-              .formatted(nextSequence));
-    }
+    var unused = Futures.joinUnwrapped(operator.checkCommand(SignedCommand.createUnsigned(probe)));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.kestrel.core.pool.ControlMessage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
@@ -183,6 +184,7 @@ class CommandExpiryTest extends MembershipScenario {
     assertThat(rejection.isRejectedWith(ResultCode.COMMAND_EXPIRED))
         .as("final rejection")
         .isFalse();
+    assertThat(rejection.getCode()).isNotEqualTo(ErrorCode.COMMAND_REJECTED);
     assertThat(rejection).hasMessageContainingAll("may still execute", "sao-paulo");
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::start);
     simulation.runFor(TIME_TO_VOTE);

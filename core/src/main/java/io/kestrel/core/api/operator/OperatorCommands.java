@@ -19,10 +19,8 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.ledger.OperatorState;
-import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
-import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
@@ -241,9 +239,7 @@ public final class OperatorCommands {
           if (error.isPresent()) {
             throw createRejection(error.get());
           }
-          call.reply(
-              ServerFrame.newBuilder()
-                  .setAcknowledgement(Acknowledgement.newBuilder().setWithdrawalChecked(true)));
+          call.acknowledge();
         });
   }
 
@@ -385,7 +381,7 @@ public final class OperatorCommands {
     List<String> regions = state.listRegionsNotExecutedBeyond(command.expiryMillis());
     if (!regions.isEmpty() && state.getNetworkTimeMillis() <= command.expiryMillis()) {
       throw new CallException(
-          ErrorCode.COMMAND_REJECTED,
+          ErrorCode.NOT_ORDERED,
           "expiry=%s has passed, but the command may still execute from an earlier batch of regions=%s; withdraw it before you propose it again"
               .formatted(Instant.ofEpochMilli(command.expiryMillis()), regions));
     }
