@@ -18,7 +18,9 @@ Entry = namedtuple("Entry", "kind cluster_id epoch timestamp_ms body")
 # `distances`: payer account, payee account, bank, payee bank. `expiry_ms`: None after the first
 # entry of a request.
 Transfer = namedtuple("Transfer", "bank id payer payee amount currency result distances expiry_ms")
-Command = namedtuple("Command", "scope sequence sequence_count expiry_ms operations data succeeded")
+Command = namedtuple(
+    "Command", "scope sequence sequence_count expiry_ms lead_ms operations data succeeded"
+)
 Scope = namedtuple("Scope", "cluster_id identity_key")
 Membership = namedtuple("Membership", "previous_position configuration")
 Topology = namedtuple("Topology", "cluster_ids additions retirements")
@@ -201,9 +203,10 @@ def read_transfer(reader):
 
 def read_command(reader):
     start = reader.offset
-    version = reader.check_version(2)
+    version = reader.check_version(3)
     fields = read_scope(reader), reader.read_u63()
     fields += (1, 2**63 - 1) if version == 1 else (reader.read_u16(), reader.read_u63())
+    fields += (reader.read_u63() if version == 3 else 0,)
     fields += reader.read_list(read_operation), bytes(reader.data[start : reader.offset])
     reader.read_bytes(reader.read_u31() * (KEY_BYTES + SIGNATURE_BYTES))
     result = reader.read_u8()

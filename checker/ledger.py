@@ -78,7 +78,7 @@ class Ledger:
         self.amounts.append(0)
         self.results.append(None)
         if entry.kind == "command":
-            if entry.timestamp_ms > entry.body.expiry_ms:
+            if entry.timestamp_ms > entry.body.expiry_ms + entry.body.lead_ms:
                 self.clusters.report_violation(position, "the command had expired")
             self.apply_command(position, entry.body)
         elif entry.kind == "membership":

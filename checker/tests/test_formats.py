@@ -40,9 +40,17 @@ class FormatsTest(unittest.TestCase):
         self.assertEqual(command.operations, expected_operations)
         self.assertEqual(command.data, VECTORS["expiring_command"])
 
-    def test_rejects_command_version_3(self):
-        reader = Reader(encode_command_entry_body(b"\x03" + VECTORS["expiring_command"][1:]))
-        self.assertRaisesRegex(FormatError, "version=3", read_command, reader)
+    def test_decodes_command_version_3(self):
+        expiry = (1_800_000_000_000).to_bytes(8)
+        data = b"\x03" + VECTORS["expiring_command"][1:].replace(expiry, expiry + (7).to_bytes(8))
+        reader = Reader(encode_command_entry_body(data))
+        command = read_command(reader)
+        reader.check_end()
+        self.assertEqual((command.expiry_ms, command.lead_ms), (1_800_000_000_000, 7))
+
+    def test_rejects_command_version_4(self):
+        reader = Reader(encode_command_entry_body(b"\x04" + VECTORS["expiring_command"][1:]))
+        self.assertRaisesRegex(FormatError, "version=4", read_command, reader)
 
     def test_rejects_every_truncation(self):
         for entry in ENTRIES:

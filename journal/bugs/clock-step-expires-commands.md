@@ -8,8 +8,15 @@
 
 **Fix.** The lifetime starts at the later of that clock and the region's chain time minus 10 s. That chain time is the (f + 1)-th highest that the voters of a confirmed configuration report, so a correct voter has reached it. A lying leader can set chain time up to 10 s ahead, hence the subtraction.
 
-**Cost.** While one region is ahead, a region with a correct chain time accepts such a command for longer than its lifetime, by the offset. No earlier expiry is valid in the region that is ahead. The CLI prints the expiry in a warning.
+That had a cost. While one region was ahead, the others accepted such a command for longer than its lifetime, by the offset. It remains before rules version 4.
 
-Refusing to sign there would restore this bug for removals and cancellations, which only that region orders. Comparing an expiry with the network time alone would leave an audit nothing to check.
+| option | result |
+| --- | --- |
+| Refuse to sign there | Restores this bug for removals and cancellations, which only that region orders. |
+| Compare the expiry with the network time alone | That time stands still while ordering does. A batch from long after the expiry could then hold any command, and an audit would have nothing to check. |
+| **Sign the offset separately** | The network time is compared with the true expiry, and the batch's timestamp with the expiry plus `chainTimeLeadMillis`. |
 
-**Tests.** `ProposalCommandsTest.expiryFollowsAChainTimeThatIsAheadUnlessOneVoterClaimsIt`. `CommandExpiryTest.commandOfARegionWithFastClocksExpiresOnTimeInOtherRegions` shows the cost, as an expected failure.
+The last accepts no batch that rules 3 rejected. It needs command format 3, which is written only if a region is ahead.
+An audit checks only the batch's bound, since a command's entry has no network time. If a majority of the regions is ahead, the lifetime counts from the network time, and lasts a third longer while that slows down.
+
+**Tests.** `ProposalCommandsTest.expiryFollowsANetworkTimeThatIsAheadUnlessOneVoterClaimsIt` and `chainTimeThatIsAheadInOneRegionDoesNotDelayTheExpiry`, and the three tests on fast clocks in `CommandExpiryTest`.

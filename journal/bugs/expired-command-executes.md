@@ -27,4 +27,13 @@ The first version made every command wait. `RegionLossTest` showed that this blo
 A majority's acceptance commits the cut, and a replica that sees it before the expiry returns a receipt. A replica that gets the same messages after the expiry must reach the same result.
 A second round of acceptances only moves the outage to that round's last message.
 
+**An independent check of that argument** agrees. Take a run in which replica A executes the command and gives a receipt before the expiry. Delay the last message to replica B until after it.
+A cannot tell the runs apart, so B executes the command late, or forks. Now delay A's last message too: B cannot tell that run from the second. So it executes although nobody did in time.
+The network time in entries of rules version 4 changes nothing, because it is computed from those same messages. In the ledger's own time, the command is never late.
+
+The check also went through what each interface says meanwhile. `command_expired` was already given only when final. Two answers were misleading:
+
+- A voter past the expiry said "may still execute" with the code `COMMAND_REJECTED`. It now uses `NOT_ORDERED`, so the SDK waits for the receipt or the final answer.
+- If a repeated `proposal submit` failed its unsigned check, it printed a plain rejection. It now adds that an earlier submission can still take effect.
+
 **Test.** `CommandExpiryTest`, with expected failures for what remains and for rules 2. Its returning region had ordered no command after an upgrade from rules 1, because the voters rejected the withdrawal of a zero hash. The test now requires the offer.

@@ -14,6 +14,11 @@ import io.kestrel.protocol.membership.Configuration;
  *     history
  * @param chainTimeMillis a chain time or network time that a correct voter of the connection's own
  *     region has reached; 0 if unknown
+ * @param networkTimeMillis the same for the network time alone
  */
 public record AgreedMembership(
-    Membership view, Configuration source, int storingVoterCount, long chainTimeMillis) {}
+    Membership view,
+    Configuration source,
+    int storingVoterCount,
+    long chainTimeMillis,
+    long networkTimeMillis) {}

@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.GetMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.RequestedChange;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.membership.Configuration;
@@ -25,6 +26,8 @@ import java.util.function.Predicate;
  * Asks the voters of one cluster for their views of the membership, and keeps what f + 1 agree on.
  */
 final class MembershipPoll {
+  private record Times(long chainMillis, long networkMillis) {}
+
   private final Configuration source;
 
   /** The answers, by the part that depends on the executed ledger alone. */
@@ -60,17 +63,20 @@ final class MembershipPoll {
                 .setMinSize(minSize),
             session.getLinks().size(),
             (link, reply) -> poll.addReply(reply))
-        .thenApply(isDecided -> poll.findAgreement(computeChainTimeMillis(core, session)));
+        .thenApply(isDecided -> poll.findAgreement(computeTimes(core, session)));
   }
 
   /** More than f voters of a configuration that is not confirmed may have been removed, and lie. */
-  private static long computeChainTimeMillis(ConnectionCore core, ClusterSession session) {
-    return session.equals(core.getRouter().findHomeSession()) && session.isConfirmed()
-        ? Math.max(
+  private static Times computeTimes(ConnectionCore core, ClusterSession session) {
+    if (!session.equals(core.getRouter().findHomeSession()) || !session.isConfirmed()) {
+      return new Times(0, 0);
+    }
+    return new Times(
+        Math.max(
             session.getChainTimeMillis(),
             session.computeLowerBound(
-                state -> Math.max(state.getChainTimeMillis(), state.getNetworkTimeMillis())))
-        : 0;
+                state -> Math.max(state.getChainTimeMillis(), state.getNetworkTimeMillis()))),
+        session.computeLowerBound(ReplicaState::getNetworkTimeMillis));
   }
 
   /** Returns whether the remaining voters need not answer. */
@@ -96,17 +102,16 @@ final class MembershipPoll {
     return state.build();
   }
 
-  private Optional<AgreedMembership> findAgreement(long chainTimeMillis) {
+  private Optional<AgreedMembership> findAgreement(Times times) {
     return viewsByState.entrySet().stream()
         .filter(group -> group.getValue().size() >= source.getWeakQuorumSize())
-        .map(group -> mergeViews(group.getKey(), group.getValue(), chainTimeMillis))
+        .map(group -> mergeViews(group.getKey(), group.getValue(), times))
         .max(Comparator.comparingLong(agreed -> agreed.view().getLedgerSize()))
         // The voters of a later epoch decide, once the connection has followed them.
         .filter(agreed -> getSourceEpoch(agreed.view()) <= source.epoch());
   }
 
-  private AgreedMembership mergeViews(
-      Membership state, List<Membership> views, long chainTimeMillis) {
+  private AgreedMembership mergeViews(Membership state, List<Membership> views, Times times) {
     Membership.Builder merged = state.toBuilder();
     for (int index = 0; index < merged.getClustersCount(); index++) {
       int clusterIndex = index;
@@ -122,7 +127,8 @@ final class MembershipPoll {
     merged
         .setLedgerSize(sizes[sizes.length - source.getWeakQuorumSize()])
         .setStoresHistory(storingCount >= source.getWeakQuorumSize());
-    return new AgreedMembership(merged.build(), source, storingCount, chainTimeMillis);
+    return new AgreedMembership(
+        merged.build(), source, storingCount, times.chainMillis(), times.networkMillis());
   }
 
   /** Sets the fields in which correct voters may differ. */

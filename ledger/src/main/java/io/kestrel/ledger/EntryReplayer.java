@@ -132,7 +132,7 @@ public final class EntryReplayer {
 
   private void replayCommand(CommandEntry entry) {
     require(
-        entry.origin().timestampMillis() <= entry.getCommand().expiryMillis(),
+        entry.origin().timestampMillis() <= entry.getCommand().getMaxTimestampMillis(),
         "the command had expired");
     EncodedCommand encoded = new EncodedCommand(entry.signedCommand().toBytes());
     ledger.executeCommand(entry.origin(), encoded, /* networkTimeMillis= */ 0);

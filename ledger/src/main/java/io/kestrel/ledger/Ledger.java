@@ -414,7 +414,7 @@ public final class Ledger {
     } catch (CommandRejection _) {
       return;
     }
-    if (Math.max(origin.timestampMillis(), networkTimeMillis) > signed.command().expiryMillis()
+    if (signed.command().hasExpired(origin.timestampMillis(), networkTimeMillis)
         || Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())) {
       return;
     }

@@ -129,7 +129,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
     if (command.expiryMillis() != Command.NO_EXPIRY
         && expiry.isAfter(Instant.now().plus(duration))) {
       options.output.printProgress(
-          "Warning: the chain time of %s is ahead of this machine's clock, so the command has expiry=%s"
+          "Warning: the chain time or network time of %s is ahead of this machine's clock, so the command has expiry=%s"
               .formatted(session.getRegion(), expiry));
     }
     return command;

@@ -250,13 +250,16 @@ class ProposalCommandsTest extends OperatorTestBase {
   }
 
   @Test
-  void expiryFollowsAChainTimeThatIsAheadUnlessOneVoterClaimsIt() throws Exception {
+  void expiryFollowsANetworkTimeThatIsAheadUnlessOneVoterClaimsIt() throws Exception {
     Instant chainTime = Instant.now().plus(Duration.ofDays(1));
     ServerHooks hooks =
         createEditingHooks(
             frame -> {
               if (frame.hasState()) {
-                frame.getStateBuilder().setChainTimeMillis(chainTime.toEpochMilli());
+                frame
+                    .getStateBuilder()
+                    .setChainTimeMillis(chainTime.toEpochMilli())
+                    .setNetworkTimeMillis(chainTime.toEpochMilli());
               }
             });
 
@@ -274,6 +277,29 @@ class ProposalCommandsTest extends OperatorTestBase {
             readExpiry(createSignedProposal("attempt-" + attemptCount.incrementAndGet(), "1h"))
                     .toEpochMilli()
                 == chainTime.plusSeconds(3_590).toEpochMilli());
+  }
+
+  @Test
+  void chainTimeThatIsAheadInOneRegionDoesNotDelayTheExpiry() throws Exception {
+    Instant chainTime = Instant.now().plus(Duration.ofDays(1));
+    restartRegion(
+        "lagos",
+        createEditingHooks(
+            frame -> {
+              if (frame.hasState()) {
+                frame.getStateBuilder().setChainTimeMillis(chainTime.toEpochMilli());
+              }
+            }));
+    runCommand(network.addProfile("status", "--wait=2m"));
+
+    AtomicInteger attemptCount = new AtomicInteger();
+    waitUntil(
+        () -> {
+          Path file = createSignedProposal("lead-" + attemptCount.incrementAndGet(), "1h");
+          assertThat(readExpiry(file)).isBeforeOrEqualTo(Instant.now().plus(Duration.ofHours(1)));
+          return CommandProposal.read(file).getCommand().getMaxTimestampMillis()
+              == chainTime.plusSeconds(3_590).toEpochMilli();
+        });
   }
 
   private static Instant readExpiry(Path file) {

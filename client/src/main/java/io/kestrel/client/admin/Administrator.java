@@ -79,8 +79,9 @@ public final class Administrator {
 
   /**
    * Returns a command that expires after {@code lifetime} on this machine's clock, or in the
-   * region's chain time if that is ahead after a clock fault. Under rules version 1 it has no
-   * expiry, and is the next command of {@code scope}.
+   * network time if that is ahead after a clock fault. Before rules version 4, the region's chain
+   * time counts too. Under rules version 1 it has no expiry, and is the next command of {@code
+   * scope}.
    *
    * @param sequenceCount one more than the commands of {@code scope} that may execute before it
    */
@@ -89,12 +90,24 @@ public final class Administrator {
     AgreedMembership agreed = Futures.joinUnwrapped(operator.readMembership()).value();
     Membership membership = agreed.view();
     long sequence = MembershipViews.getOperators(membership, scope).getNextSequence();
+    Rules rules = new Rules(membership.getRulesVersion());
+    if (!rules.hasPendingCommands()) {
+      return new Command(scope, sequence, operations);
+    }
+    long nowMillis = System.currentTimeMillis();
+    long chainStartMillis =
+        Math.max(nowMillis, agreed.chainTimeMillis() - CHAIN_TIME_TOLERANCE_MILLIS);
     long startMillis =
-        Math.max(
-            System.currentTimeMillis(), agreed.chainTimeMillis() - CHAIN_TIME_TOLERANCE_MILLIS);
-    return membership.getRulesVersion() >= Rules.V2
-        ? new Command(scope, sequence, sequenceCount, startMillis + lifetime.toMillis(), operations)
-        : new Command(scope, sequence, operations);
+        rules.hasChainTimeLeads()
+            ? Math.max(nowMillis, agreed.networkTimeMillis() - CHAIN_TIME_TOLERANCE_MILLIS)
+            : chainStartMillis;
+    return new Command(
+        scope,
+        sequence,
+        sequenceCount,
+        startMillis + lifetime.toMillis(),
+        chainStartMillis - startMillis,
+        operations);
   }
 
   public SignedCommand signCommand(Command command, List<PrivateKey> keys) {

@@ -63,7 +63,7 @@ class ChangeAssessorTest {
         ChangeAssessor.assessProgress(
             removal,
             0,
-            new Verified<>(new AgreedMembership(view, source, storingCount, 0), null),
+            new Verified<>(new AgreedMembership(view, source, storingCount, 0, 0), null),
             List.of());
 
     assertThat(progress.state()).isEqualTo(expectedState);

@@ -103,7 +103,7 @@ public final class ControlRecordPool implements ChainListener {
   public boolean meetsPreconditions(EncodedCommand encoded, long timestampMillis) {
     Command command = CommandSlots.decodeCommand(encoded);
     return command != null
-        && timestampMillis <= command.expiryMillis()
+        && timestampMillis <= command.getMaxTimestampMillis()
         && liveness.canOrder(command);
   }
 

@@ -16,12 +16,19 @@ import java.util.List;
  * @param sequence the first of the scope's sequence numbers that the command may take
  * @param sequenceCount how many consecutive numbers it may take one of. With 1, any other command
  *     of the scope voids it.
- * @param expiryMillis the latest timestamp of a batch that can order it
+ * @param expiryMillis the latest network time at which it can execute
+ * @param chainTimeLeadMillis how far the timestamp of its batch may be past the expiry, so that a
+ *     region whose chain time is ahead can order it
  */
 public record Command(
-    Scope scope, long sequence, int sequenceCount, long expiryMillis, List<Operation> operations)
+    Scope scope,
+    long sequence,
+    int sequenceCount,
+    long expiryMillis,
+    long chainTimeLeadMillis,
+    List<Operation> operations)
     implements Encodable {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
   public static final int MAX_SEQUENCE_COUNT = 4096;
   public static final long NO_EXPIRY = Long.MAX_VALUE;
   public static final int MAX_OPERATION_COUNT = 2048;
@@ -35,6 +42,8 @@ public record Command(
     Arguments.requireInRange(
         "sequenceCount", sequenceCount, 1, getMaxSequenceCount(scope, operations));
     Arguments.requireInRange("expiryMillis", expiryMillis, 0, NO_EXPIRY);
+    Arguments.requireInRange(
+        "chainTimeLeadMillis", chainTimeLeadMillis, 0, NO_EXPIRY - expiryMillis);
     for (Operation operation : operations) {
       if (!operation.isAllowedIn(scope)) {
         throw new IllegalArgumentException(
@@ -50,6 +59,26 @@ public record Command(
    */
   public Command(Scope scope, long sequence, List<Operation> operations) {
     this(scope, sequence, 1, NO_EXPIRY, operations);
+  }
+
+  /** Creates a command that only a batch with a timestamp up to {@code expiryMillis} can order. */
+  public Command(
+      Scope scope,
+      long sequence,
+      int sequenceCount,
+      long expiryMillis,
+      List<Operation> operations) {
+    this(scope, sequence, sequenceCount, expiryMillis, 0, operations);
+  }
+
+  /** Returns the latest timestamp of a batch that can order it. */
+  public long getMaxTimestampMillis() {
+    return expiryMillis + chainTimeLeadMillis;
+  }
+
+  /** Returns whether execution drops it from a batch with {@code timestampMillis}. */
+  public boolean hasExpired(long timestampMillis, long networkTimeMillis) {
+    return timestampMillis > getMaxTimestampMillis() || networkTimeMillis > expiryMillis;
   }
 
   /** Returns 1 unless other commands of {@code scope} may execute while this one is pending. */
@@ -75,19 +104,27 @@ public record Command(
                     reader.readNonNegativeLong("sequence"),
                     version == 1 ? 1 : reader.readShort(),
                     version == 1 ? NO_EXPIRY : reader.readNonNegativeLong("expiryMillis"),
+                    version < 3 ? 0 : reader.readNonNegativeLong("chainTimeLeadMillis"),
                     reader.readList(MAX_OPERATION_COUNT, Operation::decode)));
     if (command.getFormatVersion() != version) {
       throw new DecodeException(
-          "command version=2 has sequenceCount=1 and no expiry, expected version=1");
+          "command version=%d uses no field of that version, expected version=%d"
+              .formatted(version, command.getFormatVersion()));
     }
     return command;
   }
 
   /** Returns the oldest rules version that has this command's format and operations. */
   public int getFirstRulesVersion() {
+    int formatRulesVersion =
+        switch (getFormatVersion()) {
+          case 1 -> Rules.V1;
+          case 2 -> Rules.V2;
+          default -> Rules.V4;
+        };
     return operations.stream()
         .mapToInt(operation -> operation.getType().getFirstRulesVersion())
-        .reduce(getFormatVersion() == 1 ? Rules.V1 : Rules.V2, Math::max);
+        .reduce(formatRulesVersion, Math::max);
   }
 
   /** Returns the hash by which signers on different machines compare their copies. */
@@ -101,11 +138,17 @@ public record Command(
     if (getFormatVersion() > 1) {
       writer.writeShort(sequenceCount).writeLong(expiryMillis);
     }
+    if (getFormatVersion() > 2) {
+      writer.writeLong(chainTimeLeadMillis);
+    }
     writer.writeList(operations);
   }
 
   /** Each command has one encoding: the oldest format that can hold it. */
   private int getFormatVersion() {
-    return sequenceCount == 1 && expiryMillis == NO_EXPIRY ? 1 : VERSION;
+    if (chainTimeLeadMillis > 0) {
+      return 3;
+    }
+    return sequenceCount == 1 && expiryMillis == NO_EXPIRY ? 1 : 2;
   }
 }

@@ -59,6 +59,11 @@ public record Rules(int version) {
     return version >= V3;
   }
 
+  /** Returns whether a command can allow for a chain time that is ahead of the network time. */
+  public boolean hasChainTimeLeads() {
+    return version >= V4;
+  }
+
   /** Returns whether a command fails if it shares a key or blocks a queued removal. */
   public boolean checksCommandConflicts() {
     return version >= V3;

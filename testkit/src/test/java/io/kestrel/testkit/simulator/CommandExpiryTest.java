@@ -71,7 +71,8 @@ class CommandExpiryTest extends MembershipScenario {
                     Scope.NETWORK,
                     sequence,
                     1,
-                    expiryMillis,
+                    expiryMillis - clockOffsetMillis,
+                    clockOffsetMillis,
                     List.of(new WithdrawCommand(simulation.getGenesis().getNetworkId()))));
     operator = openOperator(FRANKFURT);
   }
@@ -129,12 +130,51 @@ class CommandExpiryTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A command has one expiry, and no earlier one is valid in the region that is ahead.",
-      withExceptions = AssertionFailedError.class)
+  void regionWithFastClocksOrdersACommandBeforeItsExpiry() {
+    clockOffsetMillis = Duration.ofHours(1).toMillis();
+    signCommand(Rules.V4);
+
+    var receipt = simulation.await("the receipt", operator.submitCommand(command), TIMEOUT);
+
+    assertThat(receipt.getEntry().origin().timestampMillis())
+        .isGreaterThan(command.command().expiryMillis());
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void commandOfAReturningRegionWithFastClocksDoesNotExecuteAfterItsExpiry() {
+    clockOffsetMillis = Duration.ofHours(1).toMillis();
+    signCommand(Rules.V4);
+
+    assertNoEntryAfterOutage(submitBeforePartition(this::isolateFrankfurt));
+  }
+
+  @Test
+  void noRegionRejectsAnExpiredCommandThatCanStillExecute() {
+    signCommand(Rules.V4);
+    OperatorClient remoteOperator = openOperator(SINGAPORE);
+    Cancellable partition = submitBeforePartition(this::isolateAllRegions);
+    simulation.runFor(TIME_TO_VOTE);
+
+    for (OperatorClient client : List.of(operator, remoteOperator)) {
+      for (var call : List.of(client.submitCommand(command), client.checkCommand(command))) {
+        var failure =
+            (KestrelException)
+                simulation.await("the failure", call.handle((_, cause) -> cause), TIMEOUT);
+        assertThat(failure.getCode()).isNotEqualTo(ErrorCode.COMMAND_REJECTED);
+      }
+    }
+
+    partition.cancel();
+    assertThat(
+            simulation.await("the receipt", operator.submitCommand(command), TIMEOUT).getResult())
+        .isEqualTo(ResultCode.OK);
+  }
+
+  @Test
   void commandOfARegionWithFastClocksExpiresOnTimeInOtherRegions() {
     clockOffsetMillis = Duration.ofHours(1).toMillis();
-    signCommand(Rules.V3);
+    signCommand(Rules.V4);
     simulation.runFor(TIME_TO_VOTE);
 
     var _ = openOperator(SINGAPORE).submitCommand(command);

@@ -135,8 +135,7 @@ public final class ExecutedState {
     ReplicaState.Builder state =
         ReplicaState.newBuilder()
             .setChainTimeMillis(getChainTimeMillis())
-            .setNetworkTimeMillis(
-                getNetworkTimeMillis() > getChainTimeMillis() ? getNetworkTimeMillis() : 0)
+            .setNetworkTimeMillis(getNetworkTimeMillis())
             .setEpoch(getEpoch())
             .setDraining(draining)
             .setLedgerSize(getSize())

@@ -36,6 +36,7 @@ final class OperationChecks {
         command.sequence(),
         command.sequenceCount(),
         command.expiryMillis(),
+        command.chainTimeLeadMillis(),
         operations);
   }
 }

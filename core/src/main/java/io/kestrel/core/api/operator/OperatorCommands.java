@@ -355,7 +355,8 @@ public final class OperatorCommands {
       throw createRejection(error);
     }
     long chainTimeMillis = Math.max(state.getChainTimeMillis(), state.getNetworkTimeMillis());
-    if (checkSignatures && chainTimeMillis > signed.command().expiryMillis()) {
+    if (checkSignatures
+        && signed.command().hasExpired(state.getChainTimeMillis(), state.getNetworkTimeMillis())) {
       requireExpiredInEveryChain(signed.command());
       throw createRejection(
           new CommandError(
@@ -378,7 +379,7 @@ public final class OperatorCommands {
    * whenever it is ordered, unless the network time has passed the expiry.
    */
   private void requireExpiredInEveryChain(Command command) {
-    List<String> regions = state.listRegionsNotExecutedBeyond(command.expiryMillis());
+    List<String> regions = state.listRegionsNotExecutedBeyond(command.getMaxTimestampMillis());
     if (!regions.isEmpty() && state.getNetworkTimeMillis() <= command.expiryMillis()) {
       throw new CallException(
           ErrorCode.NOT_ORDERED,
