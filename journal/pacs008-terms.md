@@ -57,6 +57,9 @@ the three fields that can refuse a file are checked in any namespace, since enve
 
 JAXB no longer reads messages. It accepted that date and that exponent, and kept the last of repeated elements.
 
+Validation cost nothing overall. A dry run of 200,000 transactions (130 MB, heap of 96 MB, 4 cores, three alternating runs) took 9.3 to 10.5 s, against 9.9 to 10.6 s in 0.3.0.
+Two transactions took 0.8 to 1.3 s, against 1.0 to 1.2 s.
+
 Two traps:
 
 - The JDK's validator counts UTF-16 units, so it refused a valid identifier of 35 supplementary characters. The parser withholds low surrogates from it.
