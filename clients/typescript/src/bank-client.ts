@@ -8,7 +8,16 @@ import { Sender } from "./sender.js";
 import { SentIds } from "./sent-ids.js";
 import { Submission, type Outcome } from "./submission.js";
 import { awaitWithTimeout } from "./timing.js";
-import type { BankKey, Transfer } from "./transfer.js";
+import {
+  createItem,
+  Kind,
+  listKeys,
+  NO_CONTENT,
+  type BankKey,
+  type Item,
+  type PaymentKeys,
+  type Transfer,
+} from "./transfer.js";
 
 export interface BankClientOptions extends BankKey {
   genesis: Genesis;
@@ -26,7 +35,6 @@ export interface BankClientOptions extends BankKey {
 }
 
 const CLOSED_DETAIL = "CONNECTION_CLOSED: the application closed the client";
-const CANCELLED_DETAIL = "another call was refused this ID, so this call stopped sending it";
 
 /** Submits one bank's transfers, and trusts no single replica. */
 export class BankClient {
@@ -52,7 +60,9 @@ export class BankClient {
     const context = new SigningContext(networkId);
     this.cluster = new Cluster(context, options, seedAddresses, configuration);
     this.sentIds = new SentIds({ networkId, bankId, clusterId }, options.stateFile);
-    this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds);
+    this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds, (submission, ids) =>
+      this.sender.addSubmission(submission, ids),
+    );
     const lookups = new LookupQueue(bankId, this.cluster, this.sentIds, this.openSubmissions);
     this.sender = new Sender(
       context,
@@ -70,13 +80,22 @@ export class BankClient {
   }
 
   /** Submits `transfers` under one signature, trying one voter after another until the timeout. */
-  submitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
-    return this.runCall(transfers, timeoutMillis, false);
+  async submitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
+    return this.runCall(createPayments(transfers), timeoutMillis, false);
   }
 
   /** Like `submitTransfers`, for IDs that another client may have sent. It never says "refused". */
-  resubmitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
-    return this.runCall(transfers, timeoutMillis, true);
+  async resubmitTransfers(transfers: Transfer[], timeoutMillis = 30_000): Promise<Outcome[]> {
+    return this.runCall(createPayments(transfers), timeoutMillis, true);
+  }
+
+  /**
+   * Records all `keys` of a payment as cancelled, so that no client can pay it, or returns the entry
+   * that it has already. After "refused" or "unknown" it is not cancelled.
+   */
+  async cancelTransfer({ id, alternateId }: PaymentKeys, timeoutMillis = 30_000): Promise<Outcome> {
+    const item = createItem({ id, alternateId, ...NO_CONTENT }, Kind.Cancellation);
+    return (await this.runCall([item], timeoutMillis, false))[0]!;
   }
 
   /** Ends the open calls, and returns once they have their outcomes. */
@@ -91,12 +110,12 @@ export class BankClient {
   }
 
   private async runCall(
-    transfers: Transfer[],
+    items: Item[],
     timeoutMillis: number,
     isResubmission: boolean,
   ): Promise<Outcome[]> {
     const deadlineMillis = performance.now() + timeoutMillis;
-    const submission = new Submission(transfers, deadlineMillis, this.sentIds.getLogOffset());
+    const submission = new Submission(items, deadlineMillis, this.sentIds.getLogOffset());
     const outcomes = this.awaitOutcomes(submission, timeoutMillis, isResubmission);
     this.calls.set(submission, outcomes);
     return outcomes.finally(() => this.calls.delete(submission));
@@ -109,13 +128,13 @@ export class BankClient {
   ): Promise<Outcome[]> {
     const reportError = (error: unknown) => void (submission.detail += `; ${String(error)}`);
     const marking = isResubmission
-      ? this.sentIds.markUnrefusable(submission.ids).catch(reportError)
+      ? this.sentIds.markUnrefusable([...submission.pendingIds]).catch(reportError)
       : undefined;
     if (this.isClosed) {
       submission.detail = CLOSED_DETAIL;
     } else if (submission.isActive()) {
-      this.openSubmissions.addSubmission(submission);
-      this.sender.addSubmission(submission);
+      this.openSubmissions.addIds(submission, submission.pendingIds);
+      this.sender.addSubmission(submission, submission.pendingIds);
       await awaitWithTimeout(submission.completion, timeoutMillis);
       submission.stopSending();
       this.openSubmissions.removeSubmission(submission);
@@ -124,21 +143,26 @@ export class BankClient {
     const decision: Promise<Set<string> | void> =
       marking ?? this.refusePendingIds(submission).catch(reportError);
     const refusedIds = await awaitWithTimeout(decision, this.stateTimeoutMillis);
-    return submission.ids.map(
-      (id) =>
-        submission.recorded.get(id) ?? {
-          status: refusedIds?.has(id) && !this.openSubmissions.hasId(id) ? "refused" : "unknown",
-          detail: submission.cancelledIds.has(id) ? CANCELLED_DETAIL : submission.detail,
+    const isRefused = (id: string) => refusedIds?.has(id) && !this.openSubmissions.hasId(id);
+    return submission.states.map(
+      ({ item, outcome, stopReason }) =>
+        outcome ?? {
+          status: listKeys(item).every(isRefused) ? "refused" : "unknown",
+          detail: stopReason ?? submission.detail,
         },
     );
   }
 
-  private async refusePendingIds({ pending, absentIds }: Submission): Promise<Set<string>> {
+  private async refusePendingIds({ pendingIds, absentIds }: Submission): Promise<Set<string>> {
     // The home of a suspended bank is healthy, so it can tell whether another client paid the ID.
-    const needsAbsence = pending.size > 0 && this.cluster.isBankSuspended();
-    const ids = [...pending.keys()].filter(
+    const needsAbsence = pendingIds.size > 0 && this.cluster.isBankSuspended();
+    const ids = [...pendingIds].filter(
       (id) => !this.openSubmissions.hasId(id) && (!needsAbsence || absentIds.has(id)),
     );
     return ids.length === 0 ? new Set() : this.sentIds.refuseIds(ids);
   }
+}
+
+function createPayments(transfers: Transfer[]): Item[] {
+  return transfers.map((transfer) => createItem(transfer));
 }

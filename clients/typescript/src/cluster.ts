@@ -11,16 +11,12 @@ import {
   type Configuration,
 } from "./configuration.js";
 import { Domain, type SigningContext } from "./crypto.js";
+import { decodeTransferEntry, listRecordedKeys } from "./entry.js";
 import { convertFailure, type ProvenEntries } from "./frames.js";
 import { decodeCheckpoint, decodeRange, verifyCheckpoint, verifyRange } from "./receipt.js";
 import { Session } from "./session.js";
 import type { Receipt } from "./submission.js";
-import {
-  decodeTransferEntry,
-  getTransferId,
-  MAX_TRANSFER_COUNT,
-  type BankKey,
-} from "./transfer.js";
+import { MAX_KEY_COUNT, type BankKey } from "./transfer.js";
 
 const NONCE_BYTES = 32;
 
@@ -88,6 +84,12 @@ export class Cluster {
     return claims.length > getFaultTolerance(this.configuration);
   }
 
+  /** Returns whether f + 1 voters say that the bank has migrated, which is permanent. */
+  isBankMigrated(): boolean {
+    const claims = this.listClaims().filter(({ isBankMigrated }) => isBankMigrated);
+    return claims.length > getFaultTolerance(this.configuration);
+  }
+
   /** Returns a time that some correct voter's chain has reached, or 0. */
   getChainTimeMillis(): bigint {
     const times = this.listClaims().map(({ chainTimeMillis }) => chainTimeMillis);
@@ -106,7 +108,7 @@ export class Cluster {
     this.closeSessions((id) => !voterIds.includes(id));
   }
 
-  /** Verifies what `session` sent under the newest epoch, and returns a receipt per entry of the bank. */
+  /** Verifies what `session` sent under the newest epoch, and returns a receipt per key of the bank. */
   async verifyEntries(
     session: Session,
     entries: ProvenEntries,
@@ -117,8 +119,8 @@ export class Cluster {
       const range = decodeRange(bytes);
       entryCount += range.entries.length;
       requireValid(
-        entryCount <= MAX_TRANSFER_COUNT,
-        `entryCount=${entryCount}, expected at most ${MAX_TRANSFER_COUNT}`,
+        entryCount <= MAX_KEY_COUNT,
+        `entryCount=${entryCount}, expected at most ${MAX_KEY_COUNT}`,
       );
       return range;
     });
@@ -129,9 +131,9 @@ export class Cluster {
     verifyCheckpoint(this.context, this.configuration, checkpoint);
     return ranges
       .flatMap((range) => verifyRange(checkpoint, range))
-      .map((range) => {
+      .flatMap((range) => {
         const entry = decodeTransferEntry(range.entries[0]!);
-        return { ...entry, id: getTransferId(entry.transfer), checkpoint, range };
+        return listRecordedKeys(entry).map((id) => ({ ...entry, id, checkpoint, range }));
       })
       .filter(({ bankId }) => bankId === this.key.bankId);
   }

@@ -42,7 +42,7 @@ export interface ServerFrame {
   hello?: { identityKey: Buffer; challenge: Buffer };
   state?: ReplicaState;
   failure?: Failure;
-  acknowledgement?: { writeRefusal: Failure | null };
+  acknowledgement?: { writeRefusal: Failure | null; bankMigrated: boolean };
   receipts?: ProvenEntries;
   transferStatuses?: { recorded: ProvenEntries | null; absence: Buffer };
   configurationProofs?: { proofs: Buffer[]; hasMore: boolean };

@@ -1,7 +1,7 @@
 import { ByteReader } from "./codec.js";
+import { readEntryHeader } from "./entry.js";
 import type { SentIds } from "./sent-ids.js";
 import type { Receipt, Submission } from "./submission.js";
-import { readEntryHeader } from "./transfer.js";
 
 interface OpenId {
   submissions: Set<Submission>;
@@ -16,6 +16,8 @@ export class OpenSubmissions {
   constructor(
     private readonly clusterId: number,
     private readonly sentIds: SentIds,
+    /** Takes a call that needs the receipts of further keys. */
+    private readonly onNewIds: (submission: Submission, ids: string[]) => void,
   ) {}
 
   isEmpty(): boolean {
@@ -26,13 +28,17 @@ export class OpenSubmissions {
     return this.openIds.has(id);
   }
 
-  /** Returns the calls that lack a receipt for `id`. */
-  listWaiting(id: string): Submission[] {
-    return [...(this.openIds.get(id)?.submissions ?? [])].filter(({ pending }) => pending.has(id));
+  listSubmissions(id: string): Submission[] {
+    return [...(this.openIds.get(id)?.submissions ?? [])];
   }
 
-  addSubmission(submission: Submission): void {
-    for (const id of submission.ids) {
+  /** Returns the calls that lack a receipt for `id`. */
+  listWaiting(id: string): Submission[] {
+    return this.listSubmissions(id).filter(({ pendingIds }) => pendingIds.has(id));
+  }
+
+  addIds(submission: Submission, ids: Iterable<string>): void {
+    for (const id of ids) {
       const openId = this.openIds.get(id) ?? { submissions: new Set(), expiryMillis: -1n };
       openId.submissions.add(submission);
       this.openIds.set(id, openId);
@@ -40,7 +46,7 @@ export class OpenSubmissions {
   }
 
   removeSubmission(submission: Submission): void {
-    for (const id of submission.ids) {
+    for (const id of submission.statesById.keys()) {
       const { submissions } = this.openIds.get(id)!;
       submissions.delete(submission);
       if (submissions.size === 0) {
@@ -59,7 +65,13 @@ export class OpenSubmissions {
   /** Delivers each receipt once the state file prevents a later refusal of its ID. */
   async deliverReceipts(receipts: Receipt[]): Promise<void> {
     const deliverReceipt = (receipt: Receipt) =>
-      this.listWaiting(receipt.id).forEach((submission) => submission.addReceipt(receipt));
+      this.listWaiting(receipt.id).forEach((submission) => {
+        const newIds = submission.addReceipt(receipt);
+        if (newIds.length > 0) {
+          this.addIds(submission, newIds);
+          this.onNewIds(submission, newIds);
+        }
+      });
     receipts.filter((receipt) => this.isWithinDurableExpiry(receipt)).forEach(deliverReceipt);
     const unmarked = receipts.filter(({ id }) => this.listWaiting(id).length > 0);
     const setDetails = (cause: string) => {

@@ -3,11 +3,18 @@ import { requireValid } from "./codec.js";
 import type { SigningContext } from "./crypto.js";
 import type { LookupQueue } from "./lookup.js";
 import type { OpenSubmissions } from "./open-submissions.js";
-import type { SendIntent, SentIds } from "./sent-ids.js";
+import type { SentIds } from "./sent-ids.js";
 import type { Session } from "./session.js";
-import type { Submission } from "./submission.js";
+import type { ItemState, Submission } from "./submission.js";
 import { awaitWithTimeout, createTimeout } from "./timing.js";
-import { MAX_TRANSFER_COUNT, signRequest, type BankKey } from "./transfer.js";
+import {
+  isPlain,
+  listKeys,
+  MAX_TRANSFER_COUNT,
+  signRequest,
+  type BankKey,
+  type Item,
+} from "./transfer.js";
 
 const ATTEMPT_TIMEOUT_MILLIS = 3_000;
 const MIN_RETRY_DELAY_MILLIS = 100;
@@ -17,8 +24,15 @@ const REQUEST_LIFETIME_MILLIS = 30_000n;
 const MAX_OPEN_REQUEST_COUNT = 32;
 const MAX_OPEN_TRANSFER_COUNT = 8_192;
 
-interface QueuedTransfer extends SendIntent {
+const REFUSED_ELSEWHERE_DETAIL =
+  "another call was refused this ID, so this call stopped sending it";
+const NOT_MIGRATED_DETAIL =
+  "NOT_MIGRATED: alternateId, detailsHash and cancellations need 'kestrel bank migrate'";
+
+interface QueuedTransfer {
   submission: Submission;
+  state: ItemState;
+  item: Item;
 }
 
 /**
@@ -49,11 +63,12 @@ export class Sender {
     this.voterIndex = key.bankId;
   }
 
-  addSubmission(submission: Submission): void {
+  /** Queues `submission`, which has begun to need the receipts of `ids`. */
+  addSubmission(submission: Submission, ids: Iterable<string>): void {
     this.queue.add(submission);
     if (this.failureDetail !== undefined) {
       submission.detail = this.failureDetail;
-      this.lookups.addIds(submission.ids);
+      this.lookups.addIds(ids);
     }
     void this.drainQueue();
   }
@@ -77,7 +92,7 @@ export class Sender {
         await this.startRequest(voterIndex);
       } catch (error) {
         this.handleFailure(error, voterIndex);
-        this.queue.forEach(({ pending }) => this.lookups.addIds(pending.keys()));
+        this.queue.forEach(({ pendingIds }) => this.lookups.addIds(pendingIds));
       }
     }
     this.isRunning = false;
@@ -93,7 +108,7 @@ export class Sender {
 
   /** Returns once the next request has left, without waiting for its receipts. */
   private async startRequest(voterIndex: number): Promise<void> {
-    if (!this.isConfirmed || !this.cluster.hasConnectedQuorum()) {
+    if (!this.isConfirmed || !this.cluster.hasConnectedQuorum() || this.needsMigration()) {
       await this.cluster.confirmConfiguration(
         createTimeout(ATTEMPT_TIMEOUT_MILLIS - MIN_RETRY_DELAY_MILLIS),
       );
@@ -102,14 +117,16 @@ export class Sender {
     const { sessions, chainTimeMillis } = this.cluster.requireWritable();
     const { clusterId } = this.cluster.getConfiguration();
     const expiryMillis = chainTimeMillis + REQUEST_LIFETIME_MILLIS;
-    const batch = this.takeBatch();
-    const unsentIds = new Set(batch.map(({ id }) => id));
+    const isBankMigrated = this.cluster.isBankMigrated();
+    const batch = this.takeBatch(isBankMigrated);
+    const unsentIds = new Set(batch.flatMap(({ item }) => listKeys(item)));
     try {
       const sendable = batch.length === 0 ? [] : await this.saveBatch(batch, expiryMillis);
       if (sendable.length > 0) {
-        const transfers = sendable.map(({ id, submission }) => submission.pending.get(id)!);
-        const request = signRequest(this.context, this.key, { clusterId, expiryMillis }, transfers);
-        const ids = sendable.map(({ id }) => id);
+        const items = sendable.map(({ item }) => item);
+        const target = { clusterId, expiryMillis, isBankMigrated };
+        const request = signRequest(this.context, this.key, target, items);
+        const ids = items.flatMap(listKeys);
         ids.forEach((id) => unsentIds.delete(id));
         void this.runRequest(sessions[voterIndex % sessions.length]!, voterIndex, request, ids);
       }
@@ -118,18 +135,30 @@ export class Sender {
     }
   }
 
+  /** The voters report a migration only when they are asked again. */
+  private needsMigration(): boolean {
+    return (
+      !this.cluster.isBankMigrated() &&
+      [...this.queue].some(({ states }) => states.some(({ item }) => !isPlain(item)))
+    );
+  }
+
   /** Takes whole submissions from the queue. An ID that is in flight waits for its request. */
-  private takeBatch(): QueuedTransfer[] {
+  private takeBatch(isBankMigrated: boolean): QueuedTransfer[] {
     const batch: QueuedTransfer[] = [];
     for (const submission of this.queue) {
-      if (batch.length + submission.pending.size > MAX_TRANSFER_COUNT) {
+      const states = submission.listSendable();
+      if (batch.length + states.length > MAX_TRANSFER_COUNT) {
         break;
       }
       this.queue.delete(submission);
-      for (const id of submission.pending.keys()) {
-        if (submission.maySend(id) && !this.inFlightIds.has(id)) {
-          this.inFlightIds.add(id);
-          batch.push({ id, submission, logOffset: submission.logOffset });
+      for (const state of states) {
+        const ids = listKeys(state.next);
+        if (!isBankMigrated && !isPlain(state.next)) {
+          submission.stopItem(state, NOT_MIGRATED_DETAIL);
+        } else if (!ids.some((id) => this.inFlightIds.has(id))) {
+          ids.forEach((id) => this.inFlightIds.add(id));
+          batch.push({ submission, state, item: state.next });
         }
       }
     }
@@ -141,11 +170,14 @@ export class Sender {
     batch: QueuedTransfer[],
     expiryMillis: bigint,
   ): Promise<QueuedTransfer[]> {
-    for (const { id, submission } of await this.sentIds.markSent(batch, expiryMillis)) {
-      submission.cancelId(id);
+    const intents = batch.flatMap(({ submission, state, item }) =>
+      listKeys(item).map((id) => ({ id, submission, state, logOffset: submission.logOffset })),
+    );
+    for (const { submission, state } of await this.sentIds.markSent(intents, expiryMillis)) {
+      submission.stopItem(state, REFUSED_ELSEWHERE_DETAIL);
     }
-    batch.forEach(({ id }) => this.openSubmissions.setDurableExpiry(id, expiryMillis));
-    return batch.filter(({ id, submission }) => submission.maySend(id));
+    intents.forEach(({ id }) => this.openSubmissions.setDurableExpiry(id, expiryMillis));
+    return batch.filter(({ submission, state }) => submission.maySend(state));
   }
 
   private async runRequest(
@@ -184,7 +216,11 @@ export class Sender {
   private releaseIds(ids: Iterable<string>): void {
     for (const id of ids) {
       this.inFlightIds.delete(id);
-      this.openSubmissions.listWaiting(id).forEach((submission) => this.queue.add(submission));
+      for (const submission of this.openSubmissions.listSubmissions(id)) {
+        if (submission.isActive()) {
+          this.queue.add(submission);
+        }
+      }
     }
   }
 

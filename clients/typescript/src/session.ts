@@ -25,6 +25,7 @@ const ANSWER_OVERHEAD_BYTES = 512;
 export interface WriteClaim {
   chainTimeMillis: bigint;
   refusal: Failure | null;
+  isBankMigrated: boolean;
 }
 
 /** One bank's stream to one replica. Nothing that it returns is verified. */
@@ -38,7 +39,8 @@ export class Session {
   private readonly unreadBytes = new Map<string, number>();
   private lastCallId = 0;
   private state: ReplicaState | undefined;
-  private authentication: { call: ClientFrame; refusal: Failure | null } | undefined;
+  private authentication:
+    { call: ClientFrame; refusal: Failure | null; isBankMigrated: boolean } | undefined;
   private silenceTimer: NodeJS.Timeout | undefined;
   private endReason: Error | undefined;
 
@@ -68,11 +70,12 @@ export class Session {
       ? {
           chainTimeMillis: BigInt(this.state.chainTimeMillis),
           refusal: this.authentication.refusal ?? this.state.writeRefusal,
+          isBankMigrated: this.authentication.isBankMigrated,
         }
       : undefined;
   }
 
-  /** Asks again whether the bank is suspended or has moved, which no state reports. */
+  /** Asks again whether the bank is suspended, has moved or has migrated, which no state reports. */
   async refreshWriteClaim(signal: AbortSignal): Promise<void> {
     await (this.authentication
       ? this.authenticate(this.authentication.call, signal)
@@ -125,7 +128,11 @@ export class Session {
 
   private async authenticate(call: ClientFrame, signal: AbortSignal): Promise<void> {
     const { acknowledgement } = await this.makeCall(call, signal);
-    this.authentication = { call, refusal: acknowledgement?.writeRefusal ?? null };
+    this.authentication = {
+      call,
+      refusal: acknowledgement?.writeRefusal ?? null,
+      isBankMigrated: acknowledgement?.bankMigrated ?? false,
+    };
   }
 
   private async *readFrames(

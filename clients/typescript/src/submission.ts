@@ -1,13 +1,9 @@
+import type { TransferEntry } from "./entry.js";
 import type { Checkpoint, ProvenRange } from "./receipt.js";
-import {
-  encodeTransfer,
-  getTransferId,
-  MAX_TRANSFER_COUNT,
-  type Transfer,
-  type TransferEntry,
-} from "./transfer.js";
+import { resolveItem } from "./resolution.js";
+import { listKeys, MAX_TRANSFER_COUNT, type Item } from "./transfer.js";
 
-/** A verified entry. With "conflict" it is that of another transfer with the same ID. */
+/** A payment's first entry, verified. With "conflict" it has a key of the call, but other content. */
 export interface Recorded {
   status: "saved" | "conflict";
   position: bigint;
@@ -31,58 +27,79 @@ export type Outcome = Recorded | Unrecorded;
 
 /** A verified range of one entry, and that entry's fields. */
 export interface Receipt extends TransferEntry {
+  /** One of the keys that the entry records. */
   id: string;
   checkpoint: Checkpoint;
   range: ProvenRange;
 }
 
-/** The transfers of one call, and the receipts that they have so far. */
+/** The progress of one item of a call. */
+export interface ItemState {
+  readonly item: Item;
+  /** What to send for the entries that are missing: `item`, or `item` under the keys that it led to. */
+  next: Item;
+  outcome?: Outcome;
+  /** Why it is no longer sent. */
+  stopReason?: string;
+}
+
+const UNUSABLE_DETAIL =
+  "ID_UNUSABLE: a claim of an earlier release holds this ID, so nothing is ever paid under it";
+
+/** The items of one call, and the receipts that they have so far. */
 export class Submission {
-  readonly ids: string[];
-  /** The encoded transfers without a receipt, by ID. */
-  readonly pending: Map<string, Buffer>;
-  readonly recorded = new Map<string, Recorded>();
-  /** The pending IDs that were refused to another caller after this call began. */
-  readonly cancelledIds = new Set<string>();
+  readonly states: ItemState[];
+  /** Every key whose receipt the call has needed, with the items that depend on it. */
+  readonly statesById = new Map<string, Set<ItemState>>();
+  /** Those of these keys that have no receipt. */
+  readonly pendingIds = new Set<string>();
   /** The IDs that f + 1 voters have called absent during this call. */
   readonly absentIds = new Set<string>();
   /** Why transfers are still pending. */
   detail = "DEADLINE_EXCEEDED: the call had no receipt within its timeout";
+  private readonly receipts = new Map<string, Receipt>();
+  private readonly sendableStates: Set<ItemState>;
   private resolveCompletion!: () => void;
   /** Resolves at `stopSending`. */
   readonly completion = new Promise<void>((resolve) => (this.resolveCompletion = resolve));
 
   constructor(
-    transfers: Transfer[],
+    items: Item[],
     /** On the clock of `performance.now`. */
     private deadlineMillis: number,
     /** The size of the state file when the call began. */
     readonly logOffset: number,
   ) {
-    this.pending = new Map(
-      transfers.map(encodeTransfer).map((bytes) => [getTransferId(bytes), bytes]),
-    );
-    this.ids = [...this.pending.keys()];
-    if (this.ids.length !== transfers.length || transfers.length > MAX_TRANSFER_COUNT) {
+    this.states = items.map((item) => ({ item, next: item }));
+    this.sendableStates = new Set(this.states);
+    this.states.forEach((state) => this.addKeys(state));
+    const keyCount = items.flatMap(listKeys).length;
+    if (this.statesById.size !== keyCount || items.length > MAX_TRANSFER_COUNT) {
       throw new RangeError(
-        `transferCount=${transfers.length} with ${this.ids.length} distinct IDs, ` +
+        `transferCount=${items.length} with ${this.statesById.size} distinct IDs of ${keyCount}, ` +
           `expected at most ${MAX_TRANSFER_COUNT} transfers with distinct IDs`,
       );
     }
   }
 
   isActive(): boolean {
-    return this.pending.size > 0 && performance.now() < this.deadlineMillis;
+    return this.sendableStates.size > 0 && performance.now() < this.deadlineMillis;
   }
 
-  maySend(id: string): boolean {
-    return this.pending.has(id) && !this.cancelledIds.has(id) && this.isActive();
+  listSendable(): ItemState[] {
+    return this.isActive() ? [...this.sendableStates] : [];
   }
 
-  cancelId(id: string): void {
-    if (this.pending.has(id)) {
-      this.cancelledIds.add(id);
-      this.stopIfComplete();
+  maySend(state: ItemState): boolean {
+    return this.sendableStates.has(state) && this.isActive();
+  }
+
+  /** Stops sending one item. A receipt may still give it an outcome. */
+  stopItem(state: ItemState, reason?: string): void {
+    state.stopReason = reason;
+    this.sendableStates.delete(state);
+    if (this.sendableStates.size === 0) {
+      this.stopSending();
     }
   }
 
@@ -91,26 +108,38 @@ export class Submission {
     this.resolveCompletion();
   }
 
-  addReceipt({ id, transfer, resultCode, checkpoint, range }: Receipt): void {
-    const submitted = this.pending.get(id);
-    if (submitted !== undefined) {
-      const status = submitted.equals(transfer) ? "saved" : "conflict";
-      this.recorded.set(id, {
-        status,
-        position: range.firstPosition,
-        resultCode,
-        checkpoint,
-        range,
-      });
-      this.pending.delete(id);
-      this.cancelledIds.delete(id);
-    }
-    this.stopIfComplete();
+  /** Returns the further keys whose receipts the call now needs. */
+  addReceipt(receipt: Receipt): string[] {
+    this.pendingIds.delete(receipt.id);
+    this.receipts.set(receipt.id, receipt);
+    return [...this.statesById.get(receipt.id)!].flatMap((state) => this.advanceItem(state));
   }
 
-  private stopIfComplete(): void {
-    if (this.pending.size === this.cancelledIds.size) {
-      this.stopSending();
+  private advanceItem(state: ItemState): string[] {
+    const resolution = resolveItem(state.item, this.receipts);
+    if (resolution.status === "incomplete") {
+      state.next = resolution.next;
+      return this.addKeys(state);
     }
+    if (resolution.status === "unusable") {
+      state.outcome = { status: "refused", detail: UNUSABLE_DETAIL };
+    } else {
+      const { resultCode, checkpoint, range } = resolution.entry;
+      const position = range.firstPosition;
+      state.outcome = { status: resolution.status, position, resultCode, checkpoint, range };
+    }
+    this.stopItem(state);
+    return [];
+  }
+
+  private addKeys(state: ItemState): string[] {
+    const keys = listKeys(state.next);
+    const newKeys = keys.filter((key) => !this.statesById.has(key));
+    for (const key of newKeys) {
+      this.statesById.set(key, new Set());
+      this.pendingIds.add(key);
+    }
+    keys.forEach((key) => this.statesById.get(key)!.add(state));
+    return newKeys;
   }
 }

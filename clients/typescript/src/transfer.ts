@@ -1,10 +1,15 @@
 import type { KeyObject } from "node:crypto";
-import { ByteReader, encodeI64, encodeUnsigned, requireValid, VERSION } from "./codec.js";
-import { computeHash, Domain, type SigningContext } from "./crypto.js";
+import { encodeI64, encodeUnsigned, requireValid, type ByteReader } from "./codec.js";
+import { computeHash, Domain, HASH_BYTES, type SigningContext } from "./crypto.js";
 
-export interface Transfer {
+export interface PaymentKeys {
   /** A UUID, unique for the bank. The ledger records each at most once. */
   id: string;
+  /** A second UUID of the same payment. No money moves if either is recorded already. */
+  alternateId?: string;
+}
+
+export interface Transfer extends PaymentKeys {
   payerAccount: bigint;
   payeeAccount: bigint;
   /** In minor units of `currency`. */
@@ -12,6 +17,31 @@ export interface Transfer {
   currency: string;
   /** Identifiers or a salted hash, never personal data. */
   reference?: Buffer;
+  /** 32 bytes that commit to the details that stay off the ledger. */
+  detailsHash?: Buffer;
+}
+
+export enum Kind {
+  Payment,
+  Cancellation,
+  Migration,
+  Reservation,
+  Commit,
+  Rejection,
+  Expiry,
+  Return,
+  Group,
+  Leg,
+}
+
+/** An item of a request or of an entry. Its keys are 32 lower-case hexadecimal digits. */
+export interface Item extends Transfer {
+  kind: Kind;
+  reference: Buffer;
+  /** Whether a payment file ordered it. */
+  hasFileHash: boolean;
+  /** Whether `id` is no UETR. */
+  hasDerivedId: boolean;
 }
 
 export interface BankKey {
@@ -20,61 +50,139 @@ export interface BankKey {
   privateKey: KeyObject;
 }
 
-export interface TransferEntry {
-  bankId: number;
-  /** The encoded transfer. */
-  transfer: Buffer;
-  resultCode: number;
-}
-
 export const MAX_TRANSFER_COUNT = 1024;
-const MAX_REFERENCE_BYTES = 140;
+export const MAX_KEY_COUNT = 2 * MAX_TRANSFER_COUNT;
 export const ID_BYTES = 16;
-const FIXED_TRANSFER_BYTES = 43;
-const TRANSFER_ENTRY_KIND = 1;
+export const NO_CONTENT = { payerAccount: 0n, payeeAccount: 0n, amount: 0n, currency: "XXX" };
+const MAX_REFERENCE_BYTES = 140;
+/** In place of the reference's length, this introduces the kind and the flags. */
+const EXTENSION_MARKER = 0xff;
+const Flag = { AlternateId: 1, DetailsHash: 2, FileHash: 4, DerivedId: 8 };
+/** The size of the action's fields, by kind. A group's fields start with their size. */
+const ACTION_BYTES = [0, 0, 1, 8, 32, 32, 32, 28, 0, 24];
+/** The home generation and the recovery generation, which are 0. */
+const GENERATIONS = Buffer.alloc(8);
 
-export function encodeTransfer(transfer: Transfer): Buffer {
-  const id = String(transfer.id).replaceAll("-", "");
-  const reference = transfer.reference ?? Buffer.of();
-  if (!/^[0-9a-f]{32}$/i.test(id)) {
-    throw new RangeError(`id="${transfer.id}", expected a UUID`);
+/** Validates and copies `transfer`. */
+export function createItem(transfer: Transfer, kind = Kind.Payment): Item {
+  const { payerAccount, payeeAccount, amount, currency, detailsHash } = transfer;
+  const id = parseKey("id", transfer.id);
+  const alternateId =
+    transfer.alternateId === undefined ? undefined : parseKey("alternateId", transfer.alternateId);
+  const reference = Buffer.concat([transfer.reference ?? Buffer.of()]);
+  if (id === alternateId) {
+    throw new RangeError(`alternateId="${transfer.alternateId}", expected another UUID than id`);
   }
-  if (typeof transfer.currency !== "string" || !/^[A-Z]{3}$/.test(transfer.currency)) {
-    throw new RangeError(`currency="${transfer.currency}", expected three letters A-Z such as EUR`);
+  if (typeof currency !== "string" || !/^[A-Z]{3}$/.test(currency)) {
+    throw new RangeError(`currency="${currency}", expected three letters A-Z such as EUR`);
   }
   if (reference.length > MAX_REFERENCE_BYTES) {
     throw new RangeError(
       `reference has ${reference.length} bytes, expected at most ${MAX_REFERENCE_BYTES}`,
     );
   }
+  if (detailsHash !== undefined && detailsHash.length !== HASH_BYTES) {
+    throw new RangeError(`detailsHash has ${detailsHash.length} bytes, expected ${HASH_BYTES}`);
+  }
+  for (const [name, value] of Object.entries({ payerAccount, payeeAccount, amount })) {
+    if (typeof value !== "bigint" || BigInt.asIntN(64, value) !== value) {
+      throw new RangeError(`${name}=${value}, expected a bigint of 64 bits`);
+    }
+  }
+  return {
+    ...{ kind, id, alternateId, payerAccount, payeeAccount, amount, currency, reference },
+    detailsHash: detailsHash && Buffer.concat([detailsHash]),
+    hasFileHash: false,
+    hasDerivedId: false,
+  };
+}
+
+function parseKey(name: string, uuid: string): string {
+  const key = String(uuid).replaceAll("-", "").toLowerCase();
+  if (!/^[0-9a-f]{32}$/.test(key)) {
+    throw new RangeError(`${name}="${uuid}", expected a UUID`);
+  }
+  return key;
+}
+
+export function listKeys({ id, alternateId }: Item): string[] {
+  return alternateId === undefined ? [id] : [id, alternateId];
+}
+
+/** Returns whether a bank that has not migrated can submit `item`. */
+export function isPlain(item: Item): boolean {
+  return item.kind === Kind.Payment && !item.hasFileHash && computeFlags(item) === 0;
+}
+
+function computeFlags({ alternateId, detailsHash, hasDerivedId }: Item): number {
+  return (
+    (alternateId ? Flag.AlternateId : 0) |
+    (detailsHash ? Flag.DetailsHash : 0) |
+    (hasDerivedId ? Flag.DerivedId : 0)
+  );
+}
+
+/** Encodes a payment or a cancellation of this client. */
+export function encodeItem(item: Item): Buffer {
   return Buffer.concat([
-    Buffer.from(id, "hex"),
-    ...[transfer.payerAccount, transfer.payeeAccount, transfer.amount].map(encodeI64),
-    Buffer.from(transfer.currency),
-    Buffer.of(reference.length),
-    reference,
+    Buffer.from(item.id, "hex"),
+    ...[item.payerAccount, item.payeeAccount, item.amount].map(encodeI64),
+    Buffer.from(item.currency),
+    isPlain(item) ? Buffer.of() : Buffer.of(EXTENSION_MARKER, item.kind, computeFlags(item)),
+    Buffer.of(item.reference.length),
+    Buffer.from(item.alternateId ?? "", "hex"),
+    item.detailsHash ?? Buffer.of(),
+    item.reference,
   ]);
 }
 
-/** Returns the ID of an encoded transfer, in hexadecimal. */
-export function getTransferId(transfer: Buffer): string {
-  return transfer.toString("hex", 0, ID_BYTES);
+/** Reads an item of any kind, and skips the fields of its action. */
+export function readItem(reader: ByteReader): Item {
+  const readKey = () => reader.readRaw(ID_BYTES).toString("hex");
+  const readI64 = () => BigInt.asIntN(64, reader.readU64());
+  const head = {
+    id: readKey(),
+    payerAccount: readI64(),
+    payeeAccount: readI64(),
+    amount: readI64(),
+    currency: reader.readRaw(3).toString(),
+  };
+  const marker = reader.readU8();
+  const [kind, flags, referenceBytes]: [Kind, number, number] =
+    marker === EXTENSION_MARKER
+      ? [reader.readU8(), reader.readU8(), reader.readU8()]
+      : [Kind.Payment, 0, marker];
+  requireValid(
+    kind in ACTION_BYTES && flags < 2 * Flag.DerivedId,
+    `the entry has kind=${kind} and flags=${flags}, expected those of rules version 4`,
+  );
+  const alternateId = flags & Flag.AlternateId ? readKey() : undefined;
+  const detailsHash = flags & Flag.DetailsHash ? reader.readRaw(HASH_BYTES) : undefined;
+  const hasFileHash = (flags & Flag.FileHash) !== 0;
+  reader.readRaw(hasFileHash ? ID_BYTES : 0);
+  const reference = reader.readRaw(referenceBytes);
+  reader.readRaw(kind === Kind.Group ? reader.readU32() : ACTION_BYTES[kind]!);
+  const hasDerivedId = (flags & Flag.DerivedId) !== 0;
+  return { ...head, kind, alternateId, detailsHash, reference, hasFileHash, hasDerivedId };
 }
 
+/** The header has version 2 if the bank has migrated, and otherwise version 1. */
 export function signRequest(
   context: SigningContext,
   key: BankKey,
-  target: { clusterId: number; expiryMillis: bigint },
-  transfers: Buffer[],
+  target: { clusterId: number; expiryMillis: bigint; isBankMigrated: boolean },
+  items: Item[],
 ): Buffer {
   const header = Buffer.concat([
-    VERSION,
+    Buffer.of(target.isBankMigrated ? 2 : 1),
     encodeUnsigned(target.clusterId, 2),
     encodeUnsigned(key.bankId, 4),
     encodeUnsigned(key.keyId, 4),
     encodeI64(target.expiryMillis),
-    encodeUnsigned(transfers.length, 2),
+    encodeUnsigned(items.length, 2),
+    target.isBankMigrated ? GENERATIONS : Buffer.of(),
   ]);
+  const transfers = items.map(encodeItem);
   const hashes = transfers.map((transfer) => computeHash(Domain.Transfer, transfer));
   const message = Buffer.concat([header, computeHash(Domain.TransferList, ...hashes)]);
   return Buffer.concat([
@@ -82,29 +190,4 @@ export function signRequest(
     ...transfers,
     context.sign(key.privateKey, Domain.Request, message),
   ]);
-}
-
-/** Returns the cluster and the chain time of the batch that recorded a transfer entry. */
-export function readEntryHeader(reader: ByteReader): {
-  clusterId: number;
-  timestampMillis: bigint;
-} {
-  reader.expectVersion("entry");
-  const kind = reader.readU8();
-  requireValid(kind === TRANSFER_ENTRY_KIND, `entry kind=${kind}, expected a transfer`);
-  const clusterId = reader.readU16();
-  reader.readVarint(); // epoch
-  return { clusterId, timestampMillis: reader.readVarint() };
-}
-
-/** Reads the fields of a proved entry that decide a submission's outcome. */
-export function decodeTransferEntry(entry: Buffer): TransferEntry {
-  const reader = new ByteReader(entry);
-  readEntryHeader(reader);
-  const bankId = reader.readU32();
-  const [, transfer] = reader.capture(() => {
-    reader.readRaw(FIXED_TRANSFER_BYTES);
-    reader.readRaw(reader.readU8());
-  });
-  return { bankId, transfer, resultCode: reader.readU8() };
 }

@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, beforeEach, test, type TestContext } from "node:test";
 import type { Outcome, Transfer } from "../src/index.js";
-import { encodeTransfer } from "../src/transfer.js";
+import { createItem } from "../src/transfer.js";
 import { ScriptedRegion } from "./scripted-region.js";
 
 const OUTAGE = { code: "NO_QUORUM", message: "injected by the test" };
@@ -42,7 +42,7 @@ for (const stateFile of [undefined, join(directory, "state")]) {
     const client = region.openClient({ stateFile });
     await assertStatuses(client.submitTransfers([sent]), "saved");
     region.refusal = OUTAGE;
-    region.ledger.set(found.id, encodeTransfer(found));
+    region.recordItem(createItem(found));
     await assertStatuses(client.submitTransfers([found]), "saved");
     await assertStatuses(client.resubmitTransfers([resubmitted], 10), "unknown");
     await client.close();
@@ -153,7 +153,7 @@ test("ends a call whose sync hangs, and does not send its transfer afterwards", 
 test("refuses a suspended bank's ID only after its own look-up", async (context) => {
   const region = new ScriptedRegion(context);
   const paid = Array.from({ length: 20 }, createTransfer);
-  paid.forEach((transfer) => region.ledger.set(transfer.id, encodeTransfer(transfer)));
+  paid.forEach((transfer) => region.recordItem(createItem(transfer)));
   region.refusal = SUSPENSION;
   region.isSilent = true;
   await assertStatuses(region.openClient().submitTransfers([paid[0]!], 200), "unknown");

@@ -2,10 +2,10 @@
 // the command line, on real processes. They run in order, on one sandbox.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { appendFileSync, mkdirSync, renameSync, rmdirSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { text } from "node:stream/consumers";
 import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
@@ -21,12 +21,13 @@ import { assertStatus, findByName, killProcesses, runForClients } from "./confor
 /** How often the last scenario replaces every voter. */
 const ROTATION_COUNT = Number(process.env.KESTREL_ROTATION_COUNT ?? 1);
 const REGIONS = [HOME_REGION, "lagos"];
-const MAX_ATTEMPT_COUNT = 4;
+/** The least time for which a command with a timeout of 1 s is paused. */
+const PAUSE_MILLIS = 2_500;
 const sandbox = new Sandbox();
 const savedIds = new Map<Client, string>();
 const openIds = new Map<Client, string>();
 const refusedIds = new Map<Client, string>();
-const sentKeys = new Set<string>();
+let lastPayment: Promise<unknown> = Promise.resolve();
 let clients: Client[];
 
 function runForEach(
@@ -46,23 +47,11 @@ function listFirstClients(): Client[] {
   return clients.slice(0, 4);
 }
 
-/**
- * Repeats only the refusal of an ID that the client has not sent, and only if its first connections
- * took over the promised 7 s.
- */
-async function assertSaved(client: Client, id: string, euros: number): Promise<Outcome> {
-  const isSent = sentKeys.has(`${client.name}/${id}`) || openIds.get(client) === id;
-  sentKeys.add(`${client.name}/${id}`);
-  for (let attemptCount = 1; ; attemptCount++) {
-    const startMillis = performance.now();
-    const outcome = client.submitTransfer(id, euros);
-    const { status, detail } = await outcome;
-    const isSlowStart =
-      performance.now() - startMillis > 7_000 && detail?.includes("no quorum has confirmed");
-    if (attemptCount === MAX_ATTEMPT_COUNT || status !== "refused" || isSent || !isSlowStart) {
-      return assertStatus(outcome, "saved");
-    }
-  }
+/** Payments run one at a time, so that no client's start competes with four others for a core. */
+function assertSaved(client: Client, id: string, euros: number): Promise<Outcome> {
+  const outcome = lastPayment.then(() => assertStatus(client.submitTransfer(id, euros), "saved"));
+  lastPayment = outcome.catch(() => {});
+  return outcome;
 }
 
 async function waitUntilWritesAreRefused(): Promise<void> {
@@ -243,18 +232,26 @@ test("a saved ID is unknown, not refused, after a restart with no replica", asyn
 
 test("a command that is paused across its deadline still prints its outcome", async () => {
   const { name, sentIdsFile } = clients[3]!;
-  const { size } = statSync(sentIdsFile);
   const payment = "transfer submit --from 1 --to 3 --amount 1 --currency EUR";
   const command = `${payment} --json --timeout 1s --profile clients/${name}.toml`;
-  const child = sandbox.startProcess(LAUNCHER, command.split(" "));
-  const output = text(child.stdout);
-  while (statSync(sentIdsFile).size === size && child.exitCode === null) {
-    await sleep(10);
+  // Every run is checked. The last is one in which the signal arrived before the outcome.
+  for (let isPausedInTime = false; !isPausedInTime;) {
+    const { size } = statSync(sentIdsFile);
+    const child = sandbox.startProcess(LAUNCHER, command.split(" "));
+    const closure = once(child, "close");
+    let output = "";
+    child.stdout.on("data", (chunk: Buffer) => (output += chunk.toString()));
+    while (statSync(sentIdsFile).size === size && child.exitCode === null) {
+      await sleep(10);
+    }
+    assert.notEqual(statSync(sentIdsFile).size, size);
+    child.kill("SIGSTOP");
+    await sleep(PAUSE_MILLIS);
+    isPausedInTime = output === "";
+    child.kill("SIGCONT");
+    await closure;
+    assert.match(output, /"status":"(refused|unknown)"/);
   }
-  child.kill("SIGSTOP");
-  await sleep(2_500);
-  child.kill("SIGCONT");
-  assert.match(await output, /"status":"(refused|unknown)"/);
 });
 
 test("after the outage an unknown ID is saved, and a refused one is free", async (context) => {
@@ -274,7 +271,7 @@ test("idle and new clients pay at once after every voter was replaced", async (c
   }
   clients.push(...createClients(sandbox, "new"));
   await runForEach(context, async (client) => {
-    await assertStatus(client.submitTransfer(randomUUID(), 1), "saved");
+    await assertSaved(client, randomUUID(), 1);
   });
 });
 

@@ -7,19 +7,22 @@ import { ByteReader, encodeI64, encodeList, encodeUnsigned, VERSION } from "../s
 import { encodeEpochId } from "../src/configuration.js";
 import { computeHash, Domain, SigningContext } from "../src/crypto.js";
 import type { ClientFrame, Failure, ProvenEntries } from "../src/frames.js";
-import { BankClient, type BankClientOptions } from "../src/index.js";
-import { getTransferId } from "../src/transfer.js";
+import { BankClient, ResultCode, type BankClientOptions } from "../src/index.js";
+import { encodeItem, Kind, listKeys, readItem, type Item } from "../src/transfer.js";
 import { extendStateTimeout } from "./state-timeout.js";
 
 const EPOCH_ID = { clusterId: 0, epoch: 0n };
 const REQUEST_COUNT_OFFSET = 19;
-const TRANSFER_BYTES = 44;
+const GENERATIONS_BYTES = 8;
 
-/** A region of one voter in place of the sessions. Transfers must have no reference. */
+/** A region of one voter in place of the sessions. */
 export class ScriptedRegion extends EventEmitter {
   /** The IDs of each request so far. Each emits "request". */
   readonly requests: string[][] = [];
+  /** The encoded item and result code that recorded each key. */
   readonly ledger = new Map<string, Buffer>();
+  paymentCount = 0;
+  isBankMigrated = true;
   lookupCount = 0;
   refusal: Failure | null = null;
   /** Whether it leaves requests and look-ups unanswered. */
@@ -31,7 +34,12 @@ export class ScriptedRegion extends EventEmitter {
     super();
     context.mock.method(Cluster.prototype, "confirmConfiguration", () => yieldToEventLoop());
     context.mock.method(Cluster.prototype, "listClaims", () => [
-      { session: this, chainTimeMillis: 1n, refusal: this.refusal },
+      {
+        session: this,
+        chainTimeMillis: 1n,
+        refusal: this.refusal,
+        isBankMigrated: this.isBankMigrated,
+      },
     ]);
   }
 
@@ -55,18 +63,34 @@ export class ScriptedRegion extends EventEmitter {
     return client;
   }
 
+  /** Records the new keys of `item` as the ledger does. */
+  recordItem(item: Item, firstResult: number = ResultCode.Ok): void {
+    const keys = listKeys(item);
+    const recordedIndex = keys.findIndex((key) => this.ledger.has(key));
+    const resultCode = recordedIndex < 0 ? firstResult : ResultCode.DuplicateId + recordedIndex;
+    const entry = Buffer.concat([encodeItem(item), Buffer.of(resultCode)]);
+    keys.filter((key) => !this.ledger.has(key)).forEach((key) => this.ledger.set(key, entry));
+    this.paymentCount += resultCode === ResultCode.Ok ? 1 : 0;
+  }
+
   async *startCall({ submit }: ClientFrame, signal: AbortSignal) {
+    const isNewFormat = submit!.request[0] === 2;
     const reader = new ByteReader(submit!.request.subarray(REQUEST_COUNT_OFFSET));
-    const transfers = Array.from({ length: reader.readU16() }, () =>
-      reader.readRaw(TRANSFER_BYTES),
-    );
-    this.requests.push(transfers.map(getTransferId));
+    const length = reader.readU16();
+    reader.readRaw(isNewFormat ? GENERATIONS_BYTES : 0);
+    const items = Array.from({ length }, () => readItem(reader));
+    this.requests.push(items.flatMap(listKeys));
     this.emit("request");
     await this.delayAnswer(signal);
-    for (const transfer of transfers) {
-      const id = getTransferId(transfer);
-      this.ledger.set(id, this.ledger.get(id) ?? transfer);
-      yield { receipts: this.proveEntry(id) };
+    if (isNewFormat !== this.isBankMigrated) {
+      throw new Error("the request has the wrong format");
+    }
+    for (const item of items) {
+      this.recordItem(item, item.kind === Kind.Cancellation ? ResultCode.Cancelled : ResultCode.Ok);
+      const keysByEntry = new Map(listKeys(item).map((key) => [this.ledger.get(key), key]));
+      for (const key of keysByEntry.values()) {
+        yield { receipts: this.proveEntry(key) };
+      }
     }
   }
 
@@ -95,7 +119,7 @@ export class ScriptedRegion extends EventEmitter {
   /** Returns the entry of `id` as the only one of a ledger. */
   private proveEntry(id: string): ProvenEntries {
     const header = Buffer.of(1, 1, 0, 0, 0, 1);
-    const entry = Buffer.concat([header, encodeUnsigned(1, 4), this.ledger.get(id)!, Buffer.of(0)]);
+    const entry = Buffer.concat([header, encodeUnsigned(1, 4), this.ledger.get(id)!]);
     const root = computeHash(Domain.MerkleLeaf, entry);
     const message = Buffer.concat([encodeEpochId(EPOCH_ID), encodeI64(1n), root]);
     const signatures = encodeList([this.signMessage(Domain.Checkpoint, message)]);

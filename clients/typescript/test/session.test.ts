@@ -99,12 +99,12 @@ test("ends a session whose replica reads nothing", async (context) => {
 
 test("decodes no more entries than a call can have", async (context) => {
   const cluster = new Cluster(signing, key, [], { clusterId: 0, epoch: 0n, voters: [] });
-  const ranges = [1_000, 25].map((count) => ({ callId: "1", range: encodeRange(count) }));
+  const ranges = [2_000, 49].map((count) => ({ callId: "1", range: encodeRange(count) }));
   const entries = { checkpoint: Buffer.of(), ranges };
 
   await assert.rejects(
     cluster.verifyEntries(await openSession(context), entries, signal),
-    /entryCount=1025/,
+    /entryCount=2049/,
   );
   assert.throws(() => decodeRange(encodeRange(100_000)), /list length=100000/);
 });

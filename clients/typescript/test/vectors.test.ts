@@ -4,8 +4,9 @@ import { test } from "node:test";
 import { ByteReader, VerificationError } from "../src/codec.js";
 import { readConfiguration, verifyConfigurationProof } from "../src/configuration.js";
 import { computeHash, Domain, SigningContext } from "../src/crypto.js";
+import { decodeTransferEntry } from "../src/entry.js";
 import { decodeCheckpoint, decodeRange, verifyRange, verifyReceipt } from "../src/receipt.js";
-import { decodeTransferEntry } from "../src/transfer.js";
+import { encodeItem } from "../src/transfer.js";
 
 const vectorText = readFileSync(
   new URL("../../../../docs/format-vectors.txt", import.meta.url),
@@ -44,11 +45,15 @@ test("verifies a receipt of the epoch that a configuration proof begins", () => 
   verifyReceipt(context, configuration, checkpoint, range);
 
   assert.equal(configuration.epoch, 1n);
-  assert.deepEqual(decodeTransferEntry(getVector("transfer_entry")), {
-    bankId: 7,
-    transfer: getVector("transfer"),
-    resultCode: 0,
-  });
+  const { item, ...entry } = decodeTransferEntry(getVector("transfer_entry"));
+  assert.deepEqual(
+    { ...entry, transfer: encodeItem(item) },
+    {
+      bankId: 7,
+      transfer: getVector("transfer"),
+      resultCode: 0,
+    },
+  );
 });
 
 test("rejects a receipt of another epoch", () => {

@@ -1,0 +1,55 @@
+import { ByteReader, requireValid } from "./codec.js";
+import { Kind, listKeys, readItem, type Item } from "./transfer.js";
+
+/** The result codes that this client acts on. docs/ledger.md has all of them. */
+export const ResultCode = {
+  /** The only result with which money moves. */
+  Ok: 0,
+  DuplicateId: 24,
+  DuplicateAlternateId: 25,
+  Cancelled: 160,
+} as const;
+
+export interface TransferEntry {
+  bankId: number;
+  item: Item;
+  resultCode: number;
+}
+
+const TRANSFER_ENTRY_KIND = 1;
+
+/** Returns the cluster and the chain time of the batch that recorded a transfer entry. */
+export function readEntryHeader(reader: ByteReader): {
+  clusterId: number;
+  timestampMillis: bigint;
+} {
+  reader.expectVersion("entry");
+  const kind = reader.readU8();
+  requireValid(kind === TRANSFER_ENTRY_KIND, `entry kind=${kind}, expected a transfer`);
+  const clusterId = reader.readU16();
+  reader.readVarint(); // epoch
+  return { clusterId, timestampMillis: reader.readVarint() };
+}
+
+/** Reads the fields of a proved entry that decide a submission's outcome. */
+export function decodeTransferEntry(entry: Buffer): TransferEntry {
+  const reader = new ByteReader(entry);
+  readEntryHeader(reader);
+  return { bankId: reader.readU32(), item: readItem(reader), resultCode: reader.readU8() };
+}
+
+/** Returns the key that an earlier entry recorded, if `entry` is a duplicate. */
+export function findDuplicateKey({ item, resultCode }: TransferEntry): string | undefined {
+  if (resultCode === ResultCode.DuplicateId) {
+    return item.id;
+  }
+  return resultCode === ResultCode.DuplicateAlternateId ? item.alternateId : undefined;
+}
+
+/** Returns the keys whose one entry this is. An expiry repeats the ID of its reservation. */
+export function listRecordedKeys(entry: TransferEntry): string[] {
+  const { item } = entry;
+  return item.kind === Kind.Expiry || item.kind === Kind.Leg
+    ? []
+    : listKeys(item).filter((key) => key !== findDuplicateKey(entry));
+}

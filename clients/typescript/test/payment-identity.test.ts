@@ -1,0 +1,140 @@
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, beforeEach, test, type TestContext } from "node:test";
+import type { BankClient, Outcome, Transfer } from "../src/index.js";
+import { createItem, encodeItem, Kind, NO_CONTENT } from "../src/transfer.js";
+import { ScriptedRegion } from "./scripted-region.js";
+
+const UNKNOWN_PAYER_ACCOUNT = 6;
+const RESERVED = 163;
+const OUTAGE = { code: "NO_QUORUM", message: "injected by the test" };
+const CONTENT = { payerAccount: 1n, payeeAccount: 3n, amount: 5n, currency: "EUR" };
+const [first, second, third] = [randomUUID(), randomUUID(), randomUUID()];
+const directory = mkdtempSync(join(tmpdir(), "kestrel-payment-identity-"));
+let region: ScriptedRegion;
+let client: BankClient;
+
+beforeEach((context) => {
+  process.env.XDG_STATE_HOME = mkdtempSync(join(directory, "test-"));
+  region = new ScriptedRegion(context as TestContext);
+  client = region.openClient();
+});
+after(() => rmSync(directory, { recursive: true }));
+
+function formatOutcome(outcome: Outcome): string {
+  return `${outcome.status} ${"position" in outcome ? outcome.resultCode : /[A-Z_]{4,}/.exec(outcome.detail)?.[0]}`;
+}
+
+async function submitPayment(id: string, fields: Partial<Transfer> = {}): Promise<string> {
+  const [outcome] = await client.submitTransfers([{ ...CONTENT, id, ...fields }], Infinity);
+  return formatOutcome(outcome!);
+}
+
+async function cancelPayment(id: string, alternateId?: string): Promise<string> {
+  return formatOutcome(await client.cancelTransfer({ id, alternateId }, Infinity));
+}
+
+function recordClaim(id: string, reference: string): void {
+  const claim = createItem({ ...NO_CONTENT, id, reference: Buffer.from(reference) });
+  region.recordItem(claim, UNKNOWN_PAYER_ACCOUNT);
+}
+
+test("pays once under every combination and spelling of a payment's keys", async () => {
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: third }), "saved 0");
+  assert.equal(await submitPayment(third.toUpperCase().replaceAll("-", "")), "saved 0");
+  assert.equal(await cancelPayment(third), "saved 0");
+  region.refusal = OUTAGE;
+  assert.equal(await submitPayment(third), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("reports other content, a second UETR and keys of two payments as conflicts", async () => {
+  const detailsHash = Buffer.alloc(32, 1);
+  assert.equal(await submitPayment(first, { alternateId: second, detailsHash }), "saved 0");
+  assert.equal(await submitPayment(third), "saved 0");
+
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(await submitPayment(second, { detailsHash: Buffer.alloc(32) }), "conflict 0");
+  assert.equal(await submitPayment(second, { reference: Buffer.from("rent") }), "conflict 0");
+  assert.equal(await submitPayment(randomUUID(), { alternateId: second }), "conflict 0");
+  assert.equal(await submitPayment(first, { alternateId: third }), "conflict 0");
+  assert.equal(region.paymentCount, 2);
+});
+
+test("pays nothing under either key of a cancelled payment", async () => {
+  assert.equal(await cancelPayment(first, second), "saved 160");
+
+  assert.equal(await submitPayment(first), "saved 160");
+  assert.equal(await submitPayment(second), "saved 160");
+  assert.equal(await submitPayment(first, { alternateId: third }), "saved 160");
+  assert.equal(region.paymentCount, 0);
+});
+
+test("answers a claim of an earlier release with the payment that it names", async () => {
+  const reference = Buffer.from(`${"a".repeat(32)}/file:0123456789ab:0123456789ab`);
+  recordClaim(second, `alias/${first}`);
+  region.recordItem(createItem({ ...CONTENT, id: first, reference }));
+  region.isBankMigrated = false;
+
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(await submitPayment(second, { amount: 6n }), "conflict 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("pays under the ID that an interrupted file claimed, but not beside another key", async () => {
+  const unrecordedId = randomUUID();
+  recordClaim(second, `alias/${first}`);
+  recordClaim(third, `alias/${unrecordedId}`);
+
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: third }), "saved 0");
+  assert.equal(await submitPayment(unrecordedId), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("never gives a claim as an outcome", async () => {
+  recordClaim(first, `alias/${second}`);
+  recordClaim(second, `alias/${first}`);
+  recordClaim(third, "conflict");
+
+  assert.equal(await submitPayment(first), "refused ID_UNUSABLE");
+  assert.equal(await submitPayment(third), "refused ID_UNUSABLE");
+});
+
+test("does not take a reservation with equal accounts and amount for the payment", async () => {
+  const item = createItem({ ...CONTENT, id: first }, Kind.Reservation);
+  region.ledger.set(
+    item.id,
+    Buffer.concat([encodeItem(item), Buffer.alloc(8), Buffer.of(RESERVED)]),
+  );
+
+  assert.equal(await submitPayment(first), `conflict ${RESERVED}`);
+});
+
+test("signs the old format until the bank migrates, and refuses what that cannot hold", async () => {
+  region.isBankMigrated = false;
+  assert.equal(await submitPayment(first), "saved 0");
+  assert.equal(await cancelPayment(second), "refused NOT_MIGRATED");
+
+  region.isBankMigrated = true;
+  assert.equal(await cancelPayment(second), "saved 160");
+  assert.equal(await submitPayment(third), "saved 0");
+});
+
+test("refuses no transfer whose other key it has sent", async () => {
+  await submitPayment(second);
+  region.refusal = OUTAGE;
+  region.isSilent = true;
+
+  const [outcome] = await client.submitTransfers(
+    [{ ...CONTENT, id: first, alternateId: second }],
+    10,
+  );
+
+  assert.equal(outcome!.status, "unknown");
+});
