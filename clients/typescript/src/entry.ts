@@ -16,6 +16,7 @@ export interface TransferEntry {
   resultCode: number;
 }
 
+const LAST_SUCCESS_CODE = 166;
 const TRANSFER_ENTRY_KIND = 1;
 
 /** Returns the cluster and the chain time of the batch that recorded a transfer entry. */
@@ -36,6 +37,14 @@ export function decodeTransferEntry(entry: Buffer): TransferEntry {
   const reader = new ByteReader(entry);
   readEntryHeader(reader);
   return { bankId: reader.readU32(), item: readItem(reader), resultCode: reader.readU8() };
+}
+
+/** Returns whether the entry is a payment, a reservation or another operation that succeeded. */
+export function hasTakenEffect({ resultCode }: TransferEntry): boolean {
+  return (
+    resultCode === ResultCode.Ok ||
+    (resultCode > ResultCode.Cancelled && resultCode <= LAST_SUCCESS_CODE)
+  );
 }
 
 /** Returns the key that an earlier entry recorded, if `entry` is a duplicate. */

@@ -1,5 +1,5 @@
 // The rules of docs/outcomes.md that turn the entries of an item's keys into its outcome.
-import { findDuplicateKey, ResultCode, type TransferEntry } from "./entry.js";
+import { findDuplicateKey, hasTakenEffect, ResultCode, type TransferEntry } from "./entry.js";
 import { isPlain, Kind, listKeys, NO_CONTENT, type Item } from "./transfer.js";
 
 export type Resolution<Entry> =
@@ -12,13 +12,16 @@ export type Resolution<Entry> =
 interface Path<Entry> {
   /** The duplicates and the first entry, without claims. */
   entries: Entry[];
+  uetrs: string[];
   lastKey: string;
-  end: "first entry" | "missing" | "unusable";
+  /** The entry of a "recorded key" or a "claimed key" is not known yet. */
+  end: "first entry" | "recorded key" | "claimed key" | "unusable";
 }
 
 const ALIAS_CLAIM = /^alias\/([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})$/;
-const FILE_TAG = /\/?file:[0-9a-f]{12}:[0-9a-f]{12}$/;
-const DERIVED_REFERENCE = /^[0-9a-f]{32}$/;
+/** The references that payment files derived: with a tag in 0.2.0 and 0.3.0, and without in 0.1.0. */
+const TAGGED_REFERENCE = /^([0-9a-f]{32}\/)?file:[0-9a-f]{12}:[0-9a-f]{12}$/;
+const HASH_REFERENCE = /^[0-9a-f]{32}$/;
 
 export function resolveItem<Entry extends TransferEntry>(
   item: Item,
@@ -29,21 +32,25 @@ export function resolveItem<Entry extends TransferEntry>(
     return { status: "incomplete", next: item };
   }
   // Files of earlier releases paid transactions that share a TxId.
-  const paths = (isLegacyFilePayment(entriesByKey.get(item.id)!.item) ? [item.id] : keys).map(
-    (key) => followKey(key, entriesByKey),
-  );
-  if (paths.some(({ end }) => end === "missing")) {
+  const own = entriesByKey.get(item.id)!;
+  const paths = (
+    own.resultCode === ResultCode.Ok && mayBeLegacyFileRow(own.item) ? [item.id] : keys
+  ).map((key) => followKey(item, key, entriesByKey));
+  const entries = paths.flatMap((path) => path.entries);
+  const hasOneUetr = new Set(paths.flatMap(({ uetrs }) => uetrs)).size <= 1;
+  // The key that a claim names may be unrecorded, and another payment must not be paid under it.
+  const isBlocked =
+    !hasOneUetr && entries.length > 0 && paths.some(({ end }) => end === "claimed key");
+  if (!isBlocked && paths.some(({ end }) => end === "recorded key" || end === "claimed key")) {
     // Both last keys share one item, so it pays only if an interrupted file left both unrecorded.
     const [id, alternateId] = new Set(paths.map(({ lastKey }) => lastKey));
     const next = { ...item, id: id!, alternateId, hasDerivedId: alternateId !== undefined };
     return { status: "incomplete", next };
   }
-  const entries = paths.flatMap((path) => path.entries);
   const firstEntries = paths.flatMap((path) =>
     path.end === "first entry" ? path.entries.slice(-1) : [],
   );
-  const entry =
-    firstEntries.find(({ resultCode }) => resultCode === ResultCode.Ok) ?? firstEntries[0];
+  const entry = firstEntries.find(hasTakenEffect) ?? firstEntries[0];
   if (entry === undefined) {
     return entries[0] ? { status: "conflict", entry: entries[0] } : { status: "unusable" };
   }
@@ -51,37 +58,50 @@ export function resolveItem<Entry extends TransferEntry>(
   const content = items.find(({ kind }) => kind !== Kind.Cancellation);
   const isSamePayment =
     firstEntries.every((other) => other.item.id === entry.item.id) &&
-    new Set(items.flatMap(listUetrs)).size <= 1 &&
+    hasOneUetr &&
     (entry.item.kind === Kind.Cancellation || hasEqualContent(content!, entry.item));
   return { status: isSamePayment ? "saved" : "conflict", entry };
 }
 
 function followKey<Entry extends TransferEntry>(
+  item: Item,
   firstKey: string,
   entriesByKey: ReadonlyMap<string, Entry>,
 ): Path<Entry> {
   const entries: Entry[] = [];
+  const uetrs = listUetrs(item);
   const visitedKeys = new Set<string>();
-  for (let lastKey = firstKey; ;) {
+  for (let lastKey = firstKey, source = item; ;) {
     visitedKeys.add(lastKey);
     const entry = entriesByKey.get(lastKey);
     if (entry === undefined) {
-      return { entries, lastKey, end: "missing" };
+      return {
+        entries,
+        uetrs,
+        lastKey,
+        end: isLegacyClaim(source) ? "claimed key" : "recorded key",
+      };
     }
     let nextKey;
     if (isLegacyClaim(entry.item)) {
       nextKey = ALIAS_CLAIM.exec(getReferenceText(entry.item))?.[1]!.replaceAll("-", "");
+      // The claim of a TxId names a UETR.
+      if (nextKey && source.alternateId === lastKey && !source.hasDerivedId) {
+        uetrs.push(nextKey);
+      }
     } else {
       entries.push(entry);
+      uetrs.push(...listUetrs(entry.item));
       nextKey = findDuplicateKey(entry);
       if (nextKey === undefined) {
-        return { entries, lastKey, end: "first entry" };
+        return { entries, uetrs, lastKey, end: "first entry" };
       }
     }
     if (nextKey === undefined || visitedKeys.has(nextKey)) {
-      return { entries, lastKey, end: "unusable" };
+      return { entries, uetrs, lastKey, end: "unusable" };
     }
     lastKey = nextKey;
+    source = entry.item;
   }
 }
 
@@ -95,7 +115,9 @@ function hasEqualContent(left: Item, right: Item): boolean {
     left.kind === right.kind &&
     hasEqualHead(left, right) &&
     (!left.detailsHash || !right.detailsHash || left.detailsHash.equals(right.detailsHash)) &&
-    hasEqualReference(left, right)
+    (left.reference.equals(right.reference) ||
+      statesNoReference(left, right) ||
+      statesNoReference(right, left))
   );
 }
 
@@ -108,37 +130,26 @@ function hasEqualHead(left: Item, right: typeof NO_CONTENT): boolean {
   );
 }
 
-function hasEqualReference(left: Item, right: Item): boolean {
-  const [leftText, rightText] = [left, right].map(findStatedReference);
-  const isDerived = (item: Item) =>
-    !item.detailsHash && DERIVED_REFERENCE.test(getReferenceText(item));
-  return (
-    leftText === undefined ||
-    rightText === undefined ||
-    leftText === rightText ||
-    (leftText === "" && isDerived(right)) ||
-    (rightText === "" && isDerived(left))
-  );
-}
-
-/** Returns undefined for a row of a payment file that has no reference of the user's. */
-function findStatedReference(item: Item): string | undefined {
-  const text = getReferenceText(item);
-  if (FILE_TAG.test(text)) {
-    return text.replace(FILE_TAG, "").replace(DERIVED_REFERENCE, "") || undefined;
+/** Returns whether `item` is a row of a payment file without a reference of the user's. */
+function statesNoReference(item: Item, other: Item): boolean {
+  if (item.reference.length === 0) {
+    return item.hasFileHash;
   }
-  return item.hasFileHash && text === "" ? undefined : text;
+  return other.reference.length === 0
+    ? mayBeLegacyFileRow(item)
+    : matchesReference(item, TAGGED_REFERENCE);
 }
 
 function isLegacyClaim(item: Item): boolean {
-  return isPlain(item) && hasEqualHead(item, NO_CONTENT);
+  return isPlain(item) && hasEqualHead(item, NO_CONTENT) && item.reference.length > 0;
 }
 
-function isLegacyFilePayment(item: Item): boolean {
-  const text = getReferenceText(item);
-  return (
-    isPlain(item) && !isLegacyClaim(item) && (FILE_TAG.test(text) || DERIVED_REFERENCE.test(text))
-  );
+function mayBeLegacyFileRow(item: Item): boolean {
+  return matchesReference(item, TAGGED_REFERENCE) || matchesReference(item, HASH_REFERENCE);
+}
+
+function matchesReference(item: Item, pattern: RegExp): boolean {
+  return isPlain(item) && pattern.test(getReferenceText(item));
 }
 
 function getReferenceText({ reference }: Item): string {

@@ -83,6 +83,9 @@ test("answers a claim of an earlier release with the payment that it names", asy
 
   assert.equal(await submitPayment(second), "saved 0");
   assert.equal(await submitPayment(second, { amount: 6n }), "conflict 0");
+  region.isBankMigrated = true;
+  recordClaim(third, `alias/${first}`);
+  assert.match(await submitPayment(second, { alternateId: third }), / 0$/);
   assert.equal(region.paymentCount, 1);
 });
 
@@ -92,7 +95,8 @@ test("pays under the ID that an interrupted file claimed, but not beside another
   recordClaim(third, `alias/${unrecordedId}`);
 
   assert.equal(await submitPayment(second), "saved 0");
-  assert.equal(await submitPayment(first, { alternateId: third }), "saved 0");
+  assert.equal(await submitPayment(randomUUID(), { alternateId: third }), "conflict 25");
+  assert.equal(await submitPayment(third, { alternateId: first }), "saved 0");
   assert.equal(await submitPayment(unrecordedId), "saved 0");
   assert.equal(region.paymentCount, 1);
 });

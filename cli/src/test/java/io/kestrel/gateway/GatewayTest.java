@@ -446,7 +446,7 @@ class GatewayTest {
     AtomicInteger parserCount = new AtomicInteger();
 
     assertThatThrownBy(() -> startNestedParsers(reader, parserCount))
-        .hasMessageContaining("25165824 bytes of bodies being parsed");
+        .hasMessageContaining("33030144 bytes of bodies being parsed");
     assertThat(parserCount).hasValue(4);
   }
 

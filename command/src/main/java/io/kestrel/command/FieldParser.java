@@ -1,12 +1,16 @@
 package io.kestrel.command;
 
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.transfer.CurrencyCodes;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Parses the fields that both file formats have. Errors are IllegalArgumentExceptions. */
 public final class FieldParser {
   private static final Pattern ACCOUNT = Pattern.compile("0*[0-9]{1,19}");
+  private static final Pattern HASH = Pattern.compile("\\p{XDigit}{64}");
   private static final int MAX_QUOTED_LENGTH = 70;
 
   private FieldParser() {}
@@ -26,6 +30,13 @@ public final class FieldParser {
       throw createError(name, text, "a three-letter code such as EUR");
     }
     return currency;
+  }
+
+  public static Hash parseHash(String name, String text) {
+    if (!HASH.matcher(text).matches()) {
+      throw createError(name, text, "64 hexadecimal digits");
+    }
+    return ByteReader.decode(HexFormat.of().parseHex(text), Hash::decode);
   }
 
   public static IllegalArgumentException createError(String name, String text, String expected) {

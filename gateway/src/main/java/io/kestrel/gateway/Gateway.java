@@ -10,6 +10,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -98,6 +99,8 @@ final class Gateway implements AutoCloseable {
       return routeExchange(exchange);
     } catch (HttpError error) {
       return error.toResponse();
+    } catch (InputException exception) {
+      return HttpError.createMalformed(String.valueOf(exception.getMessage())).toResponse();
     } catch (InterruptedException | RuntimeException exception) {
       LOGGER.log(System.Logger.Level.ERROR, "a call failed", exception);
       return new HttpError(

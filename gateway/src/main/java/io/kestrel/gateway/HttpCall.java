@@ -3,12 +3,11 @@ package io.kestrel.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.command.DateConverter;
-import io.kestrel.command.TransferIdConverter;
+import io.kestrel.command.PaymentIdentifier;
 import java.net.URI;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +40,12 @@ final class HttpCall {
     }
   }
 
-  UUID getId(String name) {
-    String text = requireNonNull(parameters.get(name));
-    if (!TransferIdConverter.isUuid(text)) {
-      throw HttpError.createMalformed("%s=\"%s\", expected a UUID".formatted(name, text));
+  PaymentIdentifier getPaymentIdentifier(String name) {
+    try {
+      return PaymentIdentifier.parseAnyId(requireNonNull(parameters.get(name)));
+    } catch (IllegalArgumentException exception) {
+      throw HttpError.createMalformed(String.valueOf(exception.getMessage()));
     }
-    return UUID.fromString(text);
   }
 
   @Nullable LocalDate findDate(String name) {

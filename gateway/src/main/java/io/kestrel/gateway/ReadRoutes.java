@@ -1,6 +1,7 @@
 package io.kestrel.gateway;
 
 import static io.kestrel.gateway.HttpError.awaitAnswer;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -11,6 +12,7 @@ import io.kestrel.client.DayStatement;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.command.PaymentLookup;
 import io.kestrel.command.view.BalanceView;
 import io.kestrel.command.view.DayStatementView;
 import io.kestrel.command.view.LookupView;
@@ -21,7 +23,6 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Optional;
 
 /** The calls that read the ledger. Thread-safe. */
 final class ReadRoutes {
@@ -91,15 +92,16 @@ final class ReadRoutes {
         queryNames);
   }
 
-  private Verified<Optional<TransferReceipt>> findById(HttpCall call) {
-    return awaitAnswer(bank.findTransfer(call.getId("id")));
+  private Verified<PaymentLookup> findById(HttpCall call) {
+    return PaymentLookup.findPayment(
+        bank, bank.getBankId(), call.getPaymentIdentifier("id"), HttpError::awaitAnswer);
   }
 
-  private Verified<Optional<TransferReceipt>> findByPosition(HttpCall call) {
+  private Verified<PaymentLookup> findByPosition(HttpCall call) {
     long position = call.getNumber("position");
     Verified<EntryReceipt> entry = awaitAnswer(bank.getEntry(position));
     if (entry.value() instanceof TransferReceipt receipt) {
-      return entry.withValue(Optional.of(receipt));
+      return entry.withValue(PaymentLookup.createSaved(receipt));
     }
     throw new HttpError(
         HTTP_NOT_FOUND,
@@ -107,19 +109,20 @@ final class ReadRoutes {
         "the entry at position=%d is not a transfer".formatted(position));
   }
 
-  private static Response describeLookup(Verified<Optional<TransferReceipt>> found) {
+  private static Response describeLookup(Verified<PaymentLookup> found) {
     int absentStatus = found.freshness().isStale() ? HTTP_UNAVAILABLE : HTTP_NOT_FOUND;
+    int presentStatus = found.value().isConflict() ? HTTP_CONFLICT : HTTP_OK;
     return Response.createJson(
-        found.value().isPresent() ? HTTP_OK : absentStatus, LookupView.create(found));
+        found.value().receipt() == null ? absentStatus : presentStatus, LookupView.create(found));
   }
 
-  private Response exportReceipt(HttpCall call, Verified<Optional<TransferReceipt>> found)
+  private Response exportReceipt(HttpCall call, Verified<PaymentLookup> found)
       throws InterruptedException {
     boolean isSelfContained = call.getNumber("self_contained", 0, 1, 0) == 1;
-    if (found.value().isEmpty()) {
+    TransferReceipt receipt = found.value().receipt();
+    if (receipt == null || found.value().isConflict()) {
       return describeLookup(found);
     }
-    TransferReceipt receipt = found.value().orElseThrow();
     if (!isSelfContained) {
       return createFileResponse(awaitAnswer(bank.exportCompactReceipt(receipt)).toBytes());
     }

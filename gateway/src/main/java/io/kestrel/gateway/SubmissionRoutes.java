@@ -2,21 +2,25 @@ package io.kestrel.gateway;
 
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.PaymentIdentifier;
+import io.kestrel.command.PaymentKeySelector;
 import io.kestrel.command.view.OutcomeView;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** The calls that submit transfers. Thread-safe. */
+/** The calls that submit and cancel transfers. Thread-safe. */
 final class SubmissionRoutes {
   private static final int HTTP_UNPROCESSABLE = 422;
 
@@ -26,6 +30,7 @@ final class SubmissionRoutes {
   private record Answer(int status, OutcomeView view) {}
 
   private final BankClient bank;
+  private final PaymentKeySelector keySelector;
   private final BodyReader bodyReader;
   private final ResponseWriter responseWriter;
   private final GatewayMetrics metrics;
@@ -42,37 +47,67 @@ final class SubmissionRoutes {
     this.responseWriter = responseWriter;
     this.metrics = metrics;
     this.bank = bank;
+    this.keySelector = new PaymentKeySelector(bank, HttpError::awaitAnswer);
   }
 
   List<Route> listRoutes() {
     return List.of(
         Route.create("POST", "/v1/transfers", this::submitTransfer),
-        Route.create("POST", "/v1/batches", this::submitBatch));
+        Route.create("POST", "/v1/batches", this::submitBatch),
+        Route.create("POST", "/v1/cancellations", this::cancelTransfer));
   }
 
   private Response submitTransfer(HttpCall call) throws IOException, InterruptedException {
     Answer answer =
-        submitAll(List.of(bodyReader.parseBody(call, TransferParser::parseTransfer))).getFirst();
+        submitPayments(List.of(bodyReader.parseBody(call, TransferParser::parseTransfer)))
+            .getFirst();
     return Response.createJson(answer.status(), answer.view());
   }
 
   private Response submitBatch(HttpCall call) throws IOException, InterruptedException {
-    List<Answer> answers = submitAll(bodyReader.parseBody(call, TransferParser::parseBatch));
+    List<Answer> answers = submitPayments(bodyReader.parseBody(call, TransferParser::parseBatch));
     int settledCount = (int) answers.stream().filter(answer -> answer.status() == HTTP_OK).count();
     return Response.createJson(
         HTTP_OK, new BatchResult(settledCount, answers.stream().map(Answer::view).toList()));
   }
 
-  private List<Answer> submitAll(List<Transfer> transfers) {
+  /** Only a payment that will never be paid gets 200, so the status alone is safe to act on. */
+  private Response cancelTransfer(HttpCall call) throws IOException, InterruptedException {
+    PaymentIdentifier identifier = bodyReader.parseBody(call, TransferParser::parseCancellation);
+    responseWriter.requireCapacity();
+    try (var _ = openTransfers.reserveUnits(1)) {
+      Outcome outcome = keySelector.cancelPayment(identifier);
+      int savedStatus = PaymentKeySelector.isNeverPaid(outcome) ? HTTP_OK : HTTP_CONFLICT;
+      return Response.createJson(
+          outcome instanceof Outcome.Saved ? savedStatus : selectStatus(outcome),
+          OutcomeView.createForCancellation(identifier.keys().id(), outcome));
+    }
+  }
+
+  private List<Answer> submitPayments(List<TransferParser.Payment> payments) {
+    return submitAll(
+        payments.size(),
+        () ->
+            payments.stream()
+                .map(
+                    payment ->
+                        payment
+                            .transfer()
+                            .withAlternateId(keySelector.selectAlternateId(payment.identifier())))
+                .toList());
+  }
+
+  /** The transfers count as open while {@code transfers} waits for the bank's key policy. */
+  private List<Answer> submitAll(int transferCount, Supplier<List<Transfer>> transfers) {
     // The limit may have been reached while the body arrived.
     responseWriter.requireCapacity();
-    try (var _ = openTransfers.reserveUnits(transfers.size())) {
+    try (var _ = openTransfers.reserveUnits(transferCount)) {
+      Stream<Transfer> submissions = transfers.get().stream();
       long startNanos = System.nanoTime();
-      metrics.startSubmission(transfers.size());
-      List<CompletableFuture<Answer>> futures =
-          transfers.stream().map(this::startTransfer).toList();
+      metrics.startSubmission(transferCount);
+      List<CompletableFuture<Answer>> futures = submissions.map(this::startTransfer).toList();
       List<Answer> answers = futures.stream().map(CompletableFuture::join).toList();
-      metrics.finishSubmission(transfers.size(), System.nanoTime() - startNanos);
+      metrics.finishSubmission(transferCount, System.nanoTime() - startNanos);
       return answers;
     }
   }
@@ -90,7 +125,13 @@ final class SubmissionRoutes {
   static int selectStatus(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Saved(TransferReceipt receipt) ->
-          receipt.getResult() == ResultCode.OK ? HTTP_OK : HTTP_UNPROCESSABLE;
+          switch (receipt.getResult()) {
+            case OK -> HTTP_OK;
+            // The next step after 422 is a new ID, but the bank may have paid this one in another
+            // way.
+            case CANCELLED -> HTTP_GONE;
+            default -> HTTP_UNPROCESSABLE;
+          };
       case Outcome.Conflict _ -> HTTP_CONFLICT;
       case Outcome.Refused(ErrorCode code, _) ->
           code == ErrorCode.DEADLINE_EXCEEDED ? HTTP_UNAVAILABLE : HttpError.selectStatus(code);

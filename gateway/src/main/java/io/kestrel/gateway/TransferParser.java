@@ -1,17 +1,19 @@
 package io.kestrel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.command.AccountNumberSerializer;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.FieldParser;
-import io.kestrel.command.TransferIdConverter;
+import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -23,10 +25,13 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Parses transfers from JSON strictly: what another parser might read differently is an error. */
 final class TransferParser {
+  /** {@code transfer} has the keys of {@code identifier}, before the bank's key policy applies. */
+  record Payment(PaymentIdentifier identifier, Transfer transfer) {}
+
   static final int MAX_BATCH_COUNT = 4096;
 
-  /** A transfer has at most 14 tokens. */
-  private static final int MAX_TOKEN_COUNT = 16 * MAX_BATCH_COUNT;
+  /** A transfer has at most 20 tokens. */
+  private static final int MAX_TOKEN_COUNT = 21 * MAX_BATCH_COUNT;
 
   private static final int MAX_TREE_BYTES_PER_TOKEN = 96;
   static final int MAX_TREE_BYTES = MAX_TOKEN_COUNT * MAX_TREE_BYTES_PER_TOKEN;
@@ -44,8 +49,18 @@ final class TransferParser {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
+  private static final List<String> ID_KEYS = List.of("transfer_id", "alternate_id", "tx_id");
   private static final List<String> KEYS =
-      List.of("transfer_id", "payer_account", "payee_account", "amount", "currency", "reference");
+      List.of(
+          "transfer_id",
+          "alternate_id",
+          "tx_id",
+          "details_hash",
+          "payer_account",
+          "payee_account",
+          "amount",
+          "currency",
+          "reference");
   private static final int MAX_QUOTED_LENGTH = 80;
 
   private TransferParser() {}
@@ -55,11 +70,19 @@ final class TransferParser {
     return Math.min(body.length, MAX_TOKEN_COUNT) * MAX_TREE_BYTES_PER_TOKEN;
   }
 
-  static Transfer parseTransfer(byte[] body) {
+  static Payment parseTransfer(byte[] body) {
     return parseObject(parseJson(body), "");
   }
 
-  static List<Transfer> parseBatch(byte[] body) {
+  static PaymentIdentifier parseCancellation(byte[] body) {
+    try {
+      return getIdentifier(parseJson(body), ID_KEYS);
+    } catch (IllegalArgumentException exception) {
+      throw HttpError.createMalformed(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  static List<Payment> parseBatch(byte[] body) {
     JsonNode root = parseJson(body);
     JsonNode elements = root.path("transfers");
     if (root.size() != 1
@@ -70,17 +93,17 @@ final class TransferParser {
           "the body has %d transfers, expected {\"transfers\": [...]} with 1 to %d and no other key"
               .formatted(elements.size(), MAX_BATCH_COUNT));
     }
-    List<Transfer> transfers = new ArrayList<>();
+    List<Payment> transfers = new ArrayList<>();
     Set<UUID> ids = new HashSet<>();
     for (JsonNode element : elements) {
       String prefix = "transfers[" + transfers.size() + "]: ";
-      Transfer transfer = parseObject(element, prefix);
-      if (!ids.add(transfer.id())) {
+      Payment payment = parseObject(element, prefix);
+      if (!ids.add(payment.transfer().id())) {
         throw HttpError.createMalformed(
             "%stransfer_id=%s is in the batch twice, expected once"
-                .formatted(prefix, transfer.id()));
+                .formatted(prefix, payment.transfer().id()));
       }
-      transfers.add(transfer);
+      transfers.add(payment);
     }
     return transfers;
   }
@@ -97,46 +120,62 @@ final class TransferParser {
     }
   }
 
-  private static Transfer parseObject(JsonNode object, String errorPrefix) {
-    try {
-      for (String key : object.propertyNames()) {
-        if (!KEYS.contains(key)) {
-          throw new IllegalArgumentException(
-              "unknown key \"%s\", expected one of %s".formatted(key, KEYS));
-        }
+  /** Also rejects any key of {@code object} that is not in {@code knownKeys}. */
+  private static PaymentIdentifier getIdentifier(JsonNode object, List<String> knownKeys) {
+    for (String key : object.propertyNames()) {
+      if (!knownKeys.contains(key)) {
+        throw new IllegalArgumentException(
+            "unknown key \"%s\", expected one of %s".formatted(key, knownKeys));
       }
-      JsonNode id = object.path("transfer_id");
-      requireValue(
-          id.isString() && TransferIdConverter.isUuid(id.stringValue()),
-          object,
-          "transfer_id",
-          "a UUID, which you store and reuse in retries");
+    }
+    String transactionId = findText(object, "tx_id");
+    String id =
+        transactionId == null
+            ? getString(object, "transfer_id", "a UUID, which you store and reuse in retries")
+            : findText(object, "transfer_id");
+    return PaymentIdentifier.parseFields(id, findText(object, "alternate_id"), transactionId);
+  }
+
+  private static Payment parseObject(JsonNode object, String errorPrefix) {
+    try {
+      PaymentIdentifier identifier = getIdentifier(object, KEYS);
       String currency = getString(object, "currency", "a string such as \"EUR\"");
-      return new Transfer(
-          UUID.fromString(id.stringValue()),
-          getAccount(object, "payer_account"),
-          getAccount(object, "payee_account"),
-          Amounts.parse(
-              getString(
-                  object,
-                  "amount",
-                  "a string such as \"12.50\", since JSON libraries round numbers"),
-              currency),
-          currency,
-          object.hasNonNull("reference") ? getReference(object) : new byte[0]);
+      String detailsHash = findText(object, "details_hash");
+      Transfer transfer =
+          identifier.createTransfer(
+              getAccount(object, "payer_account"),
+              getAccount(object, "payee_account"),
+              Amounts.parse(
+                  getString(
+                      object,
+                      "amount",
+                      "a string such as \"12.50\", since JSON libraries round numbers"),
+                  currency),
+              currency,
+              getReference(object));
+      return new Payment(
+          identifier,
+          detailsHash == null
+              ? transfer
+              : transfer.withDetailsHash(FieldParser.parseHash("details_hash", detailsHash)));
     } catch (IllegalArgumentException exception) {
       throw HttpError.createMalformed(errorPrefix + exception.getMessage());
     }
   }
 
   private static byte[] getReference(JsonNode object) {
-    String reference = getString(object, "reference", "a string");
+    return requireNonNullElse(findText(object, "reference"), "").getBytes(UTF_8);
+  }
+
+  /** Returns an optional string, or null. */
+  private static @Nullable String findText(JsonNode object, String key) {
+    if (!object.hasNonNull(key)) {
+      return null;
+    }
+    String text = getString(object, key, "a string");
     requireValue(
-        UTF_8.newEncoder().canEncode(reference),
-        object,
-        "reference",
-        "text without an unpaired surrogate");
-    return reference.getBytes(UTF_8);
+        UTF_8.newEncoder().canEncode(text), object, key, "text without an unpaired surrogate");
+    return text;
   }
 
   private static long getAccount(JsonNode object, String key) {

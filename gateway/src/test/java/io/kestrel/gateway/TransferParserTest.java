@@ -16,7 +16,8 @@ class TransferParserTest {
   private static final String SAMPLE =
 """
 {"transfer_id": "3f2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59", "payer_account": 1, "payee_account": 2,
- "amount": "12.50", "currency": "EUR", "reference": "invoice-7"}
+ "amount": "12.50", "currency": "EUR", "reference": "invoice-7",
+ "tx_id": "TX-7", "alternate_id": null, "details_hash": null}
 """;
 
   @Test
@@ -35,13 +36,12 @@ class TransferParserTest {
   }
 
   private static Transfer parseText(String text) {
-    return TransferParser.parseTransfer(text.getBytes(StandardCharsets.UTF_8));
+    return TransferParser.parseTransfer(text.getBytes(StandardCharsets.UTF_8)).transfer();
   }
 
   @Test
   void refusesMutatedInputOnlyWithHttpError() {
-    assertThat(TransferParser.parseTransfer(SAMPLE.getBytes(StandardCharsets.UTF_8)).amount())
-        .isEqualTo(1250);
+    assertThat(parseText(SAMPLE).amount()).isEqualTo(1250);
     SplittableRandom random = new SplittableRandom(1);
     for (int count = 0; count < 5_000; count++) {
       String text = ByteMutator.mutateText(SAMPLE, random);

@@ -97,7 +97,7 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
         new StringBuilder(
             "%s: %d voters of %s (epoch %d) signed the ledger of %d entries with root %s"
                 .formatted(
-                    result.isSettled ? "Valid" : "Not paid, although the receipt is authentic",
+                    describeVerdict(result),
                     result.signatureCount,
                     result.region,
                     result.epoch,
@@ -107,6 +107,15 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
     result.transfers.forEach(view -> text.append("\n  ").append(view.formatLine()));
     output.print(result, text.toString());
     return result.isSettled ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static String describeVerdict(Result result) {
+    if (result.isSettled) {
+      return "Valid";
+    }
+    return result.transfers.stream().allMatch(TransferView::statesOutcome)
+        ? "Not paid, although the receipt is authentic"
+        : "Authentic, but not a payment's outcome, which 'kestrel transfer get --id' gives";
   }
 
   private static Result createResult(ReceiptFile receiptFile, Issuer issuer) {

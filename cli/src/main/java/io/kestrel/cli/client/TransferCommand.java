@@ -5,6 +5,10 @@ import picocli.CommandLine.Command;
 /** The {@code kestrel transfer} group. */
 @Command(
     name = "transfer",
-    description = "Submit a transfer, or look one up.",
-    subcommands = {TransferSubmitCommand.class, TransferGetCommand.class})
+    description = "Submit, look up or cancel a transfer.",
+    subcommands = {
+      TransferSubmitCommand.class,
+      TransferGetCommand.class,
+      TransferCancelCommand.class
+    })
 public final class TransferCommand {}

@@ -1,21 +1,19 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.client.AuditorClient;
-import io.kestrel.client.BankClient;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.command.PaymentIdentifier;
+import io.kestrel.command.PaymentLookup;
 import io.kestrel.command.PositionConverter;
 import io.kestrel.command.Staleness;
-import io.kestrel.command.TransferIdConverter;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.command.view.LookupView;
+import io.kestrel.support.InputException;
 import java.io.IOException;
-import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -28,17 +26,16 @@ import picocli.CommandLine.Option;
     name = "get",
     description = {
       "Look up a transfer, and verify it under the current checkpoint.",
-      "The exit code is 1 if the ID is not found."
+      "The exit code is 1 if the ID is not found, or is in conflict with another payment."
     },
     footer = "%nExample:%n  kestrel transfer get --id 7c9e6679-7425-40de-944b-e07fc1f90ae7")
 final class TransferGetCommand implements Callable<Integer> {
   static final class Selector {
     @Option(
         names = "--id",
-        paramLabel = "UUID",
-        converter = TransferIdConverter.class,
-        description = "The transfer ID.")
-    private @Nullable UUID id;
+        paramLabel = "ID",
+        description = "Any ID that the bank submitted: a UUID or UETR, a CSV row's id, or a TxId.")
+    private @Nullable String id;
 
     @Option(
         names = "--position",
@@ -62,38 +59,48 @@ final class TransferGetCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     receiptFile.checkWritable();
     try (ProfileConnection connection = connectionOptions.openConnection()) {
-      Verified<Optional<TransferReceipt>> found =
+      Verified<PaymentLookup> found =
           selector.id != null ? findById(connection, selector.id) : findByPosition(connection);
       LookupView result = LookupView.create(found);
-      if (result.transfer() == null) {
-        output.print(
-            result,
-            result.stale()
-                ? "Unknown: the ID was not found, but " + Staleness.describeStaleAnswer(found)
-                : "Not recorded: certified for the first %d entries"
-                    .formatted(result.ledgerSize()));
+      output.print(result, formatAnswer(found, result));
+      TransferReceipt receipt = found.value().receipt();
+      if (receipt == null || found.value().isConflict()) {
         return ExitCode.SOFTWARE;
       }
-      output.print(result, "Saved at " + result.transfer().formatLine());
-      receiptFile.writeReceipt(connection, found.value().orElseThrow());
+      receiptFile.writeReceipt(connection, receipt);
       return ExitCode.OK;
     }
   }
 
-  private Verified<Optional<TransferReceipt>> findById(ProfileConnection connection, UUID id) {
-    int selectedBankId = connection.selectBankId(bankId);
-    return connection.await(
-        switch (connection.getReader()) {
-          case BankClient bank -> bank.findTransfer(id);
-          case AuditorClient auditor -> auditor.findTransfer(selectedBankId, id);
-        });
+  private static String formatAnswer(Verified<PaymentLookup> found, LookupView result) {
+    if (result.transfer() == null) {
+      return result.stale()
+          ? "Unknown: the ID was not found, but " + Staleness.describeStaleAnswer(found)
+          : "Not recorded: certified for the first %d entries; %s%nIt can still be paid until you cancel it."
+              .formatted(result.ledgerSize(), result.detail());
+    }
+    return found.value().isConflict()
+        ? "Conflict, at %s%n%s".formatted(result.transfer().formatLine(), result.detail())
+        : "Saved at " + result.transfer().formatLine();
   }
 
-  private Verified<Optional<TransferReceipt>> findByPosition(ProfileConnection connection) {
+  private Verified<PaymentLookup> findById(ProfileConnection connection, String id) {
+    PaymentIdOptions.requireDecodedText("--id", id);
+    PaymentIdentifier identifier;
+    try {
+      identifier = PaymentIdentifier.parseAnyId(id);
+    } catch (IllegalArgumentException exception) {
+      throw new InputException(exception);
+    }
+    return PaymentLookup.findPayment(
+        connection.getReader(), connection.selectBankId(bankId), identifier, connection::await);
+  }
+
+  private Verified<PaymentLookup> findByPosition(ProfileConnection connection) {
     Verified<EntryReceipt> entry =
         connection.await(connection.getReader().getEntry(selector.position));
     if (entry.value() instanceof TransferReceipt receipt) {
-      return entry.withValue(Optional.of(receipt));
+      return entry.withValue(PaymentLookup.createSaved(receipt));
     }
     throw new CommandFailure(
         "the entry at position=%d has kind=%s, expected a transfer"

@@ -5,8 +5,10 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.command.FieldParser;
 import io.kestrel.command.OutputOptions;
-import io.kestrel.command.TransferIdConverter;
+import io.kestrel.command.PaymentIdentifier;
+import io.kestrel.command.PaymentKeySelector;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.command.view.OutcomeView;
@@ -20,7 +22,6 @@ import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Submit a transfer or a payment file, and verify the receipts.",
       "The exit code is 0 only if all money moved. Repeating the command with the same --id or"
-          + " --file is safe."
+          + " --file is safe. Without an ID, it prints and uses a random one."
     },
     sortOptions = false,
     footer = {
@@ -50,10 +51,8 @@ final class TransferSubmitCommand implements Callable<Integer> {
   private static final List<String> REQUIRED_OPTIONS =
       List.of("--from", "--to", "--amount", "--currency");
   private static final List<String> OPTIONAL_OPTIONS =
-      List.of("--id", "--reference", "--receipt-file");
-
-  /** What the JVM makes of an argument's bytes above 127 in the POSIX locale, as under cron. */
-  private static final String REPLACEMENT_CHARACTER = "\uFFFD";
+      List.of(
+          "--id", "--tx-id", "--alternate-id", "--details-hash", "--reference", "--receipt-file");
 
   @Spec private CommandSpec command;
 
@@ -69,12 +68,13 @@ final class TransferSubmitCommand implements Callable<Integer> {
   @Option(names = "--currency", paramLabel = "CODE", description = "Such as EUR.")
   private String currency;
 
+  @Mixin private PaymentIdOptions idOptions;
+
   @Option(
-      names = "--id",
-      paramLabel = "UUID",
-      converter = TransferIdConverter.class,
-      description = "The transfer ID, which is recorded at most once. Default: a random one.")
-  private @Nullable UUID id;
+      names = "--details-hash",
+      paramLabel = "HEX",
+      description = "32 bytes that commit to details which stay off the ledger.")
+  private @Nullable String detailsHash;
 
   @Option(
       names = "--reference",
@@ -132,18 +132,24 @@ final class TransferSubmitCommand implements Callable<Integer> {
       throw new InputException(
           "missing options %s; or pass --file to submit a payment file".formatted(missing));
     }
-    Transfer transfer = createTransfer();
+    PaymentIdentifier identifier =
+        idOptions.isEmpty()
+            ? PaymentIdentifier.parseAnyId(UUID.randomUUID().toString())
+            : idOptions.parseIdentifier();
+    Transfer transfer = createTransfer(identifier);
     receiptFile.checkWritable();
     try (ProfileConnection connection = connectionOptions.openConnection()) {
       BankClient bank = connection.getBank();
-      if (id == null) {
+      UUID alternateId =
+          new PaymentKeySelector(bank, connection::await).selectAlternateId(identifier);
+      if (idOptions.isEmpty()) {
         // If this process dies, the ID is the only way to learn the outcome.
         output.printProgress("Submitting with --id " + transfer.id());
       }
       // The submission has its own deadline. A second timer could end the command with no outcome.
-      Outcome outcome = bank.submit(transfer).join();
-      output.printOutcome(
-          OutcomeView.create(transfer.id(), outcome), formatOutcome(transfer.id(), outcome));
+      Outcome outcome = bank.submit(transfer.withAlternateId(alternateId)).join();
+      OutcomeView view = OutcomeView.create(transfer.id(), outcome);
+      output.printOutcome(view, formatOutcome(outcome, view));
       if (outcome instanceof Outcome.Saved(TransferReceipt receipt)) {
         writeReceipt(connection, receipt);
         return receipt.getResult() == ResultCode.OK ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -163,38 +169,41 @@ final class TransferSubmitCommand implements Callable<Integer> {
     }
   }
 
-  private Transfer createTransfer() {
-    if (reference.contains(REPLACEMENT_CHARACTER)) {
-      throw new InputException(
-          "--reference has bytes that the locale cannot decode, expected UTF-8; set"
-              + " LC_ALL=C.UTF-8");
-    }
+  private Transfer createTransfer(PaymentIdentifier identifier) {
+    PaymentIdOptions.requireDecodedText("--reference", reference);
     try {
-      return new Transfer(
-          id != null ? id : UUID.randomUUID(),
-          payerAccount,
-          payeeAccount,
-          Amounts.parse(amount, currency),
-          currency,
-          reference.getBytes(StandardCharsets.UTF_8));
+      return identifier
+          .createTransfer(
+              payerAccount,
+              payeeAccount,
+              Amounts.parse(amount, currency),
+              currency,
+              reference.getBytes(StandardCharsets.UTF_8))
+          .withDetailsHash(
+              detailsHash == null ? null : FieldParser.parseHash("--details-hash", detailsHash));
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }
   }
 
-  private static String formatOutcome(UUID transferId, Outcome outcome) {
+  private String formatOutcome(Outcome outcome, OutcomeView view) {
+    String idText = idOptions.isEmpty() ? "--id " + view.transferId() : "the same IDs";
     return switch (outcome) {
       case Outcome.Saved(TransferReceipt receipt) ->
           (receipt.getResult() == ResultCode.OK ? "Saved at " : "Saved, but no money moved, at ")
               + TransferView.create(receipt).formatLine();
       case Outcome.Conflict(TransferReceipt receipt) ->
-          "Conflict: another transfer has this ID, at %s%nUse a new --id for a new transfer."
-              .formatted(TransferView.create(receipt).formatLine());
-      case Outcome.Refused(ErrorCode code, String detail) ->
-          "Refused (%s): %s%nThis submission will never be recorded. To try again, repeat the command with --id %s"
-              .formatted(code.name().toLowerCase(Locale.ROOT), detail, transferId);
+          "Conflict, at %s%n%s".formatted(TransferView.create(receipt).formatLine(), view.detail());
+      case Outcome.Refused(ErrorCode code, _) ->
+          "Refused (%s): %s%s"
+              .formatted(
+                  view.code(),
+                  view.detail(),
+                  code == ErrorCode.ID_UNUSABLE
+                      ? ""
+                      : "\nTo try again, repeat the command with " + idText);
       case Outcome.Unknown(String detail) ->
-          "Unknown: %s%nRepeat the command with --id %s".formatted(detail, transferId);
+          "Unknown: %s%nRepeat the command with %s".formatted(detail, idText);
     };
   }
 }

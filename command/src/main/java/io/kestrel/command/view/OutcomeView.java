@@ -17,17 +17,46 @@ public record OutcomeView(
     @Nullable TransferView transfer,
     @Nullable String code,
     @Nullable String detail) {
+  private static final String CONFLICT_DETAIL =
+      "the shown transfer has one of these IDs, and differs; if it is this payment, its result is"
+          + " the outcome, and only another payment needs new IDs";
+
   public static OutcomeView create(UUID transferId, Outcome outcome) {
+    return createView(
+        transferId,
+        outcome,
+        "; this covers only the submissions of this state file, and another gateway or machine may"
+            + " still pay the ID, so cancel it before paying in another way",
+        "");
+  }
+
+  public static OutcomeView createForCancellation(UUID transferId, Outcome outcome) {
+    String advice = "; the payment may still be paid, so repeat the cancellation";
+    return createView(transferId, outcome, advice, advice);
+  }
+
+  private static OutcomeView createView(
+      UUID transferId, Outcome outcome, String refusedAdvice, String unknownAdvice) {
     return switch (outcome) {
       case Outcome.Saved(TransferReceipt receipt) ->
           new OutcomeView("saved", transferId, TransferView.create(receipt), null, null);
       case Outcome.Conflict(TransferReceipt receipt) ->
-          new OutcomeView("conflict", transferId, TransferView.create(receipt), null, null);
+          new OutcomeView(
+              "conflict", transferId, TransferView.create(receipt), null, CONFLICT_DETAIL);
       case Outcome.Refused(ErrorCode code, String detail) ->
           new OutcomeView(
-              "refused", transferId, null, code.name().toLowerCase(Locale.ROOT), detail);
+              "refused",
+              transferId,
+              null,
+              code.name().toLowerCase(Locale.ROOT),
+              detail
+                  + switch (code) {
+                    case ID_UNUSABLE -> "";
+                    case NOT_MIGRATED -> "; run 'kestrel bank migrate'" + refusedAdvice;
+                    default -> refusedAdvice;
+                  });
       case Outcome.Unknown(String detail) ->
-          new OutcomeView("unknown", transferId, null, null, detail);
+          new OutcomeView("unknown", transferId, null, null, detail + unknownAdvice);
     };
   }
 }

@@ -1,0 +1,106 @@
+package io.kestrel.command;
+
+import io.kestrel.client.BankIdentity;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.support.InputException;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A payment as a user of the command line or the gateway names it.
+ *
+ * @param keys those of a submission under the default {@link KeyPolicy}
+ * @param possibleKeys every key that the user's text can mean; the first is {@code keys.id()}
+ * @param hasUuid whether the user gave a UUID, under which any release has recorded the payment
+ * @param hasTransactionId whether the user gave a text as an ISO 20022 {@code TxId}
+ */
+public record PaymentIdentifier(
+    PaymentKeys keys, List<UUID> possibleKeys, boolean hasUuid, boolean hasTransactionId) {
+  /**
+   * Parses the identifiers of a submission or a cancellation, or throws IllegalArgumentException.
+   */
+  public static PaymentIdentifier parseFields(
+      @Nullable String id, @Nullable String alternateId, @Nullable String transactionId) {
+    if (transactionId != null) {
+      if (alternateId != null) {
+        throw new IllegalArgumentException(
+            "the payment has an alternate ID and a TxId, expected at most one of them");
+      }
+      UUID uetr = id == null ? null : parseUuid("the ID beside a TxId", id);
+      PaymentKeys keys = PaymentKeys.createForTransaction(uetr, transactionId);
+      return new PaymentIdentifier(keys, keys.toList(), uetr != null, true);
+    }
+    if (id == null) {
+      throw new IllegalArgumentException("the payment has no ID and no TxId, expected either");
+    }
+    if (alternateId != null) {
+      PaymentKeys keys =
+          new PaymentKeys(
+              parseUuid("the ID beside an alternate ID", id),
+              parseUuid("alternate ID", alternateId));
+      if (keys.id().equals(keys.alternateId())) {
+        throw FieldParser.createError("alternate ID", alternateId, "another UUID than the ID");
+      }
+      return new PaymentIdentifier(keys, keys.toList(), true, false);
+    }
+    return new PaymentIdentifier(
+        PaymentKeys.parseId(id), PaymentKeys.listKeys(id), PaymentKeys.findUuid(id) != null, false);
+  }
+
+  /** Parses any one identifier of a payment, for a look-up, or throws IllegalArgumentException. */
+  public static PaymentIdentifier parseAnyId(String text) {
+    List<UUID> keys = PaymentKeys.listKeys(text.strip());
+    if (keys.isEmpty()) {
+      throw FieldParser.createError("id", text, "a UUID, the id of a CSV row, or a TxId");
+    }
+    return new PaymentIdentifier(
+        new PaymentKeys(keys.getFirst(), null),
+        keys,
+        PaymentKeys.findUuid(text.strip()) != null,
+        false);
+  }
+
+  private static UUID parseUuid(String name, String text) {
+    UUID uuid = PaymentKeys.findUuid(text);
+    if (uuid == null) {
+      throw FieldParser.createError(name, text, "a UUID");
+    }
+    return uuid;
+  }
+
+  /** Returns a payment with these keys. */
+  public Transfer createTransfer(
+      long payerAccount, long payeeAccount, long amount, String currency, byte[] reference) {
+    return new Transfer(keys.id(), payerAccount, payeeAccount, amount, currency, reference)
+        .withAlternateId(keys.alternateId())
+        .withDerivedId(keys.hasDerivedId());
+  }
+
+  /** Returns why a payment with this identifier may be recorded under none of its keys, or null. */
+  @Nullable String findCoverageGap(BankIdentity identity) {
+    if (hasUuid) {
+      return null;
+    }
+    if (identity.keyPolicy() == KeyPolicy.UETR_ONLY) {
+      return "this bank's payments are not recorded under their TxIds";
+    }
+    return identity.migrationPosition() == 0
+        ? null
+        : "releases before 0.4.0 did not record every TxId of a payment that has a UETR";
+  }
+
+  InputException createCoverageError(String gap) {
+    return new InputException(
+        "%s, so pass the payment's UETR; if it never had one, pass the ID %s%s"
+            .formatted(
+                gap,
+                keys.id(),
+                possibleKeys.size() == 1
+                    ? ""
+                    : " for a CSV id or a name, or %s for a TxId"
+                        .formatted(possibleKeys.getLast())));
+  }
+}

@@ -1,0 +1,91 @@
+package io.kestrel.command;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.BankIdentity;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.support.InputException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a bank's key policy to users' identifiers, and cancels payments by them. Thread-safe. */
+public final class PaymentKeySelector {
+  private final BankClient bank;
+  private final CallAwaiter awaiter;
+
+  /** Set once the bank has a key policy, after which its identity never changes. */
+  private volatile @Nullable BankIdentity finalIdentity;
+
+  public PaymentKeySelector(BankClient bank, CallAwaiter awaiter) {
+    this.bank = bank;
+    this.awaiter = awaiter;
+  }
+
+  /** Returns whether {@code outcome} proves that no money has moved, or ever will. */
+  public static boolean isNeverPaid(Outcome outcome) {
+    return outcome instanceof Outcome.Saved(TransferReceipt receipt)
+        && (receipt.getResult() == ResultCode.CANCELLED || !receipt.getResult().isSuccess());
+  }
+
+  /**
+   * Returns the alternate ID to submit.
+   *
+   * @throws InputException if the keys may miss an earlier submission of the payment
+   */
+  public @Nullable UUID selectAlternateId(PaymentIdentifier identifier) {
+    if (identifier.hasTransactionId()) {
+      BankIdentity identity = requireCoverage(identifier);
+      if (identity.isMigrated() && identity.keyPolicy() == null) {
+        // A later choice of another policy would let a resend pay again.
+        identity = awaiter.awaitCall(bank.migrateBank(KeyPolicy.UETR_AND_TX_ID)).value();
+        finalIdentity = identity;
+        requireCoverage(identifier);
+      }
+      if (identity.keyPolicy() == KeyPolicy.UETR_ONLY) {
+        return null;
+      }
+    }
+    return identifier.keys().alternateId();
+  }
+
+  /**
+   * Cancels every key that {@code identifier} can mean, and stops at one that may be paid.
+   *
+   * @throws InputException if the payment may be recorded under none of them
+   */
+  public Outcome cancelPayment(PaymentIdentifier identifier) {
+    PaymentKeys keys = identifier.keys();
+    if (!identifier.hasUuid()) {
+      requireCoverage(identifier);
+    }
+    // A cancellation has two keys, but 32 hexadecimal digits can be a UUID, a name or a TxId.
+    UUID lastKey = identifier.possibleKeys().getLast();
+    if (!keys.toList().contains(lastKey)) {
+      Outcome outcome = bank.cancelTransfer(new PaymentKeys(keys.id(), lastKey, true)).join();
+      if (!isNeverPaid(outcome)) {
+        return outcome;
+      }
+    }
+    return bank.cancelTransfer(
+            new PaymentKeys(keys.id(), selectAlternateId(identifier), keys.hasDerivedId()))
+        .join();
+  }
+
+  private BankIdentity requireCoverage(PaymentIdentifier identifier) {
+    BankIdentity identity = finalIdentity;
+    if (identity == null) {
+      identity = awaiter.awaitCall(bank.getIdentity()).value();
+      if (identity.keyPolicy() != null) {
+        finalIdentity = identity;
+      }
+    }
+    String gap = identifier.findCoverageGap(identity);
+    if (gap != null) {
+      throw identifier.createCoverageError(gap);
+    }
+    return identity;
+  }
+}
