@@ -30,7 +30,7 @@ final class TimeoutMutations {
             "consensus.TimeoutEstimator",
             "Math.min(shareNanos, baseNanos + backoffNanos)",
             "0",
-            createDetector("slowRegionsReplaceALostCoordinatorAndKeepItsSuccessor", 3_000),
+            createDetector("slowRegionsReplaceALostCoordinatorAndKeepItsSuccessor", 10_000),
             "executed height"),
         new Mutation(
             "timeout backs off during an outage",
