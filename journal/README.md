@@ -50,6 +50,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Ledger and storage
 
 - [Versions of the ledger rules](rules-versions.md)
+- [Upgrading by one restart](coordinated-upgrade.md)
 - [What a signed command may still do](pending-commands.md)
 - [A lower bound on chain time](chain-time.md)
 - [What a transfer entry holds](entry-format.md)

@@ -64,11 +64,13 @@ class LeaderTimeoutTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void longPartitionAtMostDoublesTheTimeout(boolean isOneWay) {
+    // Four of seven voters are no quorum, but enough to keep changing their view.
+    cluster = TestCluster.startCommitting(AgreementEngines.DEFAULT_NAME, 7);
     cluster
         .getNetwork()
         .blockLinks(
             (sender, receiver) ->
-                receiver.getReplicaId() < 2 || (!isOneWay && sender.getReplicaId() < 2));
+                receiver.getReplicaId() < 3 || (!isOneWay && sender.getReplicaId() < 3));
     cluster.getClock().advanceMillis(OUTAGE_MILLIS);
     assertThat(getTimeoutMillis()).isLessThanOrEqualTo(1_500);
 

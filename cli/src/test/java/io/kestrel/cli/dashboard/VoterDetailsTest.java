@@ -27,6 +27,7 @@ class VoterDetailsTest {
        "coordinator_cluster_id": VALUE, "ordering": {"voting": true, "leading": VALUE, "epoch": VALUE},
        "sync": {"history_complete": VALUE, "missing_entry_count": VALUE},
        "health": {"voters": [VALUE, {"name": VALUE}, {"name": "lagos-2", "diagnosis": VALUE}],
+                  "mismatched_peers": [VALUE],
                   "diagnosis": {"cause": "SLOW_DISK", "voting": VALUE, "sync_micros": VALUE}},
        "commit_latency": {"count": VALUE, "buckets": [VALUE, {"upper_bound_millis": VALUE}]}}
       """;
@@ -59,6 +60,20 @@ class VoterDetailsTest {
     status.getStateBuilder().getWriteRefusalBuilder().setMessage("x".repeat(2 << 20));
 
     assertRegionIsShown(status);
+  }
+
+  @Test
+  void namesAPeerWithAnotherProtocol() {
+    OperatorStatus status =
+        OperatorStatus.newBuilder()
+            .setDetailsJson("{\"health\":{\"mismatched_peers\":[\"lagos-3\",\"sydney-1\"]}}")
+            .build();
+
+    RegionStatus region =
+        RegionStatus.summarize("lagos", List.of(new ReplicaReport(createMember(1), status, "")));
+
+    assertThat(RegionStatus.formatAll(List.of(region)))
+        .contains("protocol mismatch with lagos-3 and 1 more");
   }
 
   private static void assertRegionIsShown(OperatorStatus.Builder falseStatus) {

@@ -1,0 +1,11 @@
+# Upgrading by one restart
+
+**Problem.** Peer messages change in 0.4.0. A rolling upgrade needs both forms of each, and 0.3.0 had already collected code for its predecessor: undated readiness proofs, and reserved epochs that stood for new requests.
+
+**Options.** Offer two protocol versions and keep both paths, or offer one and restart all replicas together. We chose one version. Its number is in the TLS handshake's protocol names, so replicas of different releases never exchange a message.
+
+A released replica already logs `no common protocol version`. A new one logs `protocol mismatch`, and lists the peers in its status. It lists only members that it has dialed and authenticated, so a stranger cannot grow the list.
+`kestrel status` shows the list in the reporter's own row, so a liar cannot mark a correct voter as faulty.
+
+**Check.** Two regions of four real processes of 0.3.0 took 100 transfers/s from 0.3.0's SDK. We upgraded one replica, then all but one, then the last, and activated rules 4.
+The network paid in both mixed states, no process exited, and 10,220 calls showed no violation. The restart stopped receipts for 15.7 s, on 4 cores that another network and a test shared.
