@@ -140,6 +140,11 @@ record CommandProposal(
     text.append("Expires:   ").append(summary.expiry() == null ? "" : summary.expiry() + ", or ");
     text.append(
         "after %d other command(s) of these approvers\n".formatted(summary.sequenceCount()));
+    if (getCommand().chainTimeLeadMillis() > 0) {
+      text.append(
+          "Tolerates: a region whose chain time is %d ms ahead\n"
+              .formatted(getCommand().chainTimeLeadMillis()));
+    }
     summary.operations().forEach(line -> text.append("Operation: ").append(line).append('\n'));
     summary.signers().forEach(key -> text.append("Signed by: ").append(key).append('\n'));
     return text.toString();

@@ -89,6 +89,17 @@ class ProposalCommandsTest extends OperatorTestBase {
   }
 
   @Test
+  void rejectionThatIsNotFinalMentionsEarlierSubmissions() {
+    String key = network.createKey("auditor");
+    Path file = network.getFile("removal.proposal");
+    network.runApprovedCommand("auditor", "add", key);
+    network.runApprovedCommand("auditor", "remove", key, "--propose", file);
+    network.runApprovedCommand("auditor", "remove", key);
+
+    assertFailure(1, "can still take effect", network.addProfile("proposal", "submit", file));
+  }
+
+  @Test
   void withdrawalTakesTheScopeOfTheProposal() {
     Path file = network.getFile("addition.proposal");
     network.runApprovedCommand(
