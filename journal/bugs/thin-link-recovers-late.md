@@ -8,4 +8,4 @@
 
 **Fix.** Not tried.
 
-**Test.** `ThinLinkTest.regionRecoversInTimeWithSeed5` is expected to fail. A change of the protocol may move the failure to another seed.
+**Test.** None fails now. At commit `bc0a03ad`, seeds 2 to 26 pass with datagrams, seed 5 included. That does not show a fix, since only one seed in 50 had failed. `-DwideArea.seeds=100` searches for another.

@@ -92,11 +92,14 @@ class RegionReturnTest extends MembershipScenario {
       value = "Catching up takes the voters' CPU.",
       withExceptions = AssertionError.class)
   void regionOf40VotersThatIsShortOfCpuHasReceiptsWithin10Seconds() {
-    startLoadedNetwork(1, 4, 4, 40);
-    runAbsence(SHORT_ABSENCE, isolateRegion());
-    setTaskDuration(Duration.ofNanos(220_000));
+    // About a third of the seeds meet the deadline.
+    for (int seed = 1; seed <= 5; seed++) {
+      startLoadedNetwork(seed, 4, 4, 40);
+      runAbsence(SHORT_ABSENCE, isolateRegion());
+      setTaskDuration(Duration.ofNanos(220_000));
 
-    assertOwnReceiptWithin(Duration.ofSeconds(10));
+      assertOwnReceiptWithin(Duration.ofSeconds(10));
+    }
   }
 
   @Test

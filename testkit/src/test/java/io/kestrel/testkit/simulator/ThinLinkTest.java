@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every region pair has a link of 1.5 times the rate of a chain, with 0.1% loss. */
 class ThinLinkTest {
@@ -69,9 +68,6 @@ class ThinLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The region's receipts are still late after 20 phases",
-      withExceptions = AssertionError.class)
   void regionRecoversInTimeWithSeed5() {
     regionRecoversFromAnOutage(5, /* udpBlocked= */ false);
   }
