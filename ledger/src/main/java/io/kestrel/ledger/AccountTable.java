@@ -1,5 +1,7 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.command.AccountState;
+import io.kestrel.protocol.entry.BalanceChanges;
 import io.kestrel.protocol.entry.Entry;
 
 /**
@@ -11,23 +13,62 @@ final class AccountTable {
   private static final int BALANCE = 1;
   private static final int CREDIT_LIMIT = 2;
   private static final int LAST_POSITION = 3;
-  private static final int BANK_ROW_AND_CURRENCY = 4;
+
+  /** From the top: the bank's row in 32 bits, {@link #HAS_HOLDS}, the state, the currency in 24. */
+  private static final int ATTRIBUTES = 4;
+
+  private static final int STATE_SHIFT = 24;
+  private static final long STATE_MASK = 0x7fL << STATE_SHIFT;
+  private static final long HAS_HOLDS = 1L << 31;
+  private static final AccountState[] STATES = AccountState.values();
+
+  static final int HOLD_COLUMN_COUNT = 3;
+  private static final int HELD_AMOUNT = 1;
+  private static final int INCOMING_AMOUNT = 2;
 
   final RowTable rows = new RowTable(COLUMN_COUNT);
 
+  /**
+   * The totals of the open reservations from and to each account that has any, by its row. Other
+   * accounts pay neither memory nor a cache miss for them.
+   */
+  final RowTable holds = new RowTable(HOLD_COLUMN_COUNT);
+
   void addAccount(long number, int bankRow, int currencyCode, long creditLimit) {
     int row = rows.addRow(number);
-    rows.setValue(row, BANK_ROW_AND_CURRENCY, ((long) bankRow << Integer.SIZE) | currencyCode);
+    rows.setValue(row, ATTRIBUTES, ((long) bankRow << Integer.SIZE) | currencyCode);
     rows.setValue(row, LAST_POSITION, Entry.NO_POSITION);
     setCreditLimit(row, creditLimit);
   }
 
   int getBankRow(int row) {
-    return (int) (rows.getValue(row, BANK_ROW_AND_CURRENCY) >>> Integer.SIZE);
+    return (int) (rows.getValue(row, ATTRIBUTES) >>> Integer.SIZE);
   }
 
   int getCurrencyCode(int row) {
-    return (int) rows.getValue(row, BANK_ROW_AND_CURRENCY);
+    return (int) rows.getValue(row, ATTRIBUTES) & ((1 << STATE_SHIFT) - 1);
+  }
+
+  boolean isOpen(int row) {
+    return (rows.getValue(row, ATTRIBUTES) & STATE_MASK) == 0;
+  }
+
+  AccountState getState(int row) {
+    return STATES[(int) ((rows.getValue(row, ATTRIBUTES) & STATE_MASK) >>> STATE_SHIFT)];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinals are part of the format.
+  void setState(int row, AccountState state) {
+    setAttributes(row, STATE_MASK, (long) state.ordinal() << STATE_SHIFT);
+  }
+
+  /** Returns whether the account is the payer or the payee of an open reservation. */
+  boolean hasHolds(int row) {
+    return (rows.getValue(row, ATTRIBUTES) & HAS_HOLDS) != 0;
+  }
+
+  long getHeldAmount(int row) {
+    return getHold(row, HELD_AMOUNT);
   }
 
   long getBalance(int row) {
@@ -42,19 +83,42 @@ final class AccountTable {
     rows.setValue(row, CREDIT_LIMIT, creditLimit);
   }
 
-  /** The balance is at least minus the limit, so their sum is exact as an unsigned value. */
+  /** Returns the lowest balance at which every open reservation from the account can commit. */
+  long getMinBalance(int row) {
+    return getHeldAmount(row) - getCreditLimit(row);
+  }
+
+  /** Returns the highest balance at which every open reservation to the account can commit. */
+  long getMaxBalance(int row) {
+    return Long.MAX_VALUE - getHold(row, INCOMING_AMOUNT);
+  }
+
+  /** The balance is at least its minimum, so their difference is exact as an unsigned value. */
   boolean canDebit(int row, long amount) {
-    return Long.compareUnsigned(amount, getBalance(row) + getCreditLimit(row)) <= 0;
+    return Long.compareUnsigned(amount, getBalance(row) - getMinBalance(row)) <= 0;
   }
 
   boolean canCredit(int row, long amount) {
-    return getBalance(row) <= Long.MAX_VALUE - amount;
+    return getBalance(row) <= getMaxBalance(row) - amount;
   }
 
-  /** The only change of any balance, so each currency's balances sum to zero. */
-  void moveAmount(int payerRow, int payeeRow, long amount) {
-    rows.setValue(payerRow, BALANCE, Math.subtractExact(getBalance(payerRow), amount));
-    rows.setValue(payeeRow, BALANCE, Math.addExact(getBalance(payeeRow), amount));
+  /** Returns whether both accounts' totals of reservations fit 64 bits with {@code amount}. */
+  boolean canHold(int payerRow, int payeeRow, long amount) {
+    return Math.max(getHeldAmount(payerRow), getHold(payeeRow, INCOMING_AMOUNT))
+        <= Long.MAX_VALUE - amount;
+  }
+
+  /** The only change of any balance or hold, so each currency's balances sum to zero. */
+  void applyChanges(int payerRow, int payeeRow, BalanceChanges changes) {
+    long amount = changes.movedAmount();
+    if (amount != 0) {
+      rows.setValue(payerRow, BALANCE, Math.subtractExact(getBalance(payerRow), amount));
+      rows.setValue(payeeRow, BALANCE, Math.addExact(getBalance(payeeRow), amount));
+    }
+    if (changes.heldChange() != 0) {
+      changeHold(payerRow, HELD_AMOUNT, changes.heldChange());
+      changeHold(payeeRow, INCOMING_AMOUNT, changes.heldChange());
+    }
   }
 
   long getLastPosition(int row) {
@@ -64,5 +128,24 @@ final class AccountTable {
   /** Appends {@code position} to the account's statement; returns the distance to the previous. */
   long linkEntry(int row, long position) {
     return rows.advanceValue(row, LAST_POSITION, position);
+  }
+
+  private long getHold(int row, int column) {
+    return hasHolds(row) ? holds.getValue(holds.findRow(row), column) : 0;
+  }
+
+  private void changeHold(int row, int column, long change) {
+    int holdRow = holds.findOrAddRow(row);
+    holds.setValue(holdRow, column, Math.addExact(holds.getValue(holdRow, column), change));
+    boolean isEmpty =
+        holds.getValue(holdRow, HELD_AMOUNT) == 0 && holds.getValue(holdRow, INCOMING_AMOUNT) == 0;
+    if (isEmpty) {
+      holds.removeRow(holdRow);
+    }
+    setAttributes(row, HAS_HOLDS, isEmpty ? 0 : HAS_HOLDS);
+  }
+
+  private void setAttributes(int row, long mask, long bits) {
+    rows.setValue(row, ATTRIBUTES, (rows.getValue(row, ATTRIBUTES) & ~mask) | bits);
   }
 }

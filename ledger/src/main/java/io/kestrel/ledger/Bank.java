@@ -2,9 +2,14 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.protocol.transfer.Generations;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param movedPosition the topology entry that last changed its home, or {@link Entry#NO_POSITION}
  * @param keys indexed by key ID; append-only
+ * @param migrationPosition the entry after which its requests have version 2: its migration, or its
+ *     admission under rules version 4; otherwise {@link Entry#NO_POSITION}
+ * @param keyPolicy null until the bank has chosen one
+ * @param keyPolicyPosition the migration entry that chose it, or {@link Entry#NO_POSITION}
  */
 public record Bank(
     int bankId,
@@ -20,22 +29,28 @@ public record Bank(
     int homeClusterId,
     long movedPosition,
     boolean suspended,
-    List<BankKey> keys)
-    implements Encodable {
+    List<BankKey> keys,
+    long migrationPosition,
+    @Nullable KeyPolicy keyPolicy,
+    long keyPolicyPosition) {
   public static final int MAX_KEY_COUNT = 1024;
 
   public Bank {
     keys = List.copyOf(keys);
   }
 
-  static Bank decode(ByteReader reader) {
+  static Bank decode(ByteReader reader, int formatVersion) {
+    boolean hasMigration = formatVersion >= 3;
     return new Bank(
         reader.readNonNegativeInt("bankId"),
         reader.readString(Names.MAX_NAME_BYTES),
         reader.readShort(),
         reader.readLong(),
         reader.readBoolean(),
-        reader.readList(MAX_KEY_COUNT, BankKey::decode));
+        reader.readList(MAX_KEY_COUNT, BankKey::decode),
+        hasMigration ? reader.readLong() : Entry.NO_POSITION,
+        hasMigration ? reader.readOptional(source -> source.readEnum(KeyPolicy.values())) : null,
+        hasMigration ? reader.readLong() : Entry.NO_POSITION);
   }
 
   /** Returns the key with {@code keyId}, revoked or not, or null. */
@@ -48,21 +63,83 @@ public record Bank(
     return keys.get(keyId).revoked();
   }
 
+  public boolean isMigrated() {
+    return migrationPosition != Entry.NO_POSITION;
+  }
+
+  /**
+   * Returns whether a request whose first transfer has {@code firstKind} has this bank's format.
+   */
+  public boolean acceptsFormat(RequestHeader header, TransferKind firstKind, Rules rules) {
+    if (header.isLegacy()) {
+      return !isMigrated();
+    }
+    return rules.hasPaymentIdentity()
+        && Generations.INITIAL.equals(header.generations())
+        && (isMigrated() || firstKind == TransferKind.MIGRATION);
+  }
+
+  Bank withKeyPolicy(KeyPolicy newPolicy, long position) {
+    return new Bank(
+        bankId,
+        name,
+        homeClusterId,
+        movedPosition,
+        suspended,
+        keys,
+        isMigrated() ? migrationPosition : position,
+        newPolicy,
+        position);
+  }
+
   Bank withHome(int clusterId, long position) {
-    return new Bank(bankId, name, clusterId, position, suspended, keys);
+    return new Bank(
+        bankId,
+        name,
+        clusterId,
+        position,
+        suspended,
+        keys,
+        migrationPosition,
+        keyPolicy,
+        keyPolicyPosition);
   }
 
   Bank withSuspended(boolean isSuspended) {
-    return new Bank(bankId, name, homeClusterId, movedPosition, isSuspended, keys);
+    return new Bank(
+        bankId,
+        name,
+        homeClusterId,
+        movedPosition,
+        isSuspended,
+        keys,
+        migrationPosition,
+        keyPolicy,
+        keyPolicyPosition);
   }
 
   Bank withKeys(List<BankKey> newKeys) {
-    return new Bank(bankId, name, homeClusterId, movedPosition, suspended, newKeys);
+    return new Bank(
+        bankId,
+        name,
+        homeClusterId,
+        movedPosition,
+        suspended,
+        newKeys,
+        migrationPosition,
+        keyPolicy,
+        keyPolicyPosition);
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
+  void encode(ByteWriter writer, int formatVersion) {
     writer.writeInt(bankId).writeString(name).writeShort(homeClusterId);
     writer.writeLong(movedPosition).writeBoolean(suspended).writeList(keys);
+    if (formatVersion >= 3) {
+      writer.writeLong(migrationPosition).writeBoolean(keyPolicy != null);
+      if (keyPolicy != null) {
+        writer.writeEnum(keyPolicy);
+      }
+      writer.writeLong(keyPolicyPosition);
+    }
   }
 }

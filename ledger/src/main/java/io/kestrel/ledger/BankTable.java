@@ -22,6 +22,10 @@ final class BankTable {
     return banks.get(row);
   }
 
+  int getBankId(int row) {
+    return (int) rows.getValue(row, RowTable.KEY);
+  }
+
   @Nullable Bank findBank(int bankId) {
     int row = rows.findRow(bankId);
     return row == RowTable.NO_ROW ? null : banks.get(row);

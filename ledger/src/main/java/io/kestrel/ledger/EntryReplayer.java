@@ -2,40 +2,53 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.EncodedCommand;
-import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.TransferKind;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Executes recorded entries again from the genesis, and requires execution to produce the same
  * bytes. That checks results, links, commands with their signatures, and every change of
- * membership. The caller checks the rest, which parallelizes: bank signatures, unique IDs and the
- * Merkle root.
+ * membership. The caller checks the rest, which parallelizes: bank signatures, unique keys, what
+ * returns state about earlier entries, and the Merkle root.
  */
 public final class EntryReplayer {
   private final Ledger ledger;
   private final Map<Integer, Long> timestampByClusterId = new HashMap<>();
 
-  /** What execution appended for the current entry. */
-  private final ByteWriter executed = new ByteWriter();
+  /**
+   * What execution has appended and the replay has not reached: the current entry, or a group's
+   * legs.
+   */
+  private final Deque<byte[]> executed = new ArrayDeque<>();
 
   private @Nullable TransferEntry requestStart;
+  private @Nullable RequestHeader requestHeader;
+  private long networkTimeMillis;
   private int remainingRequestEntryCount;
 
   public EntryReplayer(Genesis genesis, SignatureScheme scheme) {
-    this.ledger = new Ledger(genesis, scheme, executed::writeRaw);
+    this.ledger =
+        new Ledger(
+            genesis,
+            scheme,
+            (buffer, offset, length) ->
+                executed.addLast(Arrays.copyOfRange(buffer, offset, offset + length)));
   }
 
   /** Returns the state after the entries so far. It is undefined after a failure. */
@@ -45,7 +58,7 @@ public final class EntryReplayer {
 
   /** Returns whether the entries so far end inside a request, which no cut does. */
   public boolean isInsideRequest() {
-    return remainingRequestEntryCount > 0;
+    return remainingRequestEntryCount > 0 || !executed.isEmpty();
   }
 
   /**
@@ -56,7 +69,19 @@ public final class EntryReplayer {
    */
   public Entry replayEntry(byte[] bytes) {
     Entry entry = Entry.fromBytes(bytes);
-    executed.reset();
+    if (executed.isEmpty()) {
+      executeEntry(entry);
+    }
+    byte[] expected = executed.removeFirst();
+    if (!Arrays.equals(bytes, expected)) {
+      throw new VerificationException(
+          "entry has %s, expected %s"
+              .formatted(describeOutcome(entry), describeOutcome(Entry.fromBytes(expected))));
+    }
+    return entry;
+  }
+
+  private void executeEntry(Entry entry) {
     if (isInsideRequest()) {
       continueRequest(entry);
     } else if (!(entry instanceof TopologyEntry)) {
@@ -64,7 +89,7 @@ public final class EntryReplayer {
       checkOrigin(entry.origin());
     }
     switch (entry) {
-      case TransferEntry transfer -> replayTransfer(transfer, bytes);
+      case TransferEntry transfer -> replayTransfer(transfer);
       case CommandEntry command -> replayCommand(command);
       case MembershipEntry membership ->
           require(
@@ -73,14 +98,6 @@ public final class EntryReplayer {
       case TopologyEntry _ ->
           require(ledger.finishCut(), "the earlier entries decide no change of the set of regions");
     }
-    if (!Arrays.equals(bytes, 0, bytes.length, executed.getBuffer(), 0, executed.getSize())) {
-      throw new VerificationException(
-          "entry has %s, expected %s"
-              .formatted(
-                  describeOutcome(entry),
-                  describeOutcome(Entry.fromBytes(executed.toByteArray()))));
-    }
-    return entry;
   }
 
   private void checkOrigin(EntryOrigin origin) {
@@ -107,12 +124,31 @@ public final class EntryReplayer {
         "expected a further transfer of the previous entry's request");
   }
 
-  private void replayTransfer(TransferEntry entry, byte[] bytes) {
+  private void replayTransfer(TransferEntry entry) {
+    TransferKind kind = entry.transfer().getKind();
+    if (kind.usesNetworkTime()) {
+      if (entry.networkTimeMillis() < networkTimeMillis) {
+        throw new VerificationException(
+            "networkTimeMillis=%d, expected at least the %d of an earlier entry"
+                .formatted(entry.networkTimeMillis(), networkTimeMillis));
+      }
+      networkTimeMillis = entry.networkTimeMillis();
+    }
+    if (kind == TransferKind.EXPIRY && !isInsideRequest()) {
+      require(
+          ledger.expireReservation(entry.origin(), networkTimeMillis),
+          "no open reservation is past its deadline");
+      return;
+    }
     if (!isInsideRequest()) {
       beginRequest(entry);
     }
+    RequestHeader header = Objects.requireNonNull(requestHeader);
+    if (!entry.transfer().isPlain()) {
+      header.validateExtendedTransfer(kind);
+    }
     remainingRequestEntryCount--;
-    ledger.executeTransfer(bytes, EntryLayout.getTransferOffset(bytes), entry.request());
+    ledger.replayTransfer(header, entry);
   }
 
   private void beginRequest(TransferEntry entry) {
@@ -127,7 +163,7 @@ public final class EntryReplayer {
     }
     requestStart = entry;
     remainingRequestEntryCount = request.getEntryCount();
-    ledger.beginRequest(entry.origin(), request.header());
+    requestHeader = request.header();
   }
 
   private void replayCommand(CommandEntry entry) {
@@ -135,8 +171,8 @@ public final class EntryReplayer {
         entry.origin().timestampMillis() <= entry.getCommand().getMaxTimestampMillis(),
         "the command had expired");
     EncodedCommand encoded = new EncodedCommand(entry.signedCommand().toBytes());
-    ledger.executeCommand(entry.origin(), encoded, /* networkTimeMillis= */ 0);
-    if (executed.getSize() == 0) {
+    ledger.executeCommand(entry.origin(), encoded, networkTimeMillis);
+    if (executed.isEmpty()) {
       CommandError error = ledger.findCommandError(encoded);
       throw new VerificationException(
           "execution drops the command" + (error == null ? "" : ": " + error.detail()));

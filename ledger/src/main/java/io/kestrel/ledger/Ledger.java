@@ -4,7 +4,6 @@ import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -16,14 +15,17 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * it returns are immutable.
  */
 public final class Ledger {
+  /** Bounds the time that expiries add to a cut. */
+  static final int MAX_EXPIRIES_PER_CUT = 1024;
+
   private final SigningContext signing;
   private final EntrySink entries;
   private final Registry registry = new Registry();
@@ -44,6 +49,7 @@ public final class Ledger {
   private Governance governance;
   private long size;
   private long membershipVersion;
+  private int cutExpiryCount;
 
   /** The origin of the current cut's last command. Only a command makes a topology change due. */
   private @Nullable EntryOrigin lastCommandOrigin;
@@ -64,17 +70,21 @@ public final class Ledger {
   /**
    * Executes a certified batch: its transfers, its commands, then its change of epoch.
    *
-   * @return the position of its first entry; transfers that are not duplicates follow consecutively
+   * @return the position of its first entry, after any expiries; transfers that are not duplicates
+   *     follow consecutively
    */
   public long executeBatch(BatchHeader header, Payload payload) {
     return executeBatch(header, payload, 0);
   }
 
   /**
-   * Does the same, and drops the commands that expire before {@code networkTimeMillis}. They leave
-   * no entry, so a replay does not need that time.
+   * Does the same at {@code networkTimeMillis}. Reservations with an earlier deadline expire first,
+   * and commands with an earlier expiry are dropped.
    */
   public long executeBatch(BatchHeader header, Payload payload, long networkTimeMillis) {
+    if (registry.reservations.isExpiryDue(networkTimeMillis)) {
+      expireReservations(EntryOrigin.fromHeader(header), networkTimeMillis);
+    }
     long firstPosition = size;
     latestTimestampMillis = Math.max(latestTimestampMillis, header.timestampMillis());
     if (!payload.hasLedgerRecords()) {
@@ -86,7 +96,8 @@ public final class Ledger {
           "batch at height=%d has origin=%s, expected the executed epoch of an active cluster"
               .formatted(header.height(), origin));
     }
-    size = transfers.executeRequests(origin, payload.requests(), size);
+    size =
+        transfers.executeRequests(getRules(), origin, networkTimeMillis, payload.requests(), size);
     Configuration nextConfiguration = payload.nextConfiguration();
     for (EncodedCommand command : payload.commands()) {
       // Voters reject a withdrawal beside the end of its epoch, but execution does not rely on
@@ -107,6 +118,7 @@ public final class Ledger {
 
   /** Ends a cut. Returns true if the set of clusters changed, which ends the network epoch. */
   public boolean finishCut() {
+    cutExpiryCount = 0;
     EntryOrigin origin = lastCommandOrigin;
     lastCommandOrigin = null;
     if (origin == null || !RegionRules.isTopologyChangeDue(governance)) {
@@ -114,6 +126,9 @@ public final class Ledger {
     }
     Governance draft = governance.createDraft();
     appendEntry(RegionRules.changeTopology(draft, registry.banks, origin, size), draft);
+    if (getRules().correctsLimitDays()) {
+      registry.correctLimitDays(size - 1, origin.timestampMillis());
+    }
     return true;
   }
 
@@ -207,6 +222,7 @@ public final class Ledger {
     governance = snapshot.governance;
     finalDecisions.onRestored(governance);
     registry.restore(snapshot.registry);
+    cutExpiryCount = 0;
     lastCommandOrigin = null;
     membershipVersion++;
   }
@@ -227,6 +243,23 @@ public final class Ledger {
   public @Nullable Account findAccount(long number) {
     int row = registry.accounts.rows.findRow(number);
     return row == RowTable.NO_ROW ? null : registry.getAccount(row);
+  }
+
+  /** Returns the reservation whose entry is at {@code position} if it is open, otherwise null. */
+  public @Nullable Reservation findReservation(long position) {
+    int row = registry.reservations.rows.findRow(position);
+    return row == RowTable.NO_ROW ? null : registry.reservations.getReservation(row);
+  }
+
+  /** Returns the number of open reservations. */
+  public int getReservationCount() {
+    return registry.reservations.rows.getRowCount();
+  }
+
+  /** Returns whether the bank of {@code request} exists, and may use its format now. */
+  public boolean acceptsFormat(Request request) {
+    Bank bank = findBank(request.getHeader().bankId());
+    return bank != null && bank.acceptsFormat(request.getHeader(), request.getKind(0), getRules());
   }
 
   /** Visits all accounts in the order of opening. */
@@ -390,17 +423,44 @@ public final class Ledger {
         && cluster.configuration.epoch() == origin.epoch();
   }
 
-  void beginRequest(EntryOrigin origin, RequestHeader header) {
-    transfers.beginRequest(origin, header);
+  /**
+   * Executes the transfer of {@code recorded} again, as part of the request with {@code header}.
+   */
+  void replayTransfer(RequestHeader header, TransferEntry recorded) {
+    RequestContext request =
+        transfers.beginRequest(
+            getRules(),
+            recorded.origin(),
+            recorded.networkTimeMillis(),
+            header,
+            recorded.transfer().getKind());
+    size = transfers.replayTransfer(request, recorded, size);
   }
 
   /**
-   * Executes one transfer of the current request.
-   *
-   * @param signedRequest the request, if this is its first entry
+   * Expires the next reservation if both times are past its deadline, and returns whether they are.
    */
-  void executeTransfer(byte[] buffer, int offset, @Nullable Encodable signedRequest) {
-    transfers.executeTransfer(buffer, offset, size++, signedRequest);
+  boolean expireReservation(EntryOrigin origin, long networkTimeMillis) {
+    boolean isDue =
+        registry.reservations.isExpiryDue(Math.min(origin.timestampMillis(), networkTimeMillis));
+    if (isDue) {
+      transfers.expireReservation(getRules(), origin, networkTimeMillis, size++);
+    }
+    return isDue;
+  }
+
+  /**
+   * A batch of a day that the network has not reached carries none, so no entry precedes its day.
+   */
+  private void expireReservations(EntryOrigin origin, long networkTimeMillis) {
+    if (isCurrentEpoch(origin)
+        && TimeUnit.MILLISECONDS.toDays(origin.timestampMillis())
+            <= TimeUnit.MILLISECONDS.toDays(networkTimeMillis)) {
+      while (cutExpiryCount < MAX_EXPIRIES_PER_CUT
+          && expireReservation(origin, networkTimeMillis)) {
+        cutExpiryCount++;
+      }
+    }
   }
 
   /**
@@ -461,6 +521,9 @@ public final class Ledger {
     size++;
     if (getRulesVersion() != newGovernance.getRulesVersion()) {
       finalDecisions.recordDecisions(governance);
+    }
+    if (newGovernance.getRules().correctsLimitDays() && !getRules().correctsLimitDays()) {
+      registry.correctLimitDays(0, entry.origin().timestampMillis());
     }
     governance = newGovernance;
     membershipVersion++;

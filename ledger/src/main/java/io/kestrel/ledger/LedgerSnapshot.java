@@ -11,11 +11,11 @@ import java.util.List;
  * The immutable state of a {@link Ledger} after a cut. Equal states have equal bytes. Any thread
  * may encode or decode one, which takes time in proportion to the number of accounts.
  *
- * <p>A state under rules version 1 is written in format version 1, because replicas compare the
- * hashes of snapshots that different software versions wrote.
+ * <p>The rules version determines the format version, because replicas compare the hashes of
+ * snapshots that different software versions wrote.
  */
 public final class LedgerSnapshot implements Encodable {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   private final long size;
   final Governance governance;
@@ -40,7 +40,7 @@ public final class LedgerSnapshot implements Encodable {
     return new LedgerSnapshot(
         reader.readNonNegativeLong("size"),
         Governance.decode(reader, formatVersion),
-        Registry.Image.decode(reader));
+        Registry.Image.decode(reader, formatVersion));
   }
 
   /** Returns the number of entries that produced this state. */
@@ -59,9 +59,14 @@ public final class LedgerSnapshot implements Encodable {
 
   @Override
   public void encode(ByteWriter writer) {
-    int formatVersion = getRulesVersion() == Rules.V1 ? 1 : VERSION;
+    int formatVersion =
+        switch (getRulesVersion()) {
+          case Rules.V1 -> 1;
+          case Rules.V2, Rules.V3 -> 2;
+          default -> VERSION;
+        };
     writer.writeByte(formatVersion).writeLong(size);
     governance.encode(writer, formatVersion);
-    writer.write(registry);
+    registry.encode(writer, formatVersion);
   }
 }

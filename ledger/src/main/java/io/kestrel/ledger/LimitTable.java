@@ -18,16 +18,14 @@ final class LimitTable {
   private static final int MAX_DAILY_AMOUNT = 2;
   private static final int DAY = 3;
   private static final int PAID_AMOUNT = 4;
+  private static final long NO_DAY = -1;
   private static final long MILLIS_PER_DAY = TimeUnit.DAYS.toMillis(1);
 
   final RowTable rows = new RowTable(COLUMN_COUNT);
 
   /** Sets the limits. What the bank has paid today under earlier limits still counts. */
   void setLimits(int bankId, int currencyCode, long maxTransferAmount, long maxDailyAmount) {
-    int row = findRow(bankId, currencyCode);
-    if (row == RowTable.NO_ROW) {
-      row = rows.addRow(computeKey(bankId, currencyCode));
-    }
+    int row = rows.findOrAddRow(computeKey(bankId, currencyCode));
     rows.setValue(row, MAX_TRANSFER_AMOUNT, maxTransferAmount);
     rows.setValue(row, MAX_DAILY_AMOUNT, maxDailyAmount);
   }
@@ -53,22 +51,63 @@ final class LimitTable {
     return limits;
   }
 
-  ResultCode checkPayment(int row, long amount, long timestampMillis) {
+  /** Checks {@code amount}, as if {@code pendingAmount} had been paid before it. */
+  ResultCode checkPayment(int row, long amount, long pendingAmount, long timestampMillis) {
     if (amount > rows.getValue(row, MAX_TRANSFER_AMOUNT)) {
       return ResultCode.TRANSFER_LIMIT_EXCEEDED;
     }
     long maxDailyAmount = rows.getValue(row, MAX_DAILY_AMOUNT);
     boolean isExceeded =
         maxDailyAmount != RegistryOperation.LimitBank.UNLIMITED
-            && amount > maxDailyAmount - getPaidAmount(row, timestampMillis);
+            && amount
+                > maxDailyAmount - addSaturated(getPaidAmount(row, timestampMillis), pendingAmount);
     return isExceeded ? ResultCode.DAILY_LIMIT_EXCEEDED : ResultCode.OK;
   }
 
   void recordPayment(int row, long amount, long timestampMillis) {
-    long paidAmount = getPaidAmount(row, timestampMillis);
-    // Saturates, because a bank without a daily limit may pay any total.
-    rows.setValue(row, PAID_AMOUNT, paidAmount + Math.min(amount, Long.MAX_VALUE - paidAmount));
+    rows.setValue(row, PAID_AMOUNT, addSaturated(getPaidAmount(row, timestampMillis), amount));
     rows.setValue(row, DAY, Math.max(rows.getValue(row, DAY), timestampMillis / MILLIS_PER_DAY));
+  }
+
+  /** Returns the day of the current total, or a value that matches no day if there is no limit. */
+  long getDay(int bankId, int currencyCode) {
+    int row = findRow(bankId, currencyCode);
+    return row == RowTable.NO_ROW ? NO_DAY : rows.getValue(row, DAY);
+  }
+
+  /**
+   * Takes an amount that was reserved and not paid out of the total, if that is still of {@code
+   * day}.
+   */
+  void releaseAmount(int bankId, int currencyCode, long day, long amount) {
+    int row = findRow(bankId, currencyCode);
+    if (row != RowTable.NO_ROW && rows.getValue(row, DAY) == day) {
+      rows.setValue(row, PAID_AMOUNT, Math.max(0, rows.getValue(row, PAID_AMOUNT) - amount));
+    }
+  }
+
+  /**
+   * Moves a total that fast clocks have dated after the day of {@code timestampMillis} to that day.
+   */
+  void correctDay(int row, long timestampMillis) {
+    long day = timestampMillis / MILLIS_PER_DAY;
+    if (rows.getValue(row, DAY) > day) {
+      rows.setValue(row, DAY, day);
+    }
+  }
+
+  /** Applies {@link #correctDay} to each total of the selected banks. */
+  void correctDays(IntPredicate bankIdFilter, long timestampMillis) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (bankIdFilter.test((int) (rows.getValue(row, RowTable.KEY) >>> Integer.SIZE))) {
+        correctDay(row, timestampMillis);
+      }
+    }
+  }
+
+  /** Saturates, because a bank without a daily limit may pay any total. */
+  static long addSaturated(long total, long amount) {
+    return total + Math.min(amount, Long.MAX_VALUE - total);
   }
 
   /** A new home's chain time may be earlier than the old one's; that does not start a new day. */

@@ -2,7 +2,6 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.CurrencyCodes;
 import java.util.List;
@@ -23,27 +22,52 @@ final class Registry {
       TableImage bankRows,
       TableImage accountRows,
       TableImage limitRows,
-      List<PublicKey> auditors)
-      implements Encodable {
-    static Image decode(ByteReader reader) {
-      return new Image(
-          reader.readList(MAX_BANK_COUNT, Bank::decode),
-          TableImage.decode(reader, BankTable.COLUMN_COUNT),
-          TableImage.decode(reader, AccountTable.COLUMN_COUNT),
-          TableImage.decode(reader, LimitTable.COLUMN_COUNT),
-          reader.readList(MAX_AUDITOR_COUNT, PublicKey::decode));
+      List<PublicKey> auditors,
+      TableImage holdRows,
+      TableImage reservationRows,
+      TableImage reservationCountRows) {
+    static Image decode(ByteReader reader, int formatVersion) {
+      List<Bank> banks =
+          reader.readList(MAX_BANK_COUNT, source -> Bank.decode(source, formatVersion));
+      TableImage bankRows = TableImage.decode(reader, BankTable.COLUMN_COUNT);
+      TableImage accountRows = TableImage.decode(reader, AccountTable.COLUMN_COUNT);
+      TableImage limitRows = TableImage.decode(reader, LimitTable.COLUMN_COUNT);
+      List<PublicKey> auditors = reader.readList(MAX_AUDITOR_COUNT, PublicKey::decode);
+      SnapshotSections sections =
+          formatVersion >= 3 ? new SnapshotSections(reader) : SnapshotSections.createEmpty();
+      Image image =
+          new Image(
+              banks,
+              bankRows,
+              accountRows,
+              limitRows,
+              auditors,
+              sections.readTable(SnapshotSections.HOLDS, AccountTable.HOLD_COLUMN_COUNT),
+              sections.readTable(SnapshotSections.RESERVATIONS, ReservationTable.COLUMN_COUNT),
+              sections.readTable(
+                  SnapshotSections.RESERVATION_COUNTS, ReservationTable.BANK_COLUMN_COUNT));
+      sections.expectEnd();
+      return image;
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeList(banks).write(bankRows).write(accountRows).write(limitRows);
-      writer.writeList(auditors);
+    void encode(ByteWriter writer, int formatVersion) {
+      writer.writeInt(banks.size());
+      banks.forEach(bank -> bank.encode(writer, formatVersion));
+      writer.write(bankRows).write(accountRows).write(limitRows).writeList(auditors);
+      if (formatVersion >= 3) {
+        SnapshotSections.writeTable(writer, SnapshotSections.HOLDS, holdRows);
+        SnapshotSections.writeTable(writer, SnapshotSections.RESERVATIONS, reservationRows);
+        SnapshotSections.writeTable(
+            writer, SnapshotSections.RESERVATION_COUNTS, reservationCountRows);
+        SnapshotSections.writeEnd(writer);
+      }
     }
   }
 
   final BankTable banks = new BankTable();
   final AccountTable accounts = new AccountTable();
   final LimitTable limits = new LimitTable();
+  final ReservationTable reservations = new ReservationTable(banks, accounts);
   final NavigableSet<PublicKey> auditors = new TreeSet<>();
 
   Account getAccount(int row) {
@@ -53,7 +77,19 @@ final class Registry {
         CurrencyCodes.format(accounts.getCurrencyCode(row)),
         accounts.getBalance(row),
         accounts.getCreditLimit(row),
-        accounts.getLastPosition(row));
+        accounts.getLastPosition(row),
+        accounts.getHeldAmount(row),
+        accounts.getState(row));
+  }
+
+  /**
+   * Corrects the days of the daily totals of each bank that has moved at or after {@code
+   * firstPosition}.
+   */
+  void correctLimitDays(long firstPosition, long timestampMillis) {
+    limits.correctDays(
+        bankId -> banks.getBank(banks.rows.findRow(bankId)).movedPosition() >= firstPosition,
+        timestampMillis);
   }
 
   Image capture() {
@@ -62,7 +98,10 @@ final class Registry {
         banks.rows.capture(),
         accounts.rows.capture(),
         limits.rows.capture(),
-        List.copyOf(auditors));
+        List.copyOf(auditors),
+        accounts.holds.capture(),
+        reservations.rows.capture(),
+        reservations.bankCounts.capture());
   }
 
   /** Lets writes reuse the pages of this registry's own {@code image}, which nobody reads again. */
@@ -90,5 +129,8 @@ final class Registry {
     action.accept(banks.rows, image.bankRows());
     action.accept(accounts.rows, image.accountRows());
     action.accept(limits.rows, image.limitRows());
+    action.accept(accounts.holds, image.holdRows());
+    action.accept(reservations.rows, image.reservationRows());
+    action.accept(reservations.bankCounts, image.reservationCountRows());
   }
 }

@@ -3,6 +3,7 @@ package io.kestrel.ledger;
 import static io.kestrel.ledger.CommandRejection.requireCapacity;
 import static io.kestrel.ledger.CommandRejection.requireValidKey;
 
+import io.kestrel.protocol.command.AccountState;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
@@ -17,12 +18,14 @@ final class RegistryRules {
   private final SignatureScheme scheme;
   private final Registry registry;
   private final Governance governance;
+  private final long position;
   private long openedAccountCount;
 
-  RegistryRules(SignatureScheme scheme, Registry registry, Governance governance) {
+  RegistryRules(SignatureScheme scheme, Registry registry, Governance governance, long position) {
     this.scheme = scheme;
     this.registry = registry;
     this.governance = governance;
+    this.position = position;
   }
 
   void applyOperation(RegistryOperation operation) {
@@ -40,6 +43,8 @@ final class RegistryRules {
       case RegistryOperation.OpenAccounts open -> openAccounts(open);
       case RegistryOperation.SetCreditLimit(long account, long creditLimit) ->
           setCreditLimit(account, creditLimit);
+      case RegistryOperation.SetAccountState(long account, AccountState state) ->
+          setAccountState(account, state);
       case RegistryOperation.AddAuditor(PublicKey key) -> addAuditor(key);
       case RegistryOperation.RemoveAuditor(PublicKey key) -> removeAuditor(key);
     }
@@ -63,7 +68,10 @@ final class RegistryRules {
             admit.homeClusterId(),
             Entry.NO_POSITION,
             false,
-            List.of());
+            List.of(),
+            governance.getRules().hasPaymentIdentity() ? position : Entry.NO_POSITION,
+            null,
+            Entry.NO_POSITION);
     addBankKey(bank, admit.key());
   }
 
@@ -121,12 +129,34 @@ final class RegistryRules {
     }
   }
 
-  private void setCreditLimit(long account, long creditLimit) {
+  /** Returns the row of an account that exists and is not closed. */
+  private int requireAccount(long account) {
     int row = registry.accounts.rows.findRow(account);
     if (row == RowTable.NO_ROW) {
       throw new CommandRejection(ResultCode.UNKNOWN_ACCOUNT, "account=%d does not exist", account);
     }
-    if (registry.accounts.getBalance(row) < -creditLimit) {
+    if (registry.accounts.getState(row) == AccountState.CLOSED) {
+      throw new CommandRejection(
+          ResultCode.ACCOUNT_CLOSED, "account=%d is closed; open another one", account);
+    }
+    return row;
+  }
+
+  private void setAccountState(long account, AccountState state) {
+    int row = requireAccount(account);
+    AccountTable accounts = registry.accounts;
+    if (state == AccountState.CLOSED && (accounts.getBalance(row) != 0 || accounts.hasHolds(row))) {
+      throw new CommandRejection(
+          ResultCode.ACCOUNT_NOT_EMPTY,
+          "account=%d has a balance or an open reservation; have its bank clear it first",
+          account);
+    }
+    accounts.setState(row, state);
+  }
+
+  private void setCreditLimit(long account, long creditLimit) {
+    int row = requireAccount(account);
+    if (registry.accounts.getBalance(row) < registry.accounts.getHeldAmount(row) - creditLimit) {
       // Operators may not read balances, so the detail omits it.
       throw new CommandRejection(
           ResultCode.CREDIT_LIMIT_BELOW_DEBT,

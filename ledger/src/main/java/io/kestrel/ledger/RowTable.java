@@ -5,10 +5,9 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * An append-only table of {@code long} columns whose column 0 is a unique key. Rows live in
- * copy-on-write pages, so {@link #capture} copies one reference per page, and a page is copied at
- * its first write before that image is released. Operators choose the keys, so banks cannot cause
- * collisions.
+ * A table of {@code long} columns whose column 0 is a unique key. Rows live in copy-on-write pages,
+ * so {@link #capture} copies one reference per page, and a page is copied at its first write before
+ * that image is released. Operators or execution choose the keys, so banks cannot cause collisions.
  */
 public final class RowTable {
   public static final int NO_ROW = -1;
@@ -19,6 +18,7 @@ public final class RowTable {
 
   static final int ROWS_PER_PAGE = 1 << PAGE_SHIFT;
 
+  private static final long[] RELEASED_PAGE = new long[0];
   private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final int columnCount;
@@ -122,6 +122,45 @@ public final class RowTable {
     return row;
   }
 
+  /** Returns the row with {@code key}, which it appends if it is absent. */
+  int findOrAddRow(long key) {
+    int row = findRow(key);
+    return row == NO_ROW ? addRow(key) : row;
+  }
+
+  void swapRows(int row, int otherRow) {
+    int slot = findSlot(getValue(row, KEY));
+    int otherSlot = findSlot(getValue(otherRow, KEY));
+    for (int column = 0; column < columnCount; column++) {
+      long value = getValue(row, column);
+      setValue(row, column, getValue(otherRow, column));
+      setValue(otherRow, column, value);
+    }
+    slots[slot] = otherRow + 1;
+    slots[otherSlot] = row + 1;
+  }
+
+  /** Removes {@code row}, and moves the last row to its index. */
+  void removeRow(int row) {
+    int lastRow = rowCount - 1;
+    swapRows(row, lastRow);
+    int mask = slots.length - 1;
+    int emptySlot = findSlot(getValue(lastRow, KEY));
+    // Backward-shift deletion: each later key whose probe passes the empty slot moves into it.
+    for (int slot = (emptySlot + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int probeLength = (slot - computeFirstSlot(getValue(slots[slot] - 1, KEY))) & mask;
+      if (probeLength >= ((slot - emptySlot) & mask)) {
+        slots[emptySlot] = slots[slot];
+        emptySlot = slot;
+      }
+    }
+    slots[emptySlot] = 0;
+    rowCount = lastRow;
+    if (lastRow % ROWS_PER_PAGE == 0) {
+      pages[lastRow >>> PAGE_SHIFT] = RELEASED_PAGE;
+    }
+  }
+
   public TableImage capture() {
     sharedGeneration = generation++;
     imageGenerations.add(sharedGeneration);
@@ -135,7 +174,10 @@ public final class RowTable {
     sharedGeneration = imageGenerations.isEmpty() ? 0 : imageGenerations.last();
   }
 
-  /** Returns to an image of this table's own past, without rebuilding the index. */
+  /**
+   * Returns to an image of this table's own past, without rebuilding the index. No row may have
+   * been swapped or removed since.
+   */
   void rollBack(TableImage image) {
     // The index equals the result of inserting the rows in order, so clearing slots in the reverse
     // order breaks no probe sequence.

@@ -3,107 +3,145 @@ package io.kestrel.ledger;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.entry.BalanceChanges;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.entry.TransferLinks;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes transfers and appends their entries. It allocates nothing per transfer.
+ * Executes transfers and appends their entries. A payment is executed from its bytes, and {@link
+ * ActionExecutor} has the other kinds.
  *
- * <p>Requests execute in groups, in three passes: look up all accounts, execute and encode, append.
+ * <p>Requests execute in chunks, in three passes: look up all accounts, execute and encode, append.
  * The cache misses of a pass then overlap, and the entry store is locked once
  * (journal/capacity.md).
  */
 final class TransferExecutor {
-  /** A group ends with the request that reaches this many transfers. */
-  private static final int MIN_GROUP_SIZE = 128;
+  /** A chunk ends with the request that reaches this many transfers. */
+  private static final int MIN_CHUNK_SIZE = 128;
 
-  private static final int MAX_GROUP_SIZE = MIN_GROUP_SIZE + RequestHeader.MAX_TRANSFER_COUNT;
+  private static final int MAX_CHUNK_SIZE = MIN_CHUNK_SIZE + RequestHeader.MAX_TRANSFER_COUNT;
   private static final int ACCOUNTS_PER_TRANSFER = 2;
 
   private final EntrySink entries;
   private final BankTable banks;
   private final AccountTable accounts;
-  private final LimitTable limits;
+  private final TransferRules transferRules;
+  private final ReservationRules reservationRules;
+  private final ActionExecutor actions;
 
-  // The current group: the payer and the payee of each entry, and the encoded entries.
-  private final long[] accountNumbers = new long[ACCOUNTS_PER_TRANSFER * MAX_GROUP_SIZE];
+  // The current chunk: the payer and the payee of each entry, and the encoded entries.
+  private final long[] accountNumbers = new long[ACCOUNTS_PER_TRANSFER * MAX_CHUNK_SIZE];
   private final int[] accountRows = new int[accountNumbers.length];
   private final ByteWriter writer = new ByteWriter();
-  private final int[] entryOffsets = new int[MAX_GROUP_SIZE + 1];
+  private final int[] entryOffsets = new int[MAX_CHUNK_SIZE + 1];
+  private int entryCount;
 
-  // The current request.
-  private EntryOrigin origin = new EntryOrigin(0, 0, 0);
+  /** The position of the next entry. */
+  private long position;
+
+  /** The bytes that the entries of the current request's payments start with. */
   private final ByteWriter entryPrefix = new ByteWriter();
-  private int bankId;
-  private int bankRow;
-  private ResultCode requestResult = ResultCode.OK;
 
   TransferExecutor(Registry registry, EntrySink entries) {
     this.entries = entries;
     this.banks = registry.banks;
     this.accounts = registry.accounts;
-    this.limits = registry.limits;
+    this.transferRules = new TransferRules(registry);
+    this.reservationRules = new ReservationRules(registry, transferRules);
+    this.actions = new ActionExecutor(registry, transferRules, reservationRules);
   }
 
   /** Executes {@code requests} from {@code firstPosition}, and returns the next free position. */
-  long executeRequests(EntryOrigin batchOrigin, List<MarkedRequest> requests, long firstPosition) {
-    long position = firstPosition;
+  long executeRequests(
+      Rules rules,
+      EntryOrigin origin,
+      long networkTimeMillis,
+      List<MarkedRequest> requests,
+      long firstPosition) {
+    position = firstPosition;
     int start = 0;
     while (start < requests.size()) {
       int end = start;
       int accountCount = 0;
-      while (end < requests.size() && accountCount < ACCOUNTS_PER_TRANSFER * MIN_GROUP_SIZE) {
+      while (end < requests.size() && accountCount < ACCOUNTS_PER_TRANSFER * MIN_CHUNK_SIZE) {
         accountCount = collectAccountNumbers(requests.get(end++), accountCount);
       }
       accounts.rows.findRows(accountNumbers, accountCount, accountRows);
-      writer.reset();
-      int entryCount = 0;
+      int rowIndex = 0;
       while (start < end) {
-        entryCount = executeRequest(batchOrigin, requests.get(start++), position, entryCount);
+        MarkedRequest marked = requests.get(start++);
+        Request request = marked.request();
+        rowIndex =
+            executeRequest(
+                beginRequest(
+                    rules, origin, networkTimeMillis, request.getHeader(), request.getKind(0)),
+                marked,
+                rowIndex);
       }
-      entries.appendAll(writer.getBuffer(), entryOffsets, entryCount);
-      position += entryCount;
+      appendEntries();
     }
     return position;
   }
 
-  /** Checks what applies to all transfers of a request. Its voters have verified the signature. */
-  void beginRequest(EntryOrigin requestOrigin, RequestHeader header) {
-    origin = requestOrigin;
-    bankId = header.bankId();
-    EntryLayout.writeTransferPrefix(entryPrefix.reset(), origin, bankId);
-    bankRow = banks.rows.findRow(bankId);
-    requestResult =
+  /** Checks what applies to all transfers of a request. Its voters have verified the signatures. */
+  RequestContext beginRequest(
+      Rules rules,
+      EntryOrigin origin,
+      long networkTimeMillis,
+      RequestHeader header,
+      TransferKind firstKind) {
+    EntryLayout.writeTransferPrefix(entryPrefix.reset(), origin, header.bankId());
+    int bankRow = banks.rows.findRow(header.bankId());
+    ResultCode result =
         bankRow == RowTable.NO_ROW
             ? ResultCode.UNKNOWN_BANK
-            : checkBank(banks.getBank(bankRow), header.keyId());
+            : checkBank(banks.getBank(bankRow), origin, header.keyId());
+    if (result == ResultCode.OK
+        && !header.isLegacy()
+        && !banks.getBank(bankRow).acceptsFormat(header, firstKind, rules)) {
+      result = ResultCode.OUTDATED_REQUEST;
+    }
+    return new RequestContext(rules, origin, networkTimeMillis, header.bankId(), bankRow, result);
   }
 
   /**
-   * Executes one transfer of the current request by itself, as the entry at {@code position}.
-   *
-   * @param signedRequest the request, if this is its first entry
+   * Executes the transfer of {@code recorded} again, at {@code firstPosition}, with the same marks
+   * and request signature. Returns the next free position.
    */
-  void executeTransfer(
-      byte[] buffer, int offset, long position, @Nullable Encodable signedRequest) {
-    writer.reset();
-    int payerRow = accounts.rows.findRow(TransferLayout.getPayerAccount(buffer, offset));
-    int payeeRow = accounts.rows.findRow(TransferLayout.getPayeeAccount(buffer, offset));
-    applyTransfer(buffer, offset, payerRow, payeeRow, position);
-    if (signedRequest == null) {
-      writer.writeByte(RequestSignature.ABSENT);
-    } else {
-      writer.write(signedRequest);
-    }
-    entries.append(writer.getBuffer(), 0, writer.getSize());
+  long replayTransfer(RequestContext request, TransferEntry recorded, long firstPosition) {
+    position = firstPosition;
+    Transfer transfer = recorded.transfer();
+    byte[] bytes = transfer.toBytes();
+    int duplicateKeyIndex =
+        TransferLayout.getKeyCount(bytes, 0) > 1
+            ? recorded.result().getDuplicateKeyIndex()
+            : Transfer.NO_KEY;
+    accountRows[0] = accounts.rows.findRow(transfer.payerAccount());
+    accountRows[1] = accounts.rows.findRow(transfer.payeeAccount());
+    executeTransfer(request, bytes, 0, 0, duplicateKeyIndex, recorded.request());
+    appendEntries();
+    return position;
+  }
+
+  /** Appends the expiry of the reservation with the earliest deadline, at {@code entryPosition}. */
+  void expireReservation(
+      Rules rules, EntryOrigin origin, long networkTimeMillis, long entryPosition) {
+    byte[] bytes =
+        reservationRules
+            .expireReservation(rules, origin, networkTimeMillis, entryPosition)
+            .toBytes();
+    entries.append(bytes, 0, bytes.length);
   }
 
   /** Adds to {@link #accountNumbers} from {@code firstIndex}, and returns their new count. */
@@ -121,51 +159,114 @@ final class TransferExecutor {
     return accountCount;
   }
 
-  /** Adds to the group's entries from {@code firstEntryIndex}, and returns their new count. */
-  private int executeRequest(
-      EntryOrigin batchOrigin, MarkedRequest marked, long groupPosition, int firstEntryIndex) {
+  /** Uses {@link #accountRows} from {@code firstRowIndex}, and returns the next unused index. */
+  private int executeRequest(RequestContext context, MarkedRequest marked, int firstRowIndex) {
     Request request = marked.request();
-    beginRequest(batchOrigin, request.getHeader());
-    int entryIndex = firstEntryIndex;
+    boolean hasPartialMarks = !marked.partialMarks().isEmpty();
+    Encodable signature = target -> RequestSignature.encode(target, marked);
+    int rowIndex = firstRowIndex;
     for (int index = 0; index < request.getTransferCount(); index++) {
       if (!marked.duplicates().get(index)) {
-        applyTransfer(
+        executeTransfer(
+            context,
             request.getBuffer(),
             request.getTransferOffset(index),
-            accountRows[ACCOUNTS_PER_TRANSFER * entryIndex],
-            accountRows[ACCOUNTS_PER_TRANSFER * entryIndex + 1],
-            groupPosition + entryIndex);
-        if (entryIndex == firstEntryIndex) {
-          RequestSignature.encode(writer, marked);
-        } else {
-          writer.writeByte(RequestSignature.ABSENT);
-        }
-        entryOffsets[++entryIndex] = writer.getSize();
+            rowIndex,
+            hasPartialMarks ? marked.getDuplicateKeyIndex(index) : Transfer.NO_KEY,
+            rowIndex == firstRowIndex ? signature : null);
+        rowIndex += ACCOUNTS_PER_TRANSFER;
       }
     }
-    return entryIndex;
+    return rowIndex;
+  }
+
+  /**
+   * Changes the state, and writes the transfer's entries.
+   *
+   * @param rowIndex the index of its payer in {@link #accountRows}
+   * @param signature the {@link RequestSignature}, if this is the request's first entry
+   */
+  private void executeTransfer(
+      RequestContext request,
+      byte[] buffer,
+      int offset,
+      int rowIndex,
+      int duplicateKeyIndex,
+      @Nullable Encodable signature) {
+    TransferKind kind = TransferLayout.getKind(buffer, offset);
+    // A duplicate comes before any other failure, because its result says which key it records.
+    ResultCode result =
+        duplicateKeyIndex == Transfer.NO_KEY
+            ? request.result()
+            : ResultCode.getDuplicateResult(kind, duplicateKeyIndex);
+    if (kind == TransferKind.PAYMENT) {
+      executePayment(
+          request, buffer, offset, accountRows[rowIndex], accountRows[rowIndex + 1], result);
+      finishEntry(signature);
+      return;
+    }
+    long firstPosition = position;
+    for (TransferEntry entry :
+        actions.executeTransfer(
+            request, TransferLayout.readTransfer(buffer, offset), result, position)) {
+      entry.encodeOutcome(writer);
+      finishEntry(position == firstPosition ? signature : null);
+    }
   }
 
   /** Changes the state, and writes the entry up to and including its links. */
-  private void applyTransfer(byte[] buffer, int offset, int payerRow, int payeeRow, long position) {
+  private void executePayment(
+      RequestContext request,
+      byte[] buffer,
+      int offset,
+      int payerRow,
+      int payeeRow,
+      ResultCode priorResult) {
     long amount = TransferLayout.getAmount(buffer, offset);
-    int currencyCode = TransferLayout.getCurrencyCode(buffer, offset);
-    ResultCode result =
-        TransferLayout.isPlain(buffer, offset) ? requestResult : ResultCode.OUTDATED_REQUEST;
+    ResultCode result = priorResult;
     if (result == ResultCode.OK) {
-      result = checkFields(payerRow, payeeRow, amount, currencyCode);
+      result =
+          transferRules.checkFields(
+              request.bankRow(),
+              payerRow,
+              payeeRow,
+              amount,
+              TransferLayout.getCurrencyCode(buffer, offset));
     }
     if (result == ResultCode.OK) {
-      result = settleAmount(payerRow, payeeRow, amount, currencyCode);
+      result = transferRules.admitAmount(request, payerRow, payeeRow, amount);
     }
+    accounts.applyChanges(payerRow, payeeRow, BalanceChanges.compute(buffer, offset, result));
     writer.writeRaw(entryPrefix.getBuffer(), 0, entryPrefix.getSize());
     writer.writeRaw(buffer, offset, TransferLayout.getSize(buffer, offset));
     result.encode(writer);
-    writeLinks(payerRow, result == ResultCode.OK ? payeeRow : RowTable.NO_ROW, position);
+    transferRules
+        .linkEntry(request.bankId(), request.bankRow(), payerRow, payeeRow, result, position)
+        .encode(writer);
+  }
+
+  private void finishEntry(@Nullable Encodable signature) {
+    if (signature == null) {
+      writer.writeByte(RequestSignature.ABSENT);
+    } else {
+      signature.encode(writer);
+    }
+    position++;
+    entryOffsets[++entryCount] = writer.getSize();
+    // The legs of groups can outnumber a chunk's transfers.
+    if (entryCount == MAX_CHUNK_SIZE) {
+      appendEntries();
+    }
+  }
+
+  private void appendEntries() {
+    entries.appendAll(writer.getBuffer(), entryOffsets, entryCount);
+    writer.reset();
+    entryCount = 0;
   }
 
   /** Correct voters certify none of the first three, which confine a cluster to its own banks. */
-  private ResultCode checkBank(Bank bank, int keyId) {
+  private static ResultCode checkBank(Bank bank, EntryOrigin origin, int keyId) {
     if (bank.homeClusterId() != origin.clusterId()) {
       return ResultCode.WRONG_REGION;
     }
@@ -176,63 +277,5 @@ final class TransferExecutor {
       return ResultCode.KEY_REVOKED;
     }
     return bank.suspended() ? ResultCode.BANK_SUSPENDED : ResultCode.OK;
-  }
-
-  private ResultCode checkFields(int payerRow, int payeeRow, long amount, int currencyCode) {
-    if (payerRow == RowTable.NO_ROW) {
-      return ResultCode.UNKNOWN_PAYER_ACCOUNT;
-    }
-    if (accounts.getBankRow(payerRow) != bankRow) {
-      return ResultCode.PAYER_ACCOUNT_NOT_OWNED;
-    }
-    if (amount <= 0) {
-      return ResultCode.INVALID_AMOUNT;
-    }
-    if (payerRow == payeeRow) {
-      return ResultCode.SAME_ACCOUNT;
-    }
-    if (payeeRow == RowTable.NO_ROW) {
-      return ResultCode.UNKNOWN_PAYEE_ACCOUNT;
-    }
-    boolean isSameCurrency =
-        accounts.getCurrencyCode(payerRow) == currencyCode
-            && accounts.getCurrencyCode(payeeRow) == currencyCode;
-    return isSameCurrency ? ResultCode.OK : ResultCode.CURRENCY_MISMATCH;
-  }
-
-  private ResultCode settleAmount(int payerRow, int payeeRow, long amount, int currencyCode) {
-    int limitRow = limits.findRow(bankId, currencyCode);
-    if (limitRow != RowTable.NO_ROW) {
-      ResultCode result = limits.checkPayment(limitRow, amount, origin.timestampMillis());
-      if (result != ResultCode.OK) {
-        return result;
-      }
-    }
-    if (!accounts.canDebit(payerRow, amount)) {
-      return ResultCode.INSUFFICIENT_FUNDS;
-    }
-    if (!accounts.canCredit(payeeRow, amount)) {
-      return ResultCode.BALANCE_OVERFLOW;
-    }
-    accounts.moveAmount(payerRow, payeeRow, amount);
-    if (limitRow != RowTable.NO_ROW) {
-      limits.recordPayment(limitRow, amount, origin.timestampMillis());
-    }
-    return ResultCode.OK;
-  }
-
-  /** A failed transfer joins no list of another bank, which could otherwise be flooded. */
-  private void writeLinks(int payerRow, int creditedRow, long position) {
-    boolean ownsPayer = payerRow != RowTable.NO_ROW && accounts.getBankRow(payerRow) == bankRow;
-    boolean isSettled = creditedRow != RowTable.NO_ROW;
-    int payeeBankRow = isSettled ? accounts.getBankRow(creditedRow) : bankRow;
-    boolean isInterbank = payeeBankRow != bankRow;
-    TransferLinks.encode(
-        writer,
-        ownsPayer ? accounts.linkEntry(payerRow, position) : TransferLinks.UNLINKED,
-        isSettled ? accounts.linkEntry(creditedRow, position) : TransferLinks.UNLINKED,
-        bankRow != RowTable.NO_ROW ? banks.linkEntry(bankRow, position) : TransferLinks.UNLINKED,
-        isInterbank ? banks.linkEntry(payeeBankRow, position) : TransferLinks.UNLINKED,
-        isInterbank ? (int) banks.rows.getValue(payeeBankRow, RowTable.KEY) : bankId);
   }
 }

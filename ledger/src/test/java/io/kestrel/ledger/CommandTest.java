@@ -28,6 +28,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation.AddMember;
 import io.kestrel.protocol.command.MemberOperation.CancelChange;
@@ -121,7 +122,7 @@ class CommandTest {
   void undoesAllOperationsOfAFailedCommandAndConsumesItsSequence() {
     driver.runCommand(
         Scope.NETWORK, createAdmission(1, 0), new OpenAccounts(1, 1000, 100, "EUR", 0));
-    byte[] registryBefore = driver.ledger.captureSnapshot().registry.toBytes();
+    byte[] registryBefore = encodeRegistry();
     EncodedCommand failing =
         driver.signAsOperators(
             Scope.NETWORK,
@@ -134,7 +135,7 @@ class CommandTest {
     assertThat(driver.executeCommand(failing)).isEqualTo(ACCOUNT_EXISTS);
 
     assertThat(((CommandEntry) driver.getEntry(1)).failedOperationIndex()).isEqualTo(4);
-    assertThat(driver.ledger.captureSnapshot().registry.toBytes()).isEqualTo(registryBefore);
+    assertThat(encodeRegistry()).isEqualTo(registryBefore);
     assertThat(driver.ledger.findAccount(0)).isNull();
     assertThat(
             driver.ledger.findOperationError(
@@ -221,5 +222,11 @@ class CommandTest {
 
   private ResultCode runAsNetwork(Operation... operations) {
     return driver.runCommand(Scope.NETWORK, operations);
+  }
+
+  private byte[] encodeRegistry() {
+    ByteWriter writer = new ByteWriter();
+    driver.ledger.captureSnapshot().registry.encode(writer, LedgerSnapshot.VERSION);
+    return writer.toByteArray();
   }
 }

@@ -22,6 +22,7 @@ import static io.kestrel.protocol.entry.ResultCode.WRONG_REGION;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.command.AccountState;
 import io.kestrel.protocol.command.RegistryOperation.AddBankKey;
 import io.kestrel.protocol.command.RegistryOperation.LimitBank;
 import io.kestrel.protocol.command.RegistryOperation.OpenAccounts;
@@ -70,7 +71,8 @@ class TransferTest {
     assertThat(driver.runTransfer(2, 20, 10, 151)).isEqualTo(INSUFFICIENT_FUNDS);
     assertThat(driver.runTransfer(2, 20, 10, 150)).isEqualTo(OK);
 
-    assertThat(driver.getAccount(20)).isEqualTo(new Account(20, 2, "EUR", -50, 50, 3));
+    assertThat(driver.getAccount(20))
+        .isEqualTo(new Account(20, 2, "EUR", -50, 50, 3, 0, AccountState.OPEN));
     assertThat(driver.getAccount(10).balance()).isEqualTo(150);
     assertThat(driver.runCommand(Scope.NETWORK, new SetCreditLimit(20, 49)))
         .isEqualTo(CREDIT_LIMIT_BELOW_DEBT);

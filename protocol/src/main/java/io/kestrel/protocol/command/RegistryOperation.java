@@ -228,6 +228,27 @@ public sealed interface RegistryOperation extends Operation {
     }
   }
 
+  /** Freezes, unfreezes or closes an account. */
+  record SetAccountState(long account, AccountState state) implements RegistryOperation {
+    public SetAccountState {
+      Arguments.requireNonNegative("account", account);
+    }
+
+    static SetAccountState decodeFields(ByteReader reader) {
+      return new SetAccountState(reader.readLong(), reader.readEnum(AccountState.values()));
+    }
+
+    @Override
+    public OperationType getType() {
+      return OperationType.SET_ACCOUNT_STATE;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {
+      writer.writeLong(account).writeEnum(state);
+    }
+  }
+
   /** Lets {@code key} read every entry and balance. */
   record AddAuditor(PublicKey key) implements RegistryOperation {
 

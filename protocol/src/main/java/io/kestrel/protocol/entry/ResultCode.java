@@ -66,6 +66,7 @@ public enum ResultCode implements Encodable {
   SIGNER_KEY_REVOKED(187),
   SIGNER_NOT_MIGRATED(188),
   SIGNER_SUSPENDED(189),
+  PAYEE_ACCOUNT_NOT_OWNED(190),
 
   // Commands that are dropped: a dry run reports these, and no entry has them.
   MALFORMED_COMMAND(32),

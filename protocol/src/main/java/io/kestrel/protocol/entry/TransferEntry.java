@@ -181,13 +181,7 @@ public record TransferEntry(
   public void encodeOutcome(ByteWriter writer) {
     EntryLayout.writeTransferPrefix(writer, origin, bankId);
     writer.write(transfer).write(result);
-    TransferLinks.encode(
-        writer,
-        links.payerAccountDistance(),
-        links.payeeAccountDistance(),
-        links.bankDistance(),
-        links.payeeBankDistance(),
-        links.payeeBankId());
+    links.encode(writer);
     if (transfer.getKind().usesNetworkTime()) {
       writer.writeVarLong(networkTimeMillis);
     }

@@ -8,12 +8,13 @@ import io.kestrel.protocol.codec.ByteWriter;
  * two accounts' statements and two banks' feeds. Following the links from a certified last position
  * proves a list complete. A list's first entry links to {@link Entry#NO_POSITION}.
  *
- * @param payerAccountDistance {@link #UNLINKED} unless the submitting bank owns the payer account
- * @param payeeAccountDistance {@link #UNLINKED} unless the transfer settled
- * @param bankDistance in the feed of the submitting bank
- * @param payeeBankDistance {@link #UNLINKED} unless the transfer settled to another bank
- * @param payeeBankId the owner of the payee account if the transfer settled, otherwise the
- *     submitter
+ * @param payerAccountDistance {@link #UNLINKED} unless the entry took effect or its bank owns the
+ *     payer account
+ * @param payeeAccountDistance {@link #UNLINKED} unless money moved
+ * @param bankDistance in the feed of the entry's bank
+ * @param payeeBankDistance {@link #UNLINKED} unless the entry took effect between two banks
+ * @param payeeBankId the other of those two banks, which is the payer's for a commit or a
+ *     rejection; otherwise the entry's bank
  */
 public record TransferLinks(
     long payerAccountDistance,
@@ -35,14 +36,7 @@ public record TransferLinks(
         payerAccountDistance, payeeAccountDistance, bankDistance, payeeBankDistance, payeeBankId);
   }
 
-  /** Encodes links without an instance, for the execution path. */
-  public static void encode(
-      ByteWriter writer,
-      long payerAccountDistance,
-      long payeeAccountDistance,
-      long bankDistance,
-      long payeeBankDistance,
-      int payeeBankId) {
+  public void encode(ByteWriter writer) {
     writer.writeVarLong(payerAccountDistance).writeVarLong(payeeAccountDistance);
     writer.writeVarLong(bankDistance).writeVarLong(payeeBankDistance);
     if (payeeBankDistance != UNLINKED) {

@@ -75,27 +75,12 @@ public final class Request implements Encodable, Comparable<Request> {
       transferOffsets[index] = reader.getOffset();
       TransferLayout.skipValidated(reader);
       if (!TransferLayout.isPlain(reader.getBuffer(), transferOffsets[index])) {
-        validateKind(header, TransferLayout.getKind(reader.getBuffer(), transferOffsets[index]));
+        header.validateExtendedTransfer(
+            TransferLayout.getKind(reader.getBuffer(), transferOffsets[index]));
       }
     }
     reader.skip(Signature.SIZE);
     return new Request(reader.getBuffer(), start, reader.getOffset(), header, transferOffsets);
-  }
-
-  private static void validateKind(RequestHeader header, TransferKind kind) {
-    if (header.isLegacy()) {
-      throw new DecodeException(
-          "request version=1 has an extended transfer, expected only plain ones");
-    }
-    if (!kind.isSubmitted()) {
-      throw new DecodeException(
-          "transfer kind=" + kind.getName() + ", expected one that banks submit");
-    }
-    if (kind.requiresOwnRequest() && header.transferCount() > 1) {
-      throw new DecodeException(
-          "transferCount=%d, expected 1 for kind=%s"
-              .formatted(header.transferCount(), kind.getName()));
-    }
   }
 
   /** Returns an equal request that retains no other bytes of this one's buffer. */

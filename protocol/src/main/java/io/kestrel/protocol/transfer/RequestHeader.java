@@ -36,6 +36,25 @@ public record RequestHeader(
     this(clusterId, bankId, keyId, expiryMillis, transferCount, null);
   }
 
+  /**
+   * Throws {@link DecodeException} unless the request may hold a transfer of {@code kind} that is
+   * not plain.
+   */
+  public void validateExtendedTransfer(TransferKind kind) {
+    if (isLegacy()) {
+      throw new DecodeException(
+          "request version=1 has an extended transfer, expected only plain ones");
+    }
+    if (!kind.isSubmitted()) {
+      throw new DecodeException(
+          "transfer kind=" + kind.getName() + ", expected one that banks submit");
+    }
+    if (kind.requiresOwnRequest() && transferCount > 1) {
+      throw new DecodeException(
+          "transferCount=%d, expected 1 for kind=%s".formatted(transferCount, kind.getName()));
+    }
+  }
+
   public boolean isLegacy() {
     return generations == null;
   }

@@ -137,8 +137,8 @@ record SampleBatch(
             TransferLayout.readTransfer(request.getBuffer(), request.getTransferOffset(index)));
         entry.write(ResultCode.OK);
         long distance = random.nextInt(1, 4000);
-        TransferLinks.encode(
-            entry, distance, distance, distance, distance, random.nextInt(BANK_COUNT));
+        new TransferLinks(distance, distance, distance, distance, random.nextInt(BANK_COUNT))
+            .encode(entry);
         entry.writeOptional(index > 0 ? null : writer -> RequestSignature.encode(writer, marked));
         entries.add(entry.toByteArray());
       }

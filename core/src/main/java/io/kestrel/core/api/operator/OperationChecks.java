@@ -2,6 +2,7 @@ package io.kestrel.core.api.operator;
 
 import io.kestrel.ledger.CommandError;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.command.AccountState;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
@@ -19,18 +20,12 @@ final class OperationChecks {
   }
 
   /**
-   * Only execution compares a credit limit with the account's debt. Each such comparison thus takes
-   * the operators' threshold, and leaves an entry.
+   * Only execution compares a credit limit with the account's debt, or a closing account's balance
+   * with 0. Each such comparison thus takes the operators' threshold, and leaves an entry.
    */
   private static Command omitDebtChecks(Command command) {
     List<Operation> operations =
-        command.operations().stream()
-            .map(
-                operation ->
-                    operation instanceof RegistryOperation.SetCreditLimit change
-                        ? new RegistryOperation.SetCreditLimit(change.account(), Long.MAX_VALUE)
-                        : operation)
-            .toList();
+        command.operations().stream().map(OperationChecks::omitDebtCheck).toList();
     return new Command(
         command.scope(),
         command.sequence(),
@@ -38,5 +33,15 @@ final class OperationChecks {
         command.expiryMillis(),
         command.chainTimeLeadMillis(),
         operations);
+  }
+
+  private static Operation omitDebtCheck(Operation operation) {
+    return switch (operation) {
+      case RegistryOperation.SetCreditLimit change ->
+          new RegistryOperation.SetCreditLimit(change.account(), Long.MAX_VALUE);
+      case RegistryOperation.SetAccountState change ->
+          new RegistryOperation.SetAccountState(change.account(), AccountState.FROZEN);
+      default -> operation;
+    };
   }
 }

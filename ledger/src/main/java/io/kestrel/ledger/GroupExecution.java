@@ -1,0 +1,217 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * The execution of one group. It checks everything before it changes anything: the signers, the
+ * expiry, each leg's fields and limits, and then each account's net change.
+ */
+final class GroupExecution {
+  private final BankTable banks;
+  private final AccountTable accounts;
+  private final LimitTable limits;
+  private final TransferRules transferRules;
+  private final RequestContext request;
+  private final Transfer transfer;
+  private final Group group;
+  private final List<ResolvedLeg> legs = new ArrayList<>();
+
+  /** The rows of the submitter and of each bank with a valid signature. */
+  private final Set<Integer> signerRows = new HashSet<>();
+
+  // What the legs so far would do, by the row of the account and of the limit.
+  private final Map<Integer, Long> balances = new HashMap<>();
+  private final Map<Integer, Long> limitTotals = new HashMap<>();
+
+  private int failedLegIndex = TransferEntry.NO_LEG;
+
+  private record ResolvedLeg(Transfer transfer, int payerRow, int payeeRow) {}
+
+  GroupExecution(
+      Registry registry,
+      TransferRules transferRules,
+      RequestContext request,
+      Transfer transfer,
+      Group group) {
+    this.banks = registry.banks;
+    this.accounts = registry.accounts;
+    this.limits = registry.limits;
+    this.transferRules = transferRules;
+    this.request = request;
+    this.transfer = transfer;
+    this.group = group;
+    for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
+      Transfer leg = group.createLegTransfer(request.bankId(), transfer.id(), legIndex);
+      legs.add(
+          new ResolvedLeg(
+              leg,
+              accounts.rows.findRow(leg.payerAccount()),
+              accounts.rows.findRow(leg.payeeAccount())));
+    }
+  }
+
+  /**
+   * Returns the group's entry at {@code position}, and then one for each leg, whatever the result.
+   *
+   * @param priorResult unless it is {@link ResultCode#OK}, the group fails with it
+   */
+  List<TransferEntry> executeGroup(ResultCode priorResult, long position) {
+    ResultCode result = checkGroup(priorResult);
+    boolean isSettled = result == ResultCode.OK;
+    List<TransferEntry> entries = new ArrayList<>(1 + legs.size());
+    entries.add(
+        transferRules.recordOutcome(
+            request,
+            transfer,
+            isSettled ? ResultCode.GROUP_SETTLED : result,
+            failedLegIndex,
+            position));
+    for (int legIndex = 0; legIndex < legs.size(); legIndex++) {
+      ResolvedLeg leg = legs.get(legIndex);
+      int limitRow = isSettled ? findLimitRow(leg) : RowTable.NO_ROW;
+      if (limitRow != RowTable.NO_ROW) {
+        limits.recordPayment(limitRow, leg.transfer().amount(), getLimitTimeMillis(leg));
+      }
+      ResultCode legResult =
+          isSettled || legIndex == failedLegIndex ? result : ResultCode.GROUP_FAILED;
+      entries.add(
+          transferRules.recordOutcome(
+              getLegContext(leg),
+              leg.transfer(),
+              legResult,
+              TransferEntry.NO_LEG,
+              position + 1 + legIndex));
+    }
+    return entries;
+  }
+
+  private ResultCode checkGroup(ResultCode priorResult) {
+    ResultCode signerResult = collectSigners();
+    ResultCode result = priorResult == ResultCode.OK ? signerResult : priorResult;
+    if (result == ResultCode.OK && request.getTimeMillis() > group.expiryMillis()) {
+      return ResultCode.DEADLINE_PASSED;
+    }
+    for (Function<ResolvedLeg, ResultCode> check :
+        List.<Function<ResolvedLeg, ResultCode>>of(
+            this::checkFields,
+            this::addToLimitTotal,
+            this::addToBalances,
+            this::checkFinalBalances)) {
+      for (int legIndex = 0; legIndex < legs.size() && result == ResultCode.OK; legIndex++) {
+        result = check.apply(legs.get(legIndex));
+        failedLegIndex = result == ResultCode.OK ? TransferEntry.NO_LEG : legIndex;
+      }
+    }
+    return result;
+  }
+
+  /**
+   * Fills {@link #signerRows} even after a failure, so that each signer's feed gets the outcome.
+   */
+  private ResultCode collectSigners() {
+    signerRows.add(request.bankRow());
+    ResultCode firstResult = ResultCode.OK;
+    for (Group.CoSignature signer : group.coSignatures()) {
+      ResultCode result = checkSigner(signer);
+      if (result == ResultCode.OK || result == ResultCode.SIGNER_SUSPENDED) {
+        signerRows.add(banks.rows.findRow(signer.bankId()));
+      }
+      firstResult = firstResult == ResultCode.OK ? result : firstResult;
+    }
+    return firstResult;
+  }
+
+  private ResultCode checkSigner(Group.CoSignature signer) {
+    Bank bank = banks.findBank(signer.bankId());
+    if (bank == null || !bank.keys().contains(new BankKey(signer.key(), false))) {
+      return bank != null && bank.keys().contains(new BankKey(signer.key(), true))
+          ? ResultCode.SIGNER_KEY_REVOKED
+          : ResultCode.UNKNOWN_SIGNER;
+    }
+    if (!bank.isMigrated()) {
+      return ResultCode.SIGNER_NOT_MIGRATED;
+    }
+    return bank.suspended() ? ResultCode.SIGNER_SUSPENDED : ResultCode.OK;
+  }
+
+  private ResultCode checkFields(ResolvedLeg leg) {
+    ResultCode result =
+        transferRules.checkFields(
+            getLegContext(leg).bankRow(), leg.payerRow(), leg.payeeRow(), leg.transfer());
+    return result == ResultCode.PAYER_ACCOUNT_NOT_OWNED ? ResultCode.MISSING_SIGNATURE : result;
+  }
+
+  /** Limits apply to the gross debits. */
+  private ResultCode addToLimitTotal(ResolvedLeg leg) {
+    int limitRow = findLimitRow(leg);
+    if (limitRow == RowTable.NO_ROW) {
+      return ResultCode.OK;
+    }
+    long amount = leg.transfer().amount();
+    long pendingAmount = limitTotals.getOrDefault(limitRow, 0L);
+    limitTotals.put(limitRow, LimitTable.addSaturated(pendingAmount, amount));
+    return limits.checkPayment(limitRow, amount, pendingAmount, getLimitTimeMillis(leg));
+  }
+
+  /** A balance may pass its credit limit between two legs, but it must always fit 64 bits. */
+  private ResultCode addToBalances(ResolvedLeg leg) {
+    long amount = leg.transfer().amount();
+    long payerBalance = getBalance(leg.payerRow());
+    long payeeBalance = getBalance(leg.payeeRow());
+    if (payerBalance < Long.MIN_VALUE + amount || payeeBalance > Long.MAX_VALUE - amount) {
+      return ResultCode.BALANCE_OVERFLOW;
+    }
+    balances.put(leg.payerRow(), payerBalance - amount);
+    balances.put(leg.payeeRow(), payeeBalance + amount);
+    return ResultCode.OK;
+  }
+
+  private ResultCode checkFinalBalances(ResolvedLeg leg) {
+    if (getBalance(leg.payerRow()) < accounts.getMinBalance(leg.payerRow())) {
+      return ResultCode.INSUFFICIENT_FUNDS;
+    }
+    return getBalance(leg.payeeRow()) > accounts.getMaxBalance(leg.payeeRow())
+        ? ResultCode.BALANCE_OVERFLOW
+        : ResultCode.OK;
+  }
+
+  private long getBalance(int accountRow) {
+    return balances.getOrDefault(accountRow, accounts.getBalance(accountRow));
+  }
+
+  /** A leg belongs to the debited bank if that signed, and otherwise to the submitter. */
+  private RequestContext getLegContext(ResolvedLeg leg) {
+    if (leg.payerRow() == RowTable.NO_ROW) {
+      return request;
+    }
+    int bankRow = accounts.getBankRow(leg.payerRow());
+    return signerRows.contains(bankRow)
+        ? request.withBank(banks.getBankId(bankRow), bankRow)
+        : request;
+  }
+
+  private int findLimitRow(ResolvedLeg leg) {
+    return limits.findRow(getDebitedBank(leg).bankId(), accounts.getCurrencyCode(leg.payerRow()));
+  }
+
+  /** The clocks of the submitter's region must not start a new day for a bank of another region. */
+  private long getLimitTimeMillis(ResolvedLeg leg) {
+    return getDebitedBank(leg).homeClusterId() == request.origin().clusterId()
+        ? request.origin().timestampMillis()
+        : request.networkTimeMillis();
+  }
+
+  private Bank getDebitedBank(ResolvedLeg leg) {
+    return banks.getBank(accounts.getBankRow(leg.payerRow()));
+  }
+}

@@ -1,0 +1,135 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.transfer.CurrencyCodes;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.UUID;
+
+/**
+ * The open reservations, by the position of their entry. The rows form a binary heap in the order
+ * of deadline and then position, so row 0 expires next, and a restored snapshot needs no sorting.
+ */
+final class ReservationTable {
+  static final int COLUMN_COUNT = 7;
+  static final int BANK_COLUMN_COUNT = 2;
+
+  private static final int DEADLINE = 1;
+  private static final int ID_HIGH = 2;
+  private static final int ID_LOW = 3;
+  private static final int PAYER_AND_PAYEE_ROWS = 4;
+  private static final int AMOUNT = 5;
+  private static final int LIMIT_DAY = 6;
+
+  private static final int BANK_COUNT = 1;
+
+  final RowTable rows = new RowTable(COLUMN_COUNT);
+
+  /** The number of open reservations by the row of the payer's bank. */
+  final RowTable bankCounts = new RowTable(BANK_COLUMN_COUNT);
+
+  private final BankTable banks;
+  private final AccountTable accounts;
+
+  ReservationTable(BankTable banks, AccountTable accounts) {
+    this.banks = banks;
+    this.accounts = accounts;
+  }
+
+  boolean hasCapacity(int bankRow) {
+    int countRow = bankCounts.findRow(bankRow);
+    return rows.getRowCount() < Reservation.MAX_COUNT
+        && (countRow == RowTable.NO_ROW
+            || bankCounts.getValue(countRow, BANK_COUNT) < Reservation.MAX_COUNT_PER_BANK);
+  }
+
+  /** Adds a reservation whose amount counts toward the daily total of {@code limitDay}. */
+  void addReservation(
+      long position,
+      Transfer transfer,
+      int payerRow,
+      int payeeRow,
+      long deadlineMillis,
+      long limitDay) {
+    int row = rows.addRow(position);
+    rows.setValue(row, DEADLINE, deadlineMillis);
+    rows.setValue(row, ID_HIGH, transfer.id().getMostSignificantBits());
+    rows.setValue(row, ID_LOW, transfer.id().getLeastSignificantBits());
+    rows.setValue(row, PAYER_AND_PAYEE_ROWS, ((long) payerRow << Integer.SIZE) | payeeRow);
+    rows.setValue(row, AMOUNT, transfer.amount());
+    rows.setValue(row, LIMIT_DAY, limitDay);
+    changeBankCount(row, 1);
+    siftUp(row);
+  }
+
+  /** Removes a reservation, which changes the rows of others. */
+  void removeReservation(int row) {
+    changeBankCount(row, -1);
+    rows.removeRow(row);
+    if (row < rows.getRowCount()) {
+      siftUp(row);
+      siftDown(row);
+    }
+  }
+
+  /** Returns whether the deadline of the reservation in row 0 is before {@code timeMillis}. */
+  boolean isExpiryDue(long timeMillis) {
+    return rows.getRowCount() > 0 && rows.getValue(0, DEADLINE) < timeMillis;
+  }
+
+  Reservation getReservation(int row) {
+    int payerRow = getPayerRow(row);
+    int payeeRow = getPayeeRow(row);
+    return new Reservation(
+        rows.getValue(row, RowTable.KEY),
+        new UUID(rows.getValue(row, ID_HIGH), rows.getValue(row, ID_LOW)),
+        banks.getBankId(accounts.getBankRow(payerRow)),
+        banks.getBankId(accounts.getBankRow(payeeRow)),
+        accounts.rows.getValue(payerRow, RowTable.KEY),
+        accounts.rows.getValue(payeeRow, RowTable.KEY),
+        rows.getValue(row, AMOUNT),
+        CurrencyCodes.format(accounts.getCurrencyCode(payerRow)),
+        rows.getValue(row, DEADLINE));
+  }
+
+  int getPayerRow(int row) {
+    return (int) (rows.getValue(row, PAYER_AND_PAYEE_ROWS) >>> Integer.SIZE);
+  }
+
+  int getPayeeRow(int row) {
+    return (int) rows.getValue(row, PAYER_AND_PAYEE_ROWS);
+  }
+
+  long getLimitDay(int row) {
+    return rows.getValue(row, LIMIT_DAY);
+  }
+
+  private void changeBankCount(int row, int change) {
+    int countRow = bankCounts.findOrAddRow(accounts.getBankRow(getPayerRow(row)));
+    bankCounts.setValue(countRow, BANK_COUNT, bankCounts.getValue(countRow, BANK_COUNT) + change);
+  }
+
+  private void siftUp(int firstRow) {
+    for (int row = firstRow; row > 0 && isEarlier(row, (row - 1) / 2); row = (row - 1) / 2) {
+      rows.swapRows(row, (row - 1) / 2);
+    }
+  }
+
+  private void siftDown(int firstRow) {
+    int row = firstRow;
+    for (int child = 2 * row + 1; child < rows.getRowCount(); child = 2 * row + 1) {
+      int earlierChild =
+          child + 1 < rows.getRowCount() && isEarlier(child + 1, child) ? child + 1 : child;
+      if (!isEarlier(earlierChild, row)) {
+        return;
+      }
+      rows.swapRows(row, earlierChild);
+      row = earlierChild;
+    }
+  }
+
+  private boolean isEarlier(int row, int otherRow) {
+    int order = Long.compare(rows.getValue(row, DEADLINE), rows.getValue(otherRow, DEADLINE));
+    return order != 0
+        ? order < 0
+        : rows.getValue(row, RowTable.KEY) < rows.getValue(otherRow, RowTable.KEY);
+  }
+}

@@ -1,0 +1,163 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.command.AccountState;
+import io.kestrel.protocol.entry.BalanceChanges;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.entry.TransferLinks;
+import io.kestrel.protocol.transfer.CurrencyCodes;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The checks and links that all kinds of transfers share. Accounts and banks are rows of their
+ * tables, or {@link RowTable#NO_ROW} if they do not exist.
+ */
+final class TransferRules {
+  private final BankTable banks;
+  private final AccountTable accounts;
+  private final LimitTable limits;
+
+  TransferRules(Registry registry) {
+    this.banks = registry.banks;
+    this.accounts = registry.accounts;
+    this.limits = registry.limits;
+  }
+
+  /** Checks all of a payment by {@code bankRow} that does not depend on balances or limits. */
+  ResultCode checkFields(int bankRow, int payerRow, int payeeRow, long amount, int currencyCode) {
+    if (payerRow == RowTable.NO_ROW) {
+      return ResultCode.UNKNOWN_PAYER_ACCOUNT;
+    }
+    if (accounts.getBankRow(payerRow) != bankRow) {
+      return ResultCode.PAYER_ACCOUNT_NOT_OWNED;
+    }
+    if (amount <= 0) {
+      return ResultCode.INVALID_AMOUNT;
+    }
+    if (payerRow == payeeRow) {
+      return ResultCode.SAME_ACCOUNT;
+    }
+    if (payeeRow == RowTable.NO_ROW) {
+      return ResultCode.UNKNOWN_PAYEE_ACCOUNT;
+    }
+    boolean isSameCurrency =
+        accounts.getCurrencyCode(payerRow) == currencyCode
+            && accounts.getCurrencyCode(payeeRow) == currencyCode;
+    return isSameCurrency ? checkStates(payerRow, payeeRow) : ResultCode.CURRENCY_MISMATCH;
+  }
+
+  /** Does the same for a reservation, a return or a leg, which only a migrated bank may receive. */
+  ResultCode checkFields(int bankRow, int payerRow, int payeeRow, Transfer transfer) {
+    ResultCode result =
+        checkFields(
+            bankRow,
+            payerRow,
+            payeeRow,
+            transfer.amount(),
+            CurrencyCodes.parse(transfer.currency()));
+    return result != ResultCode.OK || banks.getBank(accounts.getBankRow(payeeRow)).isMigrated()
+        ? result
+        : ResultCode.PAYEE_NOT_MIGRATED;
+  }
+
+  ResultCode checkStates(int payerRow, int payeeRow) {
+    if (accounts.isOpen(payerRow) && accounts.isOpen(payeeRow)) {
+      return ResultCode.OK;
+    }
+    AccountState payerState = accounts.getState(payerRow);
+    if (!payerState.allowsDebits()) {
+      return payerState == AccountState.CLOSED
+          ? ResultCode.PAYER_ACCOUNT_CLOSED
+          : ResultCode.PAYER_ACCOUNT_FROZEN;
+    }
+    AccountState payeeState = accounts.getState(payeeRow);
+    if (!payeeState.allowsCredits()) {
+      return payeeState == AccountState.CLOSED
+          ? ResultCode.PAYEE_ACCOUNT_CLOSED
+          : ResultCode.PAYEE_ACCOUNT_FROZEN;
+    }
+    return ResultCode.OK;
+  }
+
+  /**
+   * Checks the submitter's limits and both balances. If they allow {@code amount}, it adds that to
+   * the daily total, and the caller must move or hold it.
+   */
+  ResultCode admitAmount(RequestContext request, int payerRow, int payeeRow, long amount) {
+    int limitRow = limits.findRow(request.bankId(), accounts.getCurrencyCode(payerRow));
+    if (limitRow != RowTable.NO_ROW) {
+      if (request.rules().correctsLimitDays()) {
+        // A foreign group can have dated the total by the network time, just past midnight.
+        limits.correctDay(limitRow, request.origin().timestampMillis() + TimeUnit.DAYS.toMillis(1));
+      }
+      ResultCode result =
+          limits.checkPayment(limitRow, amount, 0, request.origin().timestampMillis());
+      if (result != ResultCode.OK) {
+        return result;
+      }
+    }
+    if (!accounts.canDebit(payerRow, amount)) {
+      return ResultCode.INSUFFICIENT_FUNDS;
+    }
+    if (!accounts.canCredit(payeeRow, amount)) {
+      return ResultCode.BALANCE_OVERFLOW;
+    }
+    if (limitRow != RowTable.NO_ROW) {
+      limits.recordPayment(limitRow, amount, request.origin().timestampMillis());
+    }
+    return ResultCode.OK;
+  }
+
+  /**
+   * Appends the entry of {@code bankId} at {@code position} to its statements and feeds. A failed
+   * transfer joins no list of another bank, which could otherwise be flooded.
+   */
+  TransferLinks linkEntry(
+      int bankId, int bankRow, int payerRow, int payeeRow, ResultCode result, long position) {
+    int payerBankRow = payerRow == RowTable.NO_ROW ? bankRow : accounts.getBankRow(payerRow);
+    boolean concernsBoth =
+        result == ResultCode.OK || (payerRow != RowTable.NO_ROW && result.isSuccess());
+    int otherBankRow = bankRow;
+    if (concernsBoth) {
+      otherBankRow = payerBankRow == bankRow ? accounts.getBankRow(payeeRow) : payerBankRow;
+    }
+    boolean linksPayer = concernsBoth || (payerRow != RowTable.NO_ROW && payerBankRow == bankRow);
+    boolean isInterbank = otherBankRow != bankRow;
+    return new TransferLinks(
+        linksPayer ? accounts.linkEntry(payerRow, position) : TransferLinks.UNLINKED,
+        result == ResultCode.OK ? accounts.linkEntry(payeeRow, position) : TransferLinks.UNLINKED,
+        bankRow != RowTable.NO_ROW ? banks.linkEntry(bankRow, position) : TransferLinks.UNLINKED,
+        isInterbank ? banks.linkEntry(otherBankRow, position) : TransferLinks.UNLINKED,
+        isInterbank ? banks.getBankId(otherBankRow) : bankId);
+  }
+
+  /**
+   * Applies the balance changes of {@code result}, links the entry at {@code position}, and returns
+   * it.
+   */
+  TransferEntry recordOutcome(
+      RequestContext request,
+      Transfer transfer,
+      ResultCode result,
+      int failedLegIndex,
+      long position) {
+    TransferKind kind = transfer.getKind();
+    int payerRow =
+        kind.hasAccounts() ? accounts.rows.findRow(transfer.payerAccount()) : RowTable.NO_ROW;
+    int payeeRow =
+        kind.hasAccounts() ? accounts.rows.findRow(transfer.payeeAccount()) : RowTable.NO_ROW;
+    accounts.applyChanges(
+        payerRow, payeeRow, BalanceChanges.compute(transfer.toBytes(), 0, result));
+    return new TransferEntry(
+        request.origin(),
+        request.bankId(),
+        transfer,
+        result,
+        linkEntry(request.bankId(), request.bankRow(), payerRow, payeeRow, result, position),
+        null,
+        kind.usesNetworkTime() ? request.networkTimeMillis() : 0,
+        failedLegIndex);
+  }
+}
