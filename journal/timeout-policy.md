@@ -44,6 +44,16 @@ Three regions of four, all disks slow, and the coordinator's region is lost. A c
 Only the middle column had client traffic. With 10 s, the first and the last executed nothing and stayed in term 0. No cluster counted as healthy long enough to be named, so no term changed, and nothing backed off.
 The timeout now also backs off when it expires without any candidate while the own cluster makes batches.
 
+The time until a correct voter leads, when the first f leaders are faulty, over three seeds. With four voters each run took the same time as before.
+
+| fault | 4 voters | 13 voters, before | 13 voters, after |
+| --- | --- | --- | --- |
+| silent | 0.2 to 0.5 s | 1.2 s | 1.0 s |
+| censoring | 1.1 to 1.2 s | 26 to 28 s | 4.9 to 6.7 s |
+| sending 600 ms late | 2.5 to 4.8 s | 9.8 to 51 s | 9.8 to 12 s |
+
+On real processes, syncs of 2 s and a killed leader stopped receipts for 4.6 s in one run. `workloads/faults/lost-disks.toml` on 3 cores saved 679 transfers/s without a violation, also in one run.
+
 ## Wrong guesses
 
 - We called a disk hung when one write took over twice as long as the last. But a follower that fell behind a fast quorum syncs its backlog one log file at a time: with syncs of 10 s, a write took 53 s.
@@ -61,3 +71,4 @@ The timeout now also backs off when it expires without any candidate while the o
 ## Tests
 
 `LeaderTimeoutTest` has the outages, slow links and liars, and `SlowDiskTest` whole replicas. `TimeoutMutations` shows that the latter can fail.
+We removed six rules by hand to check the former. It missed the rule about voters that do not receive: two of four voters cannot change their view, so the test now has seven.
