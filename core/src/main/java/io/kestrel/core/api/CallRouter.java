@@ -11,6 +11,7 @@ import io.kestrel.core.api.read.ConfigurationReads;
 import io.kestrel.core.api.read.DayReads;
 import io.kestrel.core.api.read.EntryReads;
 import io.kestrel.core.api.read.Feeds;
+import io.kestrel.core.api.read.IdentityReads;
 import io.kestrel.core.api.read.ProgressReads;
 import io.kestrel.core.api.read.ReadAdmission;
 import io.kestrel.core.api.read.ReadSteps;
@@ -41,6 +42,7 @@ record CallRouter(
     StatementReads statements,
     StatementScans statementScans,
     DayReads days,
+    IdentityReads identities,
     TransferLookups transfers,
     ProgressReads progress,
     ConfigurationReads configurations,
@@ -98,6 +100,7 @@ record CallRouter(
       case GET_LINKED_ENTRIES -> queueRead(session, call, entries::getLinkedEntries);
       case SCAN_STATEMENT -> queueRead(session, call, statementScans::scanStatement);
       case GET_CLOSED_DAY -> queueRead(session, call, days::getClosedDay);
+      case GET_IDENTITY -> queueRead(session, call, identities::getIdentity);
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);
       case SUBMIT_COMMAND -> queueRead(session, call, commands::submitCommand);
       case MOVE_LEADER -> queueRead(session, call, roleMoves::moveLeader);
@@ -116,6 +119,8 @@ record CallRouter(
     Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
     if (credential instanceof Credential.BankCredential bank) {
       Failure refusal = LedgerLookups.findWriteRefusal(ledger, bank.bankId(), state.getClusterId());
+      acknowledgement.setBankMigrated(
+          LedgerLookups.requireBank(ledger, bank.bankId()).isMigrated());
       if (refusal != null) {
         acknowledgement.setWriteRefusal(refusal);
       }

@@ -12,6 +12,7 @@ import io.kestrel.core.api.read.ConfigurationReads;
 import io.kestrel.core.api.read.DayReads;
 import io.kestrel.core.api.read.EntryReads;
 import io.kestrel.core.api.read.Feeds;
+import io.kestrel.core.api.read.IdentityReads;
 import io.kestrel.core.api.read.ProgressReads;
 import io.kestrel.core.api.read.ReadAdmission;
 import io.kestrel.core.api.read.ReadSteps;
@@ -119,6 +120,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             statements,
             new StatementScans(ledger, store, storage.balanceIndex(), steps),
             new DayReads(state, ledger, backend.executor(), statements, steps),
+            new IdentityReads(state, ledger, statements),
             new TransferLookups(
                 state,
                 ledger,

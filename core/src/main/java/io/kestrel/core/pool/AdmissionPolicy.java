@@ -2,8 +2,11 @@ package io.kestrel.core.pool;
 
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.batch.MarkedRequest;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +25,9 @@ public final class AdmissionPolicy {
 
   /** When this replica learned of each current suspension. */
   private final Map<Integer, Long> suspensionNanosByBank = new HashMap<>();
+
+  /** The height of each bank's newest migration that is certified and has not executed. */
+  private final Map<Integer, Long> migrationHeightsByBank = new HashMap<>();
 
   private final int clusterId;
   private final Ledger ledger;
@@ -45,6 +51,49 @@ public final class AdmissionPolicy {
     }
     PublicKey key = bank.findKey(request.keyId());
     return key == null || bank.isKeyRevoked(request.keyId()) || hasGraceEnded(bank) ? null : key;
+  }
+
+  /**
+   * Returns whether the version of {@code request} is known to be valid after the own chain's tip.
+   * Between a migration's certification and its execution, that holds only for another migration.
+   */
+  boolean acceptsFormat(Request request) {
+    RequestHeader header = request.getHeader();
+    return ledger.acceptsFormat(request)
+        && !(header.isLegacy() && migrationHeightsByBank.containsKey(header.bankId()));
+  }
+
+  void addCertified(long height, Payload payload) {
+    for (MarkedRequest marked : payload.requests()) {
+      if (marked.request().isMigration()) {
+        migrationHeightsByBank.put(marked.request().getHeader().bankId(), height);
+      }
+    }
+  }
+
+  void removeExecuted(long executedHeight) {
+    migrationHeightsByBank.values().removeIf(height -> height <= executedHeight);
+  }
+
+  /** Returns why the version of a client's request is refused, or null. */
+  @Nullable Refusal findFormatRefusal(Request request) {
+    int bankId = request.getHeader().bankId();
+    if (ledger.acceptsFormat(request)) {
+      return acceptsFormat(request)
+          ? null
+          : Refusal.create(RefusalCode.NOT_READY, "bankId=%d is migrating; retry later", bankId);
+    }
+    return request.getHeader().isLegacy()
+        ? Refusal.create(
+            RefusalCode.OUTDATED_REQUEST,
+            "request version=1, expected version=2, since bankId=%d has migrated; upgrade this"
+                + " program to 0.4.0 or later",
+            bankId)
+        : Refusal.create(
+            RefusalCode.NOT_MIGRATED,
+            "request version=2 needs rules version 4, the migration of bankId=%d and its current"
+                + " generations; run 'kestrel bank migrate'",
+            bankId);
   }
 
   /** Notes the suspensions that have begun or ended. Called after commands have executed. */

@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RelayBudgets;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -99,6 +100,11 @@ public final class PendingRequest extends RequestCheck {
   @Override
   protected boolean isResultNeeded() {
     return isPooled() || !listeners.isEmpty();
+  }
+
+  /** Returns whether the own chain has recorded the key at {@code index}. Requires a check. */
+  boolean isRecorded(int index, RecentTransferIds recentIds) {
+    return getPositions()[index] != TransferIdIndex.ABSENT || recentIds.contains(keys.get(index));
   }
 
   boolean isPrefetched() {

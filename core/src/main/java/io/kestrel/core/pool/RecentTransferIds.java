@@ -1,11 +1,14 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.RequestKeys;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
@@ -32,28 +35,38 @@ final class RecentTransferIds {
     private static final int FIELDS_PER_KEY = 3;
 
     final long height;
-    private final long[] fields;
+
+    /** The first field of a key also has the offset of its entry, in the upper half. */
+    private long[] fields;
+
+    private int fieldCount;
     long firstPosition = TransferIdIndex.ABSENT;
 
     BatchKeys(long height, Payload payload) {
       this.height = height;
-      int keyCount = payload.requests().stream().mapToInt(MarkedRequest::getEntryCount).sum();
-      fields = new long[keyCount * FIELDS_PER_KEY];
-      int offset = 0;
-      for (MarkedRequest marked : payload.requests()) {
-        for (int transfer = 0; transfer < marked.request().getTransferCount(); transfer++) {
-          if (!marked.duplicates().get(transfer)) {
-            TransferKey key = marked.request().getTransferKey(transfer);
-            fields[offset++] = key.bankId();
-            fields[offset++] = key.idHigh();
-            fields[offset++] = key.idLow();
-          }
-        }
+      int entryCount = payload.requests().stream().mapToInt(MarkedRequest::getEntryCount).sum();
+      fields = new long[entryCount * FIELDS_PER_KEY];
+      RequestKeys.forEachNewKey(payload, this::addKey);
+    }
+
+    private void addKey(TransferKey key, int entryOffset) {
+      if (fieldCount == fields.length) {
+        fields = Arrays.copyOf(fields, Transfer.MAX_KEY_COUNT * fields.length);
       }
+      fields[fieldCount++] =
+          (long) entryOffset << Integer.SIZE | Integer.toUnsignedLong(key.bankId());
+      fields[fieldCount++] = key.idHigh();
+      fields[fieldCount++] = key.idLow();
     }
 
     int getKeyCount() {
-      return fields.length / FIELDS_PER_KEY;
+      return fieldCount / FIELDS_PER_KEY;
+    }
+
+    long findPosition(int keyIndex) {
+      return firstPosition == TransferIdIndex.ABSENT
+          ? TransferIdIndex.ABSENT
+          : firstPosition + (fields[keyIndex * FIELDS_PER_KEY] >>> Integer.SIZE);
     }
 
     List<TransferKey> listKeys() {
@@ -90,9 +103,8 @@ final class RecentTransferIds {
   long findPosition(TransferKey key) {
     int slot = findSlot(key);
     return slot == TransferKeyTable.NO_SLOT
-            || occurrences.getList(slot).firstPosition == TransferIdIndex.ABSENT
         ? TransferIdIndex.ABSENT
-        : occurrences.getList(slot).firstPosition + occurrences.getIndex(slot);
+        : occurrences.getList(slot).findPosition(occurrences.getIndex(slot));
   }
 
   long getUnexecutedCount() {
@@ -112,9 +124,19 @@ final class RecentTransferIds {
     BatchKeys batch = unexecuted.peekFirst();
     if (batch != null && batch.height == height) {
       batch.firstPosition = firstPosition;
-      index.insertConsecutive(batch.listKeys(), firstPosition);
+      insertKeys(batch);
       executed.addLast(unexecuted.removeFirst());
       unexecutedCount -= batch.getKeyCount();
+    }
+  }
+
+  private void insertKeys(BatchKeys batch) {
+    List<TransferKey> keys = batch.listKeys();
+    for (int start = 0, end = 1; start < keys.size(); end++) {
+      if (end == keys.size() || batch.findPosition(end) != batch.findPosition(end - 1) + 1) {
+        index.insertConsecutive(keys.subList(start, end), batch.findPosition(start));
+        start = end;
+      }
     }
   }
 

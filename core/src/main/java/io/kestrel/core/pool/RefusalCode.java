@@ -18,5 +18,8 @@ public enum RefusalCode {
   KEY_REVOKED,
   INVALID_SIGNATURE,
   EXPIRED,
-  EXPIRY_TOO_DISTANT
+  EXPIRY_TOO_DISTANT,
+  /** The request has version 1, and its bank has migrated. */
+  OUTDATED_REQUEST,
+  NOT_MIGRATED
 }

@@ -27,13 +27,10 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -248,21 +245,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return recentIds.contains(key) && recentIds.findPosition(key) == TransferIdIndex.ABSENT;
   }
 
-  /**
-   * Returns the indexes of the transfers of a checked request that are duplicates in the next
-   * batch.
-   *
-   * @param batchKeys the IDs of the batch's earlier records; this request's are added
-   */
-  public BitSet markDuplicates(PendingRequest pending, Set<TransferKey> batchKeys) {
-    BitSet duplicates = new BitSet(0);
-    recentIds.prefetchKeys(pending.keys);
-    for (int index = 0; index < pending.keys.size(); index++) {
-      if (isRecorded(pending, index) || !batchKeys.add(pending.keys.get(index))) {
-        duplicates.set(index);
-      }
-    }
-    return duplicates;
+  public BatchMarker createBatchMarker() {
+    return new BatchMarker(recentIds, admission);
   }
 
   /**
@@ -276,7 +260,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     long nowNanos = scheduler.getMonotonicNanos();
     long lastArrivalNanos = relayedOnly ? nowNanos - router.getCheckDelayNanos() : Long.MAX_VALUE;
     List<MarkedRequest> selected = new ArrayList<>();
-    Set<TransferKey> batchKeys = new HashSet<>();
+    BatchMarker marker = createBatchMarker();
     BankThrottle.Usage usage = new BankThrottle.Usage();
     for (PendingRequest pending : table.getAll()) {
       if (usage.getTotalBytes() >= maxBytes
@@ -291,9 +275,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
           && usage.getBankBytes(bankId) < maxBytes * 3L / 4
           && throttle.admitsBank(bankId, usage)
           && !isSignerBarred(pending)
+          && marker.acceptsFormat(pending.request)
           && pending.request.getHeader().expiryMillis() >= timestampMillis) {
-        MarkedRequest marked =
-            new MarkedRequest(pending.request, markDuplicates(pending, batchKeys));
+        MarkedRequest marked = MarkedRequest.create(pending.request, marker.markKeys(pending));
         if (marked.getEntryCount() > 0) {
           selected.add(marked);
           Stage.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
@@ -357,6 +341,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       }
       recentIds.addCertified(chain.getHeight(), payload);
       throttle.addCertified(chain.getHeight(), payload);
+      admission.addCertified(chain.getHeight(), payload);
       for (MarkedRequest marked : payload.requests()) {
         deferredChecks.recordCertified(marked.request().getHeader());
         PendingRequest certified = table.remove(marked.request());
@@ -365,7 +350,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
               diagnostics, chain.getLastLink().getArrivalNanos() - certified.arrivalNanos);
         }
         // The client needs the positions of the duplicates.
-        if (certified != null && !marked.duplicates().isEmpty()) {
+        if (certified != null
+            && !(marked.duplicates().isEmpty() && marked.partialMarks().isEmpty())) {
           deferredChecks.startCheck(certified, /* forLeader= */ false);
         }
       }
@@ -381,6 +367,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     throttle.recordExecuted(header.height(), payload, isOwn);
     if (isOwn) {
       recentIds.indexExecuted(header.height(), firstPosition);
+      admission.removeExecuted(header.height());
       Iterator<PendingRequest> oldest = table.getAll().iterator();
       recentIds.forgetThrough(oldest.hasNext() ? oldest.next().lookupHeight : header.height());
     }
@@ -398,6 +385,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onRestored() {
     table.removeIf(_ -> true);
     recentIds.clear();
+    admission.removeExecuted(Long.MAX_VALUE);
     throttle.clearBatches();
     Chain chain = chains.findOwnChain();
     if (chain != null) {
@@ -407,6 +395,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         Payload payload = chains.loadPayload(chain.getLink(height));
         recentIds.addCertified(height, payload);
         throttle.addCertified(height, payload);
+        admission.addCertified(height, payload);
       }
     }
   }
@@ -416,6 +405,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     Refusal refusal = availability.findRefusal();
     if (refusal == null) {
       refusal = admission.findRefusal(header, chains.getChainTimeMillis());
+    }
+    if (refusal == null) {
+      refusal = admission.findFormatRefusal(request);
     }
     if (refusal == null && !availability.canCheckBank(header.bankId())) {
       refusal =
@@ -512,21 +504,18 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean isAwaitingBatch(PendingRequest pending) {
-    return isProposable(pending) && hasNewTransfer(pending);
+    return isProposable(pending)
+        && admission.acceptsFormat(pending.request)
+        && hasNewTransfer(pending);
   }
 
   private boolean hasNewTransfer(PendingRequest pending) {
     for (int index = 0; index < pending.keys.size(); index++) {
-      if (!isRecorded(pending, index)) {
+      if (!pending.isRecorded(index, recentIds)) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean isRecorded(PendingRequest pending, int index) {
-    return pending.getPositions()[index] != TransferIdIndex.ABSENT
-        || recentIds.contains(pending.keys.get(index));
   }
 
   private boolean isSignerBarred(PendingRequest pending) {

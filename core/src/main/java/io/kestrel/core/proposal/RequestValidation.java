@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.pool.BatchMarker;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
@@ -10,12 +11,9 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
-import io.kestrel.protocol.transfer.TransferKey;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's own check of one proposal's requests, which waits for the pool's workers. */
@@ -90,11 +88,15 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
 
   /** An incomplete voter cannot know every duplicate, so it only requires the ones it does know. */
   private boolean areDuplicateMarksValid() {
-    Set<TransferKey> batchKeys = new HashSet<>();
+    BatchMarker marker = pool.createBatchMarker();
     for (int index = 0; index < pending.length; index++) {
       PendingRequest entry = Objects.requireNonNull(pending[index]);
-      BitSet actual = marked.get(index).duplicates();
-      BitSet expected = pool.markDuplicates(entry, batchKeys);
+      if (!marker.acceptsFormat(entry.request)) {
+        // Execution here may be behind the leader's.
+        return false;
+      }
+      BitSet actual = listMarks(marked.get(index));
+      BitSet expected = marker.markKeys(entry);
       if (!entry.isLookupComplete()) {
         if (!coverage.maySkipDuplicateCheck()) {
           abstaining = true;
@@ -109,6 +111,18 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       }
     }
     return true;
+  }
+
+  private static BitSet listMarks(MarkedRequest request) {
+    BitSet marks = new BitSet(0);
+    marks.or(request.partialMarks());
+    for (int index = request.duplicates().nextSetBit(0);
+        index >= 0;
+        index = request.duplicates().nextSetBit(index + 1)) {
+      int firstMark = MarkedRequest.getMarkIndex(index, 0);
+      marks.set(firstMark, firstMark + request.request().getKeyCount(index));
+    }
+    return marks;
   }
 
   private @Nullable PendingRequest findEntry(Request request) {

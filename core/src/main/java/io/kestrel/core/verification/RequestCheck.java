@@ -3,7 +3,6 @@ package io.kestrel.core.verification;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +56,7 @@ public abstract class RequestCheck {
     this.request = request;
     this.bankKey = bankKey;
     this.sender = sender;
-    this.keys = new ArrayList<>(request.getTransferCount());
-    for (int index = 0; index < request.getTransferCount(); index++) {
-      keys.add(request.getTransferKey(index));
-    }
+    this.keys = RequestKeys.listKeys(request);
   }
 
   /** Returns false once nothing will read the result, so that a queued check can be skipped. */

@@ -1,6 +1,7 @@
 package io.kestrel.core.api.call;
 
 import io.kestrel.core.pool.Refusal;
+import io.kestrel.core.pool.RefusalCode;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 
@@ -26,10 +27,15 @@ public final class Failures {
           case UNKNOWN_KEY -> ErrorCode.UNKNOWN_KEY;
           case KEY_REVOKED -> ErrorCode.KEY_REVOKED;
           case INVALID_SIGNATURE -> ErrorCode.INVALID_SIGNATURE;
+          // Clients before 0.4.0 retry a code that they do not know.
+          case OUTDATED_REQUEST -> ErrorCode.PERMISSION_DENIED;
+          case NOT_MIGRATED -> ErrorCode.NOT_MIGRATED;
           case EXPIRED -> ErrorCode.EXPIRED;
           case EXPIRY_TOO_DISTANT -> ErrorCode.EXPIRY_TOO_DISTANT;
         };
-    return create(code, refusal.detail());
+    return create(code, refusal.detail()).toBuilder()
+        .setBankMigrated(refusal.code() == RefusalCode.OUTDATED_REQUEST)
+        .build();
   }
 
   public static Failure createUnindexed(long indexedSize, long position) {

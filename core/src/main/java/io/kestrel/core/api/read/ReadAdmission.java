@@ -69,6 +69,7 @@ public final class ReadAdmission {
   private int findBankId(ClientFrame frame) {
     return switch (frame.getCallCase()) {
       case FIND_TRANSFERS -> frame.getFindTransfers().getBankId();
+      case GET_IDENTITY -> frame.getGetIdentity().getBankId();
       case SCAN_FEED -> frame.getScanFeed().getBankId();
       case SUBSCRIBE -> frame.getSubscribe().getBankId();
       case GET_ENTRIES ->

@@ -14,7 +14,7 @@ import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.SubmissionListener;
 import io.kestrel.core.pool.TransferKeyTable;
 import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.RequestKeys;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
@@ -22,10 +22,12 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.runtime.LatencyHistogram;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -33,8 +35,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * The open Submit calls. A call waits for each of its transfer IDs, not for its request, because an
- * ID may be recorded through any request: an earlier attempt, or one sent to another replica.
+ * The open Submit calls. A call waits for each key of its transfers, not for its request, because a
+ * key may be recorded through any request: an earlier attempt, or one sent to another replica.
  */
 public final class Submissions {
   static final int MAX_WAITING_TRANSFER_COUNT = 524_288;
@@ -56,6 +58,7 @@ public final class Submissions {
     final Principal bank;
     final Request request;
     final long arrivalNanos = scheduler.getMonotonicNanos();
+    long lastQueuedPosition = Entry.NO_POSITION;
 
     Submission(ClientSession session, long callId, Principal bank, Request request) {
       this.session = session;
@@ -65,8 +68,9 @@ public final class Submissions {
     }
 
     @Override
-    protected TransferKey getKey(int index) {
-      return request.getTransferKey(index);
+    protected TransferKey getKey(int markIndex) {
+      return request.getTransferKey(
+          markIndex / Transfer.MAX_KEY_COUNT, markIndex % Transfer.MAX_KEY_COUNT);
     }
 
     @Override
@@ -76,20 +80,24 @@ public final class Submissions {
 
     @Override
     public void onAccepted(long[] positions) {
-      for (int index = 0; index < positions.length; index++) {
-        if (positions[index] != TransferIdIndex.ABSENT
-            && positions[index] != TransferIdIndex.UNKNOWN_POSITION
-            && removeWait(request.getTransferKey(index), this)) {
-          queueReceipt(session.earlierReceipts, positions[index]);
+      int offset = 0;
+      for (int index = 0; index < request.getTransferCount(); index++) {
+        for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
+          long position = positions[offset++];
+          if (position >= 0 && removeWait(request.getTransferKey(index, keyIndex), this)) {
+            queueReceipt(session.earlierReceipts, position);
+          }
         }
       }
       session.earlierReceipts.resume();
     }
 
     void queueReceipt(ProofQueue queue, long position) {
-      if (!queue.add(callId, position)) {
+      // One entry usually answers both keys of a transfer.
+      if (position != lastQueuedPosition && !queue.add(callId, position)) {
         session.outbox.closeSlowConsumer();
       }
+      lastQueuedPosition = position;
     }
   }
 
@@ -170,17 +178,11 @@ public final class Submissions {
 
   /** Queues the receipts of one batch of this replica's own cluster. */
   public void onOwnBatchExecuted(Payload payload, long firstPosition) {
-    long position = firstPosition;
-    for (MarkedRequest marked : payload.requests()) {
-      if (waits.getRowCount() == 0) {
-        return;
-      }
-      waits.prefetchSlots(marked.request()::getTransferKey, marked.request().getTransferCount());
-      for (int index = 0; index < marked.request().getTransferCount(); index++) {
-        if (!marked.duplicates().get(index)) {
-          onTransferRecorded(marked.request().getTransferKey(index), position++);
-        }
-      }
+    if (waits.getRowCount() > 0) {
+      RequestKeys.forEachNewKey(
+          payload,
+          request -> waits.prefetchSlots(request::getTransferKey, request.getTransferCount()),
+          (key, entryOffset) -> onTransferRecorded(key, firstPosition + entryOffset));
     }
   }
 
@@ -225,24 +227,31 @@ public final class Submissions {
 
   /** Adds one wait per distinct ID, and returns whether each ID is within its limit. */
   private boolean addWaits(Submission submission) {
-    int transferCount = submission.request.getTransferCount();
+    Request request = submission.request;
     boolean withinLimit = true;
-    waits.prefetchSlots(submission::getKey, transferCount);
-    for (int index = 0; index < transferCount; index++) {
-      TransferKey key = submission.getKey(index);
-      int otherCount = 0;
-      int slot = waits.findSlot(key);
-      while (slot != TransferKeyTable.NO_SLOT && !waits.getList(slot).equals(submission)) {
-        otherCount++;
-        slot = waits.findNextSlot(key, slot);
-      }
-      if (slot == TransferKeyTable.NO_SLOT) {
-        waits.addKey(submission, index);
-        withinLimit &= otherCount < MAX_WAITS_PER_ID;
+    waits.prefetchSlots(request::getTransferKey, request.getTransferCount());
+    for (int index = 0; index < request.getTransferCount(); index++) {
+      for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
+        withinLimit &= addWait(submission, MarkedRequest.getMarkIndex(index, keyIndex));
       }
     }
     openSubmissions.add(submission);
     return withinLimit;
+  }
+
+  private boolean addWait(Submission submission, int markIndex) {
+    TransferKey key = submission.getKey(markIndex);
+    int otherCount = 0;
+    for (int slot = waits.findSlot(key);
+        slot != TransferKeyTable.NO_SLOT;
+        slot = waits.findNextSlot(key, slot)) {
+      if (waits.getList(slot).equals(submission)) {
+        return true;
+      }
+      otherCount++;
+    }
+    waits.addKey(submission, markIndex);
+    return otherCount < MAX_WAITS_PER_ID;
   }
 
   private void onTransferRecorded(TransferKey key, long position) {
@@ -290,8 +299,8 @@ public final class Submissions {
 
   private void fail(Submission submission, Failure failure) {
     if (submission.getRowCount() > 0) {
-      for (int index = 0; index < submission.request.getTransferCount(); index++) {
-        var _ = removeWait(submission.request.getTransferKey(index), submission);
+      for (TransferKey key : RequestKeys.listKeys(submission.request)) {
+        var _ = removeWait(key, submission);
       }
       submission.session.outbox.sendFailure(submission.callId, failure);
     }

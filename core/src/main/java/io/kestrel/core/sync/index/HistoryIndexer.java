@@ -11,9 +11,9 @@ import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.RequestKeys;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
-import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.membership.Voter;
@@ -211,11 +211,8 @@ public final class HistoryIndexer implements IndexCoverage {
     for (long height = executedHeight + 1;
         height <= lastHeight && keys.size() <= SkippedIdIndex.MAX_SKIPPED_ID_COUNT;
         height++) {
-      for (MarkedRequest marked : chains.loadPayload(chain.getLink(height)).requests()) {
-        for (int index = 0; index < marked.request().getTransferCount(); index++) {
-          keys.add(marked.request().getTransferKey(index));
-        }
-      }
+      RequestKeys.forEachNewKey(
+          chains.loadPayload(chain.getLink(height)), (key, _) -> keys.add(key));
     }
     return keys;
   }
