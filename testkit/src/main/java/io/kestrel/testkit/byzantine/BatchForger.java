@@ -110,7 +110,7 @@ final class BatchForger {
           editor.requests.add(new MarkedRequest(request, new BitSet()));
         }
       }
-      case DUPLICATE_MARK -> editor.requests.replaceAll(BatchForger::flipFirstMark);
+      case DUPLICATE_MARK -> editor.requests.replaceAll(BatchForger::forgeMarks);
       case TERM ->
           editor.merge =
               new MergeFields(
@@ -200,7 +200,15 @@ final class BatchForger {
         message -> key.sign(Domain.REQUEST, message).signature());
   }
 
-  private static MarkedRequest flipFirstMark(MarkedRequest marked) {
+  private static MarkedRequest forgeMarks(MarkedRequest marked) {
+    if (!marked.partialMarks().isEmpty()) {
+      return new MarkedRequest(marked.request(), marked.duplicates());
+    }
+    if (marked.request().getKeyCount(0) > 1) {
+      BitSet alternateKey = new BitSet();
+      alternateKey.set(MarkedRequest.getMarkIndex(0, 1));
+      return MarkedRequest.create(marked.request(), alternateKey);
+    }
     BitSet duplicates = (BitSet) marked.duplicates().clone();
     duplicates.flip(0);
     return new MarkedRequest(marked.request(), duplicates);

@@ -10,7 +10,8 @@ public enum ScenarioKind {
   FAULTS,
   OUTAGES,
   ROTATION,
-  HANDOVER;
+  HANDOVER,
+  IDENTITY;
 
   Scenario createScenario(long seed) {
     return switch (this) {
@@ -21,6 +22,7 @@ public enum ScenarioKind {
       case FAULTS -> new RandomScenario(seed);
       case OUTAGES -> new OutageScenario(seed);
       case ROTATION -> new RotationScenario(seed);
+      case IDENTITY -> new IdentityScenario(seed);
       case HANDOVER -> new HandoverScenario(seed);
     };
   }

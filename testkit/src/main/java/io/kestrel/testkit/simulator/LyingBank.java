@@ -108,10 +108,7 @@ public final class LyingBank {
       transfers.forEach(simulation.getBanks()::recordSigned);
     }
     return Request.create(
-        clusterId,
-        bankId,
-        0,
-        expiryMillis,
+        simulation.getBanks().createHeader(clusterId, bankId, expiryMillis, transfers.size()),
         transfers,
         message -> signing.sign(key, Domain.REQUEST, message));
   }

@@ -6,6 +6,7 @@ import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -13,6 +14,8 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.transfer.Generations;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.time.Duration;
@@ -180,6 +183,14 @@ public final class SimulatedBanks {
 
   public void stopTraffic() {
     trafficGeneration++;
+  }
+
+  /** Returns a header for the bank's first key, of the version that the newest ledger accepts. */
+  public RequestHeader createHeader(
+      int clusterId, int bankId, long expiryMillis, int transferCount) {
+    Bank bank = simulation.getNewestLedger().findBank(bankId);
+    Generations generations = bank == null || bank.isMigrated() ? Generations.INITIAL : null;
+    return new RequestHeader(clusterId, bankId, 0, expiryMillis, transferCount, generations);
   }
 
   /** Lets the checkers accept {@code transfer} from a client other than the SDK. */

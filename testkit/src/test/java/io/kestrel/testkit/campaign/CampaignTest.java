@@ -100,6 +100,30 @@ class CampaignTest {
   }
 
   @Test
+  void eachPaymentHasOneOutcomeUnderAllItsKeys() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.IDENTITY, 1, 24, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario identity --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys(
+            "result_duplicate_id",
+            "result_duplicate_alternate_id",
+            "result_cancelled",
+            "result_migrated",
+            "payment_found",
+            "payment_refused_not_migrated");
+  }
+
+  /** A detector of {@code MutationTest}, which stops at the first failure. */
+  void runIdentitySeeds(int seedCount) {
+    for (long seed = 1; seed <= seedCount; seed++) {
+      new IdentityScenario(seed).run();
+    }
+  }
+
+  @Test
   void seedReplaysExactly() {
     RandomScenario first = new RandomScenario(7);
     RandomScenario second = new RandomScenario(7);

@@ -33,6 +33,7 @@ final class MutationCatalog {
             TimeoutMutations.listMutations(),
             CommandMutations.listMutations(),
             JumpMutations.listMutations(),
+            IdentityMutations.listMutations(),
             listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),

@@ -8,11 +8,15 @@ import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.fixture.ByteMutator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +41,19 @@ class ClientFrameFuzzTest extends ApiScenario {
         List.of(
             bank.createSubmit(
                 0, bank.getChainTimeMillis() + 60_000, List.of(createTransfer(1, 1), settled)),
+            bank.createSubmit(
+                0,
+                bank.getChainTimeMillis() + 60_000,
+                List.of(
+                    createTransfer(1, 5).withAlternateId(settled.id()).withDetailsHash(Hash.ZERO),
+                    Transfer.createCancellation(new UUID(1, 1), new UUID(1, 2)))),
+            bank.createSubmit(
+                0,
+                bank.getChainTimeMillis() + 60_000,
+                List.of(Transfer.createMigration(new UUID(1, 3), KeyPolicy.UETR_ONLY))),
+            bank.createSubmit(
+                new RequestHeader(HOME, 0, 0, bank.getChainTimeMillis() + 60_000, 1),
+                List.of(createTransfer(1, 1))),
             ClientFrame.newBuilder().setAuthenticate(bank.createBankAuthentication(1)),
             Calls.submitCommand(command, false),
             Calls.submitCommand(command, true),

@@ -29,6 +29,7 @@ import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,16 +157,18 @@ final class FrameClient implements FrameSink {
 
   /** Signs a request for this replica's cluster, and tells the checkers that the bank signed it. */
   ClientFrame.Builder createSubmit(int bankId, long expiryMillis, List<Transfer> transfers) {
+    return createSubmit(
+        simulation
+            .getBanks()
+            .createHeader(hello.getClusterId(), bankId, expiryMillis, transfers.size()),
+        transfers);
+  }
+
+  ClientFrame.Builder createSubmit(RequestHeader header, List<Transfer> transfers) {
     transfers.forEach(simulation.getBanks()::recordSigned);
-    PrivateKey key = simulation.getKeys().getBankKey(bankId);
+    PrivateKey key = simulation.getKeys().getBankKey(header.bankId());
     Request request =
-        Request.create(
-            hello.getClusterId(),
-            bankId,
-            0,
-            expiryMillis,
-            transfers,
-            message -> signing.sign(key, Domain.REQUEST, message));
+        Request.create(header, transfers, message -> signing.sign(key, Domain.REQUEST, message));
     return ClientFrame.newBuilder()
         .setSubmit(Submit.newBuilder().setRequest(FrameBytes.encode(request)));
   }

@@ -1,0 +1,164 @@
+package io.kestrel.testkit.simulator;
+
+import static io.kestrel.protocol.entry.ResultCode.CANCELLED;
+import static io.kestrel.protocol.entry.ResultCode.OK;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.BankIdentity;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Verified;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class BankMigrationTest extends PaymentScenario {
+  BankMigrationTest() {
+    super(Rules.V3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unmigratedBankSubmitsOnlyPlainTransfers(boolean hasLatestRules) {
+    if (hasLatestRules) {
+      activateLatestRules();
+    }
+
+    CompletableFuture<Outcome> extended = startSubmission(bank, createPayment(UETR, TX_ID));
+    CompletableFuture<Outcome> plain = startSubmission(bank, createPayment(OTHER_UETR, null));
+
+    assertRefused(await(extended), ErrorCode.NOT_MIGRATED);
+    assertSaved(await(plain), OK);
+    assertRefused(cancelKeys(OTHER_UETR, null), ErrorCode.NOT_MIGRATED);
+    assertThat(await(bank.getIdentity()).value().isMigrated()).isFalse();
+  }
+
+  @Test
+  void migrationNeedsTheRules() {
+    assertThatThrownBy(() -> await(bank.migrateBank(KeyPolicy.UETR_ONLY)))
+        .hasMessageContaining("rulesVersion=3, expected at least 4");
+  }
+
+  @Test
+  void runningClientFollowsTheMigrationByAnother() {
+    activateLatestRules();
+    BankClient other = openOtherClient();
+    await(other.getIdentity());
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    CompletableFuture<Verified<BankIdentity>> migration = other.migrateBank(KeyPolicy.UETR_ONLY);
+
+    for (int index = 0; index < 500; index++) {
+      calls.add(startSubmission(bank, createPayment(new UUID(3, index), 1, "")));
+      simulation.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(await(migration).value().migrationPosition()).isPositive();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(calls).allMatch(CompletableFuture::isDone);
+    calls.forEach(call -> assertSaved(call.join(), OK));
+    assertThat(getPaidAmount()).isEqualTo(500);
+  }
+
+  @Test
+  void oldRequestOfAMigratedBankGetsACodeThatOldClientsKnow() {
+    migrateBank();
+    FrameClient session =
+        new FrameClient(simulation, simulation.getReplicas(0).get(1)).authenticateBank(0);
+    RequestHeader header = new RequestHeader(0, 0, 0, session.getChainTimeMillis() + 5_000, 1);
+
+    assertThat(
+            session.getErrorCode(session.createSubmit(header, List.of(createPayment(UETR, null)))))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(findOutcome(UETR)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimsLeadToTheirPayment(boolean isMigrated) {
+    long position =
+        assertSaved(
+            submitTransfer(createPayment(TX_ID, 10, "0123456789abcdef0123456789abcdef")), OK);
+    recordClaim(UETR, "alias/" + TX_ID);
+    recordClaim(OTHER_TX_ID, "alias/" + UETR);
+    if (isMigrated) {
+      migrateBank();
+      assertSaved(cancelKeys(UETR, OTHER_TX_ID), OK);
+    }
+
+    assertThat(await(bank.findTransfer(OTHER_TX_ID)).value().orElseThrow().getPosition())
+        .isEqualTo(position);
+    assertThat(assertSaved(submitTransfer(createPayment(UETR, null)), OK)).isEqualTo(position);
+  }
+
+  @Test
+  void claimWithoutItsPaymentIsAbsentAndIsPaidUnderItsTarget() {
+    recordClaim(TX_ID, "alias/" + UETR);
+    assertThat(await(bank.findTransfer(TX_ID)).value()).isEmpty();
+    simulation.getBanks().recordSigned(createPayment(UETR, null));
+
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    assertSaved(submitTransfer(createPayment(UETR, null)), OK);
+
+    assertThat(getPaidAmount()).isEqualTo(10);
+  }
+
+  @Test
+  void cancellationOfAClaimWithoutItsPaymentCancelsTheTarget() {
+    recordClaim(TX_ID, "alias/" + UETR);
+    migrateBank();
+    simulation.getBanks().recordSigned(Transfer.createCancellation(UETR, null));
+
+    assertSaved(cancelKeys(TX_ID, null), CANCELLED);
+
+    assertSaved(submitTransfer(createPayment(UETR, null)), CANCELLED);
+  }
+
+  @Test
+  void claimIsNeverAnOutcome() {
+    recordClaim(TX_ID, "alias/" + UETR);
+    recordClaim(OTHER_TX_ID, "conflict");
+    recordClaim(OTHER_UETR, "alias/" + OTHER_TX_ID);
+    migrateBank();
+
+    assertThat(assertConflict(submitTransfer(createPayment(UETR, TX_ID))).getResult())
+        .isEqualTo(ResultCode.DUPLICATE_ALTERNATE_ID);
+    assertRefused(submitTransfer(createPayment(OTHER_UETR, null)), ErrorCode.ID_UNUSABLE);
+    assertThat(findOutcome(OTHER_UETR)).isNull();
+    assertThat(getPaidAmount()).isZero();
+  }
+
+  @Test
+  void oldFilePaymentWithAReusedTxIdStaysSettled() {
+    String reference = "0123456789abcdef0123456789abcdef/file:0123456789ab:0123456789ab";
+    recordClaim(TX_ID, "alias/" + UETR);
+    assertSaved(submitTransfer(createPayment(UETR, 10, reference)), OK);
+    long position = assertSaved(submitTransfer(createPayment(OTHER_UETR, 10, reference)), OK);
+    migrateBank();
+
+    assertThat(assertSaved(submitTransfer(createPayment(OTHER_UETR, TX_ID)), OK))
+        .isEqualTo(position);
+  }
+
+  private void migrateBank() {
+    activateLatestRules();
+    await(bank.migrateBank(KeyPolicy.UETR_AND_TX_ID));
+  }
+
+  private void recordClaim(UUID id, String reference) {
+    assertThat(submitTransfer(new Transfer(id, 0, 0, 0, "XXX", reference.getBytes(US_ASCII))))
+        .isInstanceOf(Outcome.Saved.class);
+  }
+}
