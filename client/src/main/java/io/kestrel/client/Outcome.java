@@ -10,14 +10,13 @@ public sealed interface Outcome {
    */
   record Saved(TransferReceipt receipt) implements Outcome {}
 
-  /**
-   * The ID is recorded with other content, which the receipt shows. This transfer never will be.
-   */
+  /** A key belongs to another payment, which the receipt shows. This submission moved no money. */
   record Conflict(TransferReceipt receipt) implements Outcome {}
 
   /**
    * This submission will never be recorded, and neither will any earlier one of the ID by this
-   * connection, or by one that shares its state file.
+   * connection, or by one that shares its state file. Another client's may be, so call {@link
+   * BankClient#cancelTransfer(PaymentKeys)} before paying in another way.
    */
   record Refused(ErrorCode code, String detail) implements Outcome {}
 

@@ -1,0 +1,40 @@
+# One outcome under all of a payment's keys
+
+**Problem.** In 0.3.0 only payment files knew that a UETR and a `TxId` name one payment. They recorded that with transfers of 0 XXX, which the SDK's look-up returned as failed payments.
+A user who then took the documented next step, a new ID, paid twice. A refusal also could not say that no other machine would pay.
+
+**Decision.** The voters mark each of a transfer's two keys. `PaymentResolver` is the one function from entries to an outcome, for submissions, cancellations and look-ups.
+
+## Who enforces a bank's migration
+
+| option | result |
+| --- | --- |
+| Execution drops an old request after the migration, and the voters forget its IDs. | Rejected by argument. The next batch may be certified before that drop, with one of those IDs marked. Its duplicate entry would name a key that never gets an entry. |
+| The voters take no old request after a migration in their own chain. | Chosen. It costs one map of certified, unexecuted migrations. The bank's requests wait for one commit. |
+
+A voter abstains on a wrong version instead of rejecting the batch, since it may not have executed the migration yet.
+
+The refusal of an old request is `PERMISSION_DENIED`. Clients of 0.3.0 treat an unknown code as transient.
+
+## How the SDK learns the version
+
+A verified read before the first transfer would add a freshness check to every new process. One voter's hint rides on the existing admission check instead. A false hint only gets the request refused by f + 1 voters,
+and its transfers are signed again. `NOT_MIGRATED` reaches the application only from f + 1 voters.
+
+## The comparison
+
+- **Two UETRs.** The first rule was "equal alternate IDs with different IDs". It misses a second UETR that is later sent alone, so the rule covers every entry on the path. It also took `--id PAY-1`, whose
+  alternate key is that text as a `TxId`, for a second UETR. A UUID's version bits cannot tell, since 1 in 64 hashes has them. The transfer has a flag, `hasDerivedId`.
+- **A limit.** If the first entry has only a `TxId`, two resends that add different UETRs both get its outcome. Neither path has the other's entry. Nothing is paid twice. A bank that reuses `TxId`s needs `UETR_ONLY`.
+- **A look-up of a key that was in a conflict** does not return the first entry. An unpaid recurring payment would look settled. `findTransfer` gives the duplicate entry, and `findOutcomes` the conflict.
+- **Saved needs an entry for every key.** After an expiry, one key may lead to an equal payment while the other is absent. Reporting that as saved would leave the other key payable, so the transfer is sent again.
+- **No new variant of `Outcome`.** It is sealed, and switches written for 0.3.0 must compile. A cancelled payment is saved with the result `CANCELLED`.
+
+## Old claims
+
+`alias/ID` is followed like a duplicate. A run that stopped between its claim and its payment left a target that is still payable, so a submission or cancellation of the claimed key is repeated under that target.
+A transfer that has both keys closes a cycle, and is a conflict. Earlier releases paid under a UETR whose `TxId` belonged to another payment, so a settled file payment of theirs is never "keys of two payments".
+
+## Following costs few reads
+
+A resend under a key that only a duplicate has needs a further entry. One call for each would exceed a bank's 2,000 reads a second on a large file, so `PaymentFollower` has one look-up per bank at a time, for up to 512 submissions.
