@@ -116,7 +116,7 @@ final class IdLog implements IdMap {
     for (FileVersion version = findOldVersion();
         !version.equals(oldVersion);
         version = findOldVersion()) {
-      currentReader.readAfterRotation();
+      currentReader.readNewRecords();
       oldVersion = version;
       try {
         readOlderFiles();
@@ -133,7 +133,7 @@ final class IdLog implements IdMap {
 
   private void readOlderFiles() throws IOException {
     areOlderFilesRead = false;
-    oldReader.readAfterRotation();
+    oldReader.readNewRecords();
     archivedRuns = archive.mapRuns().keySet();
     areOlderFilesRead = true;
   }

@@ -6,9 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The checks in the files of an {@link IdLog}. Processes of release 0.2.0 share those files and
- * write no checksums, so a checksum is itself a record, whose key no ID has. In a log it is a
- * trailer: its key is the CRC-32C of the preceding records, and its value holds their number.
+ * The checks in the files of an {@link IdLog}. The files of release 0.2.0 have none. A checksum is
+ * itself a record, whose key no ID has. In a log it is a trailer: its key is the CRC-32C of the
+ * preceding records, and its value holds their number.
  */
 final class IdLogFormat {
   /** The count is a trailer's last byte, so a torn and padded trailer is none. */

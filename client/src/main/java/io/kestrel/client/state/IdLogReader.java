@@ -25,7 +25,6 @@ final class IdLogReader {
   private IdTable table = new IdTable();
   private long offset;
   private long readMillis;
-  private boolean needsRewind;
 
   IdLogReader(Path file) {
     this.file = file;
@@ -36,12 +35,6 @@ final class IdLogReader {
     return table;
   }
 
-  /** Release 0.2.0 can start two files with the same record, so its files are read again. */
-  void readAfterRotation() throws IOException {
-    needsRewind = offset > 0 && firstRecord.getLong(Long.BYTES) != IdLogFormat.NONCE_VALUE;
-    readNewRecords();
-  }
-
   void readNewRecords() throws IOException {
     // During an outage every transfer causes a look-up, which should not open a file.
     File named = file.toFile();
@@ -49,8 +42,7 @@ final class IdLogReader {
     if (modifiedMillis == 0) {
       requireSearchableDirectory();
     }
-    if ((!needsRewind && modifiedMillis == readMillis && named.length() == offset)
-        || !named.isFile()) {
+    if ((modifiedMillis == readMillis && named.length() == offset) || !named.isFile()) {
       return;
     }
     try (FileChannel channel = FileChannel.open(file)) {
@@ -63,10 +55,7 @@ final class IdLogReader {
       if (channel.size() < offset) {
         table.putValue(DAMAGE_KEY, 1);
       }
-      if (needsRewind) {
-        needsRewind = false;
-        offset = 0;
-      }
+
       while (channel.size() - offset >= RECORD_BYTES) {
         // A trailer may cover records that an earlier read has added.
         int index = (int) Math.min(offset, IdLogFormat.MAX_GROUP_BYTES);

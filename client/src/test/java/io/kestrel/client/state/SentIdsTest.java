@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
@@ -140,27 +137,6 @@ class SentIdsTest {
       writer.sync();
 
       assertThat(reader.findOpenExpiryMillis(BANK_ID, new UUID(high, 0))).isEqualTo(7);
-    }
-  }
-
-  @Test
-  void tellsApartTwoGenerationsOfRelease020ThatStartWithTheSameRecord() throws IOException {
-    Path log = directory.resolve("state.sent");
-    SentIds reader = new StateFile(directory.resolve("state")).getSentIds();
-    for (long generation = 1; generation <= 3; generation++) {
-      UUID id = new UUID(generation, 0);
-      ByteBuffer records = ByteBuffer.allocate(2 * IdRun.RECORD_BYTES);
-      for (long key : SentIds.computeKeys(BANK_ID, List.of(ID, id))) {
-        records.putLong(key).putLong(2 * SentIds.UNKNOWN_EXPIRY_MILLIS);
-      }
-      Files.write(log, records.array());
-      Files.setLastModifiedTime(log, FileTime.fromMillis(10_000 * generation));
-
-      for (long earlier = Math.max(1, generation - 1); earlier <= generation; earlier++) {
-        assertThat(reader.findOpenExpiryMillis(BANK_ID, new UUID(earlier, 0))).isPositive();
-      }
-
-      Files.move(log, directory.resolve("state.sent.old"), StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
