@@ -37,6 +37,7 @@ import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -214,10 +215,7 @@ final class LedgerDriver {
   Request signRequest(int clusterId, int bankId, int keyId, List<Transfer> transfers) {
     PrivateKey key = getPrivateKey("bank-" + bankId);
     return Request.create(
-        clusterId,
-        bankId,
-        keyId,
-        timestampMillis + 1000,
+        new RequestHeader(clusterId, bankId, keyId, timestampMillis + 1000, transfers.size()),
         transfers,
         message -> signing.sign(key, Domain.REQUEST, message));
   }

@@ -90,6 +90,7 @@ import io.kestrel.protocol.receipt.SessionChallenge;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.ArrayList;
@@ -126,10 +127,7 @@ final class FormatExamples {
   private final Configuration nextConfiguration = createNextConfiguration();
   private final Request request =
       Request.create(
-          0,
-          7,
-          0,
-          TIMESTAMP_MILLIS + 1000,
+          new RequestHeader(0, 7, 0, TIMESTAMP_MILLIS + 1000, 2),
           List.of(createTransfer(1), createTransfer(2)),
           message -> signing.sign(getPrivateKey(2), Domain.REQUEST, message));
   private final SignedCommand regionCommand =

@@ -16,7 +16,7 @@ public final class Failures {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
 
   private static final Set<ErrorCode> PERMANENT_CODES =
-      EnumSet.range(ErrorCode.MALFORMED, ErrorCode.DAY_NOT_CLOSED);
+      EnumSet.range(ErrorCode.MALFORMED, ErrorCode.NOT_MIGRATED);
 
   private Failures() {}
 

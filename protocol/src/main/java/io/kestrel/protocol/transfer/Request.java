@@ -38,7 +38,9 @@ public final class Request implements Encodable, Comparable<Request> {
     this.transferOffsets = transferOffsets;
   }
 
-  /** Builds a request; {@code signer} signs its argument under {@link Domain#REQUEST}. */
+  /**
+   * Builds a request of version 2; {@code signer} signs its argument under {@link Domain#REQUEST}.
+   */
   public static Request create(
       int clusterId,
       int bankId,
@@ -47,7 +49,8 @@ public final class Request implements Encodable, Comparable<Request> {
       List<Transfer> transfers,
       Function<Encodable, Signature> signer) {
     return create(
-        new RequestHeader(clusterId, bankId, keyId, expiryMillis, transfers.size()),
+        new RequestHeader(
+            clusterId, bankId, keyId, expiryMillis, transfers.size(), Generations.INITIAL),
         transfers,
         signer);
   }

@@ -57,7 +57,8 @@ final class IdentityScenario implements Scenario {
       SimulatedOperator operator = simulation.getOperator();
       simulation.await(
           "the activation",
-          operator.submit(Scope.NETWORK, List.of(operator.createActivation(clusterIds))),
+          operator.submit(
+              Scope.NETWORK, List.of(operator.createActivation(Rules.LATEST, clusterIds))),
           RECOVERY_TIMEOUT);
     }
     IdentityTraffic traffic = new IdentityTraffic(simulation);

@@ -11,6 +11,7 @@ import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class EntryChecker {
   private final Map<Long, Long> balanceByAccount = new HashMap<>();
   private final Set<Transfer> signedTransfers = new HashSet<>();
   private final Set<RegistryOperation.RevokeBankKey> revocations = new HashSet<>();
+  private final Set<Integer> migratedBankIds = new HashSet<>();
   private List<Integer> activeClusterIds;
 
   /** The key of the current request, which only its first entry names. */
@@ -76,25 +78,29 @@ final class EntryChecker {
 
   private void checkTransfer(long position, TransferEntry entry) {
     Transfer transfer = entry.transfer();
+    // The SDK chooses a migration's ID.
     SimulationFailure.check(
-        signedTransfers.contains(transfer),
+        signedTransfers.contains(transfer) || transfer.getKind() == TransferKind.MIGRATION,
         "P7",
         "position=%d has %s, which no bank signed",
         position,
         transfer);
-    Long earlier = positionByKey.put(TransferKey.create(entry.bankId(), transfer.id()), position);
-    SimulationFailure.check(
-        earlier == null,
-        "P4",
-        "position=%d repeats the ID of position=%s",
-        position,
-        String.valueOf(earlier));
+    boolean isDuplicate = recordKeys(position, entry);
     if (entry.request() != null) {
       keyId = entry.request().header().keyId();
+      SimulationFailure.check(
+          !entry.request().header().isLegacy() || !migratedBankIds.contains(entry.bankId()),
+          "P4",
+          "position=%d has a request of version 1 after its bank's migration",
+          position);
+    }
+    if (entry.result() == ResultCode.MIGRATED) {
+      migratedBankIds.add(entry.bankId());
     }
     // A bank's one account has the bank's ID.
     boolean payable =
-        !revocations.contains(new RegistryOperation.RevokeBankKey(entry.bankId(), keyId))
+        !isDuplicate
+            && !revocations.contains(new RegistryOperation.RevokeBankKey(entry.bankId(), keyId))
             && transfer.payerAccount() == entry.bankId()
             && transfer.payeeAccount() != entry.bankId()
             && transfer.amount() > 0
@@ -111,5 +117,23 @@ final class EntryChecker {
       balanceByAccount.merge(transfer.payerAccount(), -transfer.amount(), Long::sum);
       balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Long::sum);
     }
+  }
+
+  /** Checks that the result names exactly the key that is recorded, and returns whether one is. */
+  private boolean recordKeys(long position, TransferEntry entry) {
+    List<TransferKey> keys = entry.transfer().listKeys(entry.bankId());
+    int duplicateKeyIndex = entry.result().getDuplicateKeyIndex();
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      Long earlier = positionByKey.putIfAbsent(keys.get(keyIndex), position);
+      SimulationFailure.check(
+          (earlier != null) == (keyIndex == duplicateKeyIndex),
+          "P4",
+          "position=%d has result=%s, and keyIndex=%d repeats the ID of position=%s",
+          position,
+          entry.result(),
+          keyIndex,
+          String.valueOf(earlier));
+    }
+    return duplicateKeyIndex != Transfer.NO_KEY;
   }
 }

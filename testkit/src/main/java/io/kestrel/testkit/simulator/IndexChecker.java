@@ -6,7 +6,7 @@ import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
-import io.kestrel.protocol.transfer.TransferKey;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +27,13 @@ final class IndexChecker {
       if (canonical.get(position) instanceof TransferEntry entry
           && isHome(replica.getLedger().findBank(entry.bankId()), clusterId)
           && coverage.isComplete(entry.bankId())) {
-        TransferKey key = TransferKey.create(entry.bankId(), entry.transfer().id());
-        long actual = replica.getStateSync().getIdIndex().findPositions(List.of(key))[0];
+        long[] actual =
+            replica
+                .getStateSync()
+                .getIdIndex()
+                .findPositions(entry.transfer().listKeys(entry.bankId()));
         SimulationFailure.check(
-            actual != TransferIdIndex.ABSENT,
+            Arrays.stream(actual).noneMatch(found -> found == TransferIdIndex.ABSENT),
             "P4",
             "%s claims a complete index, but lacks the ID of position=%d",
             name,

@@ -78,7 +78,8 @@ class OutdatedRequestTest {
     SimulatedOperator operator = simulation.start().getOperator();
     simulation.await(
         "the activation",
-        operator.submit(Scope.NETWORK, List.of(operator.createActivation(List.of(0, 1, 2)))),
+        operator.submit(
+            Scope.NETWORK, List.of(operator.createActivation(Rules.LATEST, List.of(0, 1, 2)))),
         TIMEOUT);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
   }

@@ -12,6 +12,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
@@ -77,7 +78,9 @@ abstract class PaymentScenario {
   final void activateLatestRules() {
     SimulatedOperator operator = simulation.getOperator();
     assertThat(
-            await(operator.submit(Scope.NETWORK, List.of(operator.createActivation(List.of(0))))))
+            await(
+                operator.submit(
+                    Scope.NETWORK, List.of(operator.createActivation(Rules.LATEST, List.of(0))))))
         .isEqualTo(ResultCode.OK);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
   }

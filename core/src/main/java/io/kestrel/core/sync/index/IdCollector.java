@@ -3,6 +3,7 @@ package io.kestrel.core.sync.index;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.EntrySink;
+import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -20,7 +21,7 @@ final class IdCollector implements EntrySink {
 
   IdCollector(PositionRange range, List<Integer> sourceClusterIds) {
     sourceClusterIds.forEach(this.sourceClusterIds::set);
-    positions = new long[(int) (range.end() - range.start())];
+    positions = new long[EntryKeys.MAX_KEY_COUNT * (int) (range.end() - range.start())];
     position = range.start();
   }
 
@@ -33,8 +34,13 @@ final class IdCollector implements EntrySink {
   public void append(byte[] buffer, int offset, int length) {
     if (EntryLayout.getKind(buffer, offset) == EntryKind.TRANSFER
         && sourceClusterIds.get(EntryLayout.getClusterId(buffer, offset))) {
-      positions[keys.size()] = position;
-      keys.add(EntryLayout.getTransferKey(buffer, offset));
+      EntryKeys.forEachKey(
+          buffer,
+          offset,
+          (bankId, idHigh, idLow) -> {
+            positions[keys.size()] = position;
+            keys.add(new TransferKey(bankId, idHigh, idLow));
+          });
     }
     position++;
   }
