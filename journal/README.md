@@ -86,6 +86,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Tools
 
 - [Where a payment file's transfer IDs come from](payment-file-ids.md)
+- [Payment files without claims, and the migration of a bank](bank-migration.md)
 - [Telling a repeated payment from another one](repeated-payments.md)
 - [Receipts of one transfer and of constant size](compact-receipts.md)
 - [The audit runs the replicas' state machine](audit.md)
@@ -147,7 +148,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A command that was rejected as expired executed later](bugs/expired-command-executes.md)
 - [A command whose session closed early kept its operator's read quota](bugs/command-quota-leak.md)
 - [A conflict names a claim's position as that of a payment](bugs/conflict-claim-described-as-payment.md)
-- [A conflict of the TxId consumes the new UETR (open)](bugs/conflict-consumes-new-uetr.md)
+- [A conflict of the TxId consumes the new UETR](bugs/conflict-consumes-new-uetr.md)
 - [A copy of a payment that 0.2.0 made with a reused TxId was paid again](bugs/released-shared-txid-paid-twice.md)
 - [A correct sender was replaced after an outage, or as its link filled](bugs/sender-replaced-for-its-link.md)
 - [A crash during a start lost the Merkle nodes of a jump](bugs/crash-at-start-loses-nodes.md)
@@ -217,7 +218,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A replica of 0.2.0 that missed the activation of rules 3 exits with a decoding error (open)](bugs/late-replica-fails-on-snapshot.md)
 - [A replica that had left could not repeat its handover to new voters](bugs/retired-replica-never-released.md)
 - [A replica without a responsive peer never asked a retired region](bugs/lone-replica-skips-retired-region.md)
-- [A resend is paid again if 0.2.0 added its UETR after the upgrade (open)](bugs/second-release-runs-after-upgrade.md)
+- [A resend is paid again if 0.2.0 added its UETR after the upgrade](bugs/second-release-runs-after-upgrade.md)
 - [A resend of a payment of 0.1.0 was paid again after another transaction reused its TxId](bugs/added-uetr-claim-ignores-details.md)
 - [A resend that added a UETR paid a rejected transaction](bugs/failed-payment-paid-by-resend.md)
 - [A resend that kept only an added UETR was paid again](bugs/added-uetr-paid-twice.md)
@@ -238,7 +239,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A rolling restart made a returned region refuse writes until its backfill ended](bugs/restart-after-return-refuses-writes.md)
 - [A row added to a batch paid another invoice twice](bugs/batch-reference-paid-twice.md)
 - [A saved and extended batch paid an old row again](bugs/batch-saved-and-extended-paid-twice.md)
-- [A second UETR counts as paid if 0.2.0 added the first (open)](bugs/second-uetr-after-upgrade.md)
+- [A second UETR counts as paid if 0.2.0 added the first](bugs/second-uetr-after-upgrade.md)
 - [A second UETR for a `TxId` that 0.1.0 paid was reported as paid](bugs/second-uetr-of-first-release-payment.md)
 - [A second UETR was reported as settled, and never paid](bugs/two-uetrs-one-payment.md)
 - [A short pause of the old voter made `member replace` say to wipe its disk](bugs/pause-skips-handover.md)
@@ -246,7 +247,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A submission whose wait was not recorded was sent after another process had refused its ID](bugs/unrecorded-wait-sent-after-refusal.md)
 - [A suspended bank's settled transfers were refused in large batches](bugs/suspended-batch-refused.md)
 - [A transaction that failed under 0.2.0 was paid by a resend with a new TxId](bugs/released-failure-paid-by-resend.md)
-- [A transaction that was rejected for its TxId is paid once a resend adds a UETR (open)](bugs/rejected-txid-paid-by-resend.md)
+- [A transaction that was rejected for its TxId is paid once a resend adds a UETR](bugs/rejected-txid-paid-by-resend.md)
 - [A transfer without an ID stopped all submissions of its connection](bugs/null-id-hangs-connection.md)
 - [A truncated ledger_reference was recorded](bugs/truncated-reference-recorded.md)
 - [A valid `open_accounts` command stopped each replica that received it](bugs/accounts-exhaust-heap.md)
@@ -290,7 +291,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Earlier CSV payments made a new pacs.008 message pending](bugs/csv-history-blocks-message.md)
 - [Eight banks within their read quotas exhausted a replica's heap](bugs/queued-reads-exhaust-heap.md)
 - [Fault runs on a slow machine stopped regions for good, and did not say why](bugs/lost-disks-before-key-renewal.md)
-- [For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal (open)](bugs/released-period-compares-equal.md)
+- [For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal](bugs/released-period-compares-equal.md)
 - [Four memory limits had no test](bugs/untested-memory-limits.md)
 - [Hosts without a key share the handshake limit with banks](bugs/shared-handshake-limit.md)
 - [IDs with a French month were paid in two spellings](bugs/month-name-ids-paid-twice.md)
@@ -371,7 +372,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Two additions that were submitted in the other order left both regions pending](bugs/swapped-region-ids.md)
 - [Two concurrent `kestrel dev up` could choose the same port](bugs/concurrent-sandboxes-share-a-port.md)
 - [Two concurrent commands bypassed the checks before ordering](bugs/concurrent-commands-bypass-checks.md)
-- [Two concurrent runs both reported a row as settled (open)](bugs/concurrent-runs-both-settled.md)
+- [Two concurrent runs both reported a row as settled](bugs/concurrent-runs-both-settled.md)
 - [Two gateways rotated the log of sent IDs twice, and forgot a generation](bugs/sent-log-rotation-race.md)
 - [Two invalid frames on one stream stopped a replica](bugs/stream-close-race.md)
 - [Two runs of a file corrupted its result](bugs/concurrent-runs-corrupt-result.md)

@@ -50,5 +50,10 @@
       <groupId>com.sun.xml.bind</groupId>
       <artifactId>jaxb-impl</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <classifier>${rocksdb.classifier}</classifier>
+    </dependency>
   </dependencies>
 </project>

@@ -1,4 +1,6 @@
-# Two concurrent runs both reported a row as settled (open)
+# Two concurrent runs both reported a row as settled
+
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). The promise is withdrawn: `settled` says that the money moved during the run, and not which run moved it. Test: `EditedFileTest.reportsOnePaymentOnTwoMachines`. The rest describes 0.3.0.
 
 An independent, model-run test of the clients found it: two runs of 50,000 rows reported 100,000 as settled. Each row was paid once.
 

@@ -1,4 +1,6 @@
-# A conflict of the TxId consumes the new UETR (open)
+# A conflict of the TxId consumes the new UETR
+
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). This is now the rule of the ledger in every interface: each key of a recorded transfer keeps its answer, and the result asks for two new IDs. Test: `EditedFileTest.paysConflictingTransactionOnceBothIdsAreNew`. The rest describes 0.3.0.
 
 An independent, model-run test of payment files found it: February's rent reused January's `TxId` with a new UETR, and was rejected. With a new `TxId` it is still rejected, although 0.2.0 pays it.
 

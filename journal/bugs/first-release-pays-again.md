@@ -1,5 +1,7 @@
 # A batch could be paid by version 0.1.0 and again in an edited form
 
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). The argument overlooked a new request format: the replicas refuse a migrated bank's old one. The rest describes 0.3.0.
+
 Both cases were known from the design in [repeated-payments.md](../repeated-payments.md).
 
 `--skip-history` hid a batch of 0.1.0 from the search. An entry's ID proves that it belongs to a name, so a user's statement adds nothing, and batches read the feed despite the option.

@@ -1,5 +1,7 @@
 # A held-back resend is paid again once it drops its UETR
 
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). A transaction without a UETR is held beside any equal payment from before the migration, so no link is needed. Test: `MigratedBankTest.sendsNoResendThatKeepsOnlyTheTxIdOfAPendingTransaction`. The rest describes 0.3.0.
+
 **Found by** an independent, model-run test of the clients, among 15,638 histories of resends.
 
 **Symptom.** 0.2.0 pays a `TxId`, and answers a resend that adds a UETR. This version held back a form with that UETR and a new `TxId`, but paid a fourth form with only the new `TxId`.

@@ -1,4 +1,6 @@
-# A transaction that was rejected for its TxId is paid once a resend adds a UETR (open)
+# A transaction that was rejected for its TxId is paid once a resend adds a UETR
+
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). A `TxId` is a key of its payment, so every form that has it is a conflict. Test: `EditedFileTest.keepsConflictOfTxIdFinalWhenRewrittenResendAddsUetr`. The rest describes 0.3.0.
 
 **Found by** an independent, model-run test of the clients.
 

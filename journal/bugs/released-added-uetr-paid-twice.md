@@ -1,5 +1,7 @@
 # A resend with only the ID that 0.2.0 had seen in a resend was paid again
 
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). Both histories are held, and `--new-payment` decides. Test: `MigratedBankTest.sendsNoRewrittenResendOfATxIdWhoseHashIsAUetr`. The rest describes 0.3.0.
+
 **Found by** a model-run review of the fix for [added UETRs](added-uetr-paid-twice.md).
 
 **Symptom.** A `TxId` is paid, and 0.2.0 answers a resend that adds a UETR. A third form, with that UETR and another `TxId` or none, was paid again.

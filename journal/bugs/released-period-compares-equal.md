@@ -1,4 +1,6 @@
-# For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal (open)
+# For a row that 0.2.0 paid, 2027.1 and 2027.10 compare as equal
+
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). Both files exit with 1, and say that the row may be another payment. Test: `MigratedBankTest.neverPassesOtherTrailingZerosThanTheSecondReleasePaid`. The rest describes 0.3.0.
 
 **Found by** a model-run review of the fix for [trailing zeros](period-details-compare-equal.md).
 

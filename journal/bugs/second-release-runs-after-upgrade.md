@@ -1,4 +1,6 @@
-# A resend is paid again if 0.2.0 added its UETR after the upgrade (open)
+# A resend is paid again if 0.2.0 added its UETR after the upgrade
+
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). 0.2.0 can submit nothing after the migration, and the payments of every earlier release hold a resend. Test: `ReleasedFileTest.paysNoFormOfAReleasedMessage`. The rest describes 0.3.0.
 
 **Found by** a model-run review of the [search for added UETRs](released-added-uetr-paid-twice.md).
 
@@ -13,7 +15,7 @@ A first form recorded the claim `upgrade/uetrs` after a feed of 10,000 entries w
 It paid twice if 0.2.0 made the bank's first such payment later, so that optimization is removed. No release recorded the claim.
 
 **Cost.** A message with new IDs reads the bank's growing feed, unless it has `--skip-history`. One run after 149,000 entries took 3.7 s with the JVM's start, on 3 cores with 4 replicas. The search holds one ID in memory for each earlier file.
-Without `upgrade/uetrs`, a bank that uses only UETRs has that cost too: [7 to 10 s for a million entries](../../docs/payment-files.md#speed) on 2 cores.
+Without `upgrade/uetrs`, a bank that uses only UETRs has that cost too: 7 to 10 s for a million entries on 2 cores.
 
 **What remains.**
 

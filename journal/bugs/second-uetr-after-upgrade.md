@@ -1,4 +1,6 @@
-# A second UETR counts as paid if 0.2.0 added the first (open)
+# A second UETR counts as paid if 0.2.0 added the first
+
+**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). By default a `TxId` names one payment, so a transaction with its `TxId`, content and details is that payment. For a bank that reuses `TxId`s it is held. Test: `MigratedBankTest.paysSecondUetrAfterTheSecondReleaseAddedTheFirst`. The rest describes 0.3.0.
 
 **Found by** an independent, model-run test of the fixes of 0.3.0.
 

@@ -5,33 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
-import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
-import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
-import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.protocol.command.RegistryOperation;
-import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.support.Json;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -42,14 +33,12 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
 /** Files that overlap earlier ones, against real processes. Each test has its own bank. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RepeatedFileTest {
-  /** Files that version 0.1.0 paid, with the transfers that it recorded for them. */
-  private static final Path RELEASED_DIRECTORY = Path.of("src/test/payment-files/0.1.0");
-
+  private static final Path MESSAGE_FILE =
+      KestrelProcess.CHECKOUT.resolve("payment-files/src/test/releases/0.1.0/message.xml");
   private static final int BANK_COUNT = 26;
   private static final long PAYEE_ACCOUNT = 100 * BANK_COUNT;
   private static final String HEADER = "id,from,to,amount,currency,note\n";
@@ -78,87 +67,6 @@ class RepeatedFileTest {
   @AfterAll
   void stopNetwork() {
     network.close();
-  }
-
-  @Test
-  void neverPaysFilesOfTheReleasedVersionAgain() throws IOException {
-    network.executeCommand(
-        List.of(
-            new RegistryOperation.OpenAccounts(bankId, 1, 1, "EUR", 1000_00),
-            new RegistryOperation.OpenAccounts(BANK_COUNT, 3, 1, "EUR", 0)));
-    List<TransferReceipt> receipts =
-        submitTransfers(
-            Files.readAllLines(RELEASED_DIRECTORY.resolve("feed.jsonl")).stream()
-                .map(RepeatedFileTest::parseTransfer)
-                .toList());
-    String ids = Files.readString(RELEASED_DIRECTORY.resolve("ids.csv"));
-    String batch = Files.readString(RELEASED_DIRECTORY.resolve("batch.csv"));
-    String message = Files.readString(RELEASED_DIRECTORY.resolve("message.xml"));
-
-    assertThat(submitFile(ids)).isEqualTo("1" + " already_settled".repeat(4));
-    assertThat(submitFile(ids.replace("ac9e6679742540de944b", "ac9e6679-7425-40de-944b-")))
-        .isEqualTo("1" + " already_settled".repeat(4));
-    assertThat(submitFile(batch, BATCH)).isEqualTo("1" + " already_settled".repeat(3));
-    assertThat(submitFile(HEADER + "PAY-0001,1,3,1.00,EUR,\n")).isEqualTo("0 already_settled");
-    assertThat(submitFile(batch.replace("6.00", "6.50"), BATCH))
-        .isEqualTo("1 already_settled already_settled conflict");
-    assertThat(submitFile(batch.replace(".00", ".50"), BATCH))
-        .isEqualTo("1" + " conflict".repeat(3));
-    assertThat(submitFile(message)).isEqualTo("1" + " ACSC already_settled".repeat(2));
-    assertThat(network.runAsBank(bankId, "account", "balance", 1).output()).contains("-288.50");
-
-    TransferReceipt untagged = receipts.getLast();
-    Instruction dueLater =
-        new Instruction(
-            1,
-            untagged.getTransfer(),
-            List.of("PAY-0001"),
-            RowDetails.NONE,
-            InstructionResult.getChainTime(untagged).toEpochMilli() + 1,
-            null);
-    assertThat(new PaymentMatcher(0).matchReceipt(dueLater, untagged, null))
-        .isEqualTo(PaymentMatcher.Match.OTHER_PAYMENT);
-
-    String extended = batch + "1,3,7.00,EUR,Mei Tan\n";
-    assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " pending".repeat(4));
-    assertThat(network.runAsBank(bankId, "account", "balance", 1).output()).contains("-288.50");
-    assertThat(submitFile(extended, BATCH, "--unchanged"))
-        .isEqualTo("1" + " already_settled".repeat(3) + " settled");
-    assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " already_settled".repeat(4));
-  }
-
-  @Test
-  void neverPaysFilesOfTheSecondReleaseAgain() throws IOException {
-    network.executeCommand(
-        List.of(
-            new RegistryOperation.OpenAccounts(bankId, 2, 1, "USD", 1000_00),
-            new RegistryOperation.OpenAccounts(BANK_COUNT, 4, 1, "USD", 0)));
-    // One at a time, since a claim must precede its payment.
-    for (String line : readSecondReleaseFile("feed.jsonl").lines().toList()) {
-      submitTransfers(List.of(parseTransfer(line)));
-    }
-    String references = readSecondReleaseFile("batch-references.csv");
-    String message = readSecondReleaseFile("message.xml");
-    String feed = network.runAsBank(bankId, "feed").output();
-
-    assertThat(submitFile(readSecondReleaseFile("ids.csv")))
-        .isEqualTo("1" + " already_settled".repeat(4) + " failed");
-    assertThat(submitFile(readSecondReleaseFile("references.csv")))
-        .isEqualTo("0" + " already_settled".repeat(3));
-    assertThat(submitFile(readSecondReleaseFile("batch.csv"), BATCH))
-        .isEqualTo("0" + " already_settled".repeat(3));
-    assertThat(submitFile(references, "--batch=suppliers-2027-01"))
-        .isEqualTo("0" + " already_settled".repeat(4));
-    assertThat(submitFile(message)).isEqualTo("0" + " ACSC already_settled".repeat(3));
-    assertThat(submitFile(message.replaceAll("<UETR>5a.*", "")))
-        .isEqualTo("1" + " ACSC already_settled".repeat(3));
-    assertThat(network.runAsBank(bankId, "feed").output()).isEqualTo(feed);
-    assertThat(network.runAsBank(bankId, "account", "balance", 2).output()).contains("-365.50");
-  }
-
-  /** Reads a file that version 0.2.0 paid, or the transfers that it recorded. */
-  private static String readSecondReleaseFile(String name) throws IOException {
-    return Files.readString(RELEASED_DIRECTORY.resolveSibling("0.2.0").resolve(name));
   }
 
   @Test
@@ -206,7 +114,7 @@ class RepeatedFileTest {
   }
 
   @Test
-  void paysAddedRowsOfBatchButNoEditedOnes() throws IOException {
+  void paysNoAddedOrEditedRowOfBatch() throws IOException {
     String anna = "FROM,TO,5.00,EUR,Anna\n";
     String chidi = "FROM,TO,5.00,EUR,Chidi\n";
     String mei = "FROM,TO,6.00,EUR,Mei\n";
@@ -219,10 +127,10 @@ class RepeatedFileTest {
         .isEqualTo("1 already_settled conflict");
     assertThat(submitFile(BATCH_HEADER + mei, BATCH)).isEqualTo("1 conflict");
     assertThat(submitFile(BATCH_HEADER + anna + chidi + mei, BATCH))
-        .isEqualTo("1 already_settled already_settled settled");
+        .isEqualTo("1 already_settled already_settled conflict");
     assertThat(submitFile(BATCH_HEADER + anna + chidi + mei.replace("6.00", "6.50"), BATCH))
         .isEqualTo("1 already_settled already_settled conflict");
-    assertBalance("-16.00");
+    assertBalance("-10.00");
   }
 
   @Test
@@ -250,83 +158,8 @@ class RepeatedFileTest {
     assertThat(submitFile(message)).isEqualTo("1" + " ACSC already_settled".repeat(2));
     assertThat(submitFile(message.replace("Dt>2025", "Dt>2024"))).isEqualTo("1 RJCT RJCT");
     assertBalance("-262.50");
-    // Two UETRs are two payments, whatever their TxId.
-    assertThat(submitFile(addUetr(message))).isEqualTo("1 ACSC already_settled ACSC");
-  }
-
-  @Test
-  void reportsConflictForResendWithoutTheUetrThatTheReleasedVersionPaid() throws IOException {
-    submitReleasedPayment(UUID.randomUUID(), "NOTPROVIDED");
-
-    assertThat(submitFile(readMessage())).isEqualTo("1 ACSC RJCT");
-    assertThat(lastResultText.replaceAll("</AddtlInf>\\s*<AddtlInf>", " "))
-        .contains("AM05", "which version 0.1.0 paid at position=", "or else give it a new UETR");
-    assertBalance("-262.50");
-    assertThat(submitFile(readMessage(), "--skip-history"))
-        .isEqualTo("0 ACSC already_settled ACSC");
-    assertThat(submitFile(readMessage())).isEqualTo("0" + " ACSC already_settled".repeat(2));
-  }
-
-  @Test
-  void reportsConflictForAnyUuidVersionUntilTheRowHasANewUetr() throws IOException {
-    submitReleasedPayment(new UUID(0, 1), "NOTPROVIDED");
-
-    assertThat(submitFile(readMessage())).isEqualTo("1 ACSC RJCT");
-    assertBalance("-262.50");
-    assertThat(submitFile(addUetr(readMessage()))).isEqualTo("1 ACSC already_settled ACSC");
-    assertBalance("-275.00");
-  }
-
-  @Test
-  void findsDroppedUetrAtALaterDateUnlessTheEndToEndIdDiffers() throws IOException {
-    submitReleasedPayment(UUID.randomUUID(), "INVOICE-1");
-    submitReleasedPayment(UUID.randomUUID(), "NOTPROVIDED");
-
-    assertThat(searchHistoryAtLaterDate("INVOICE-2")).isEmpty();
-    assertThat(searchHistoryAtLaterDate("NOTPROVIDED")).hasSize(1);
-    assertThat(searchHistoryAtLaterDate("INVOICE-1")).hasSize(1);
-  }
-
-  private void submitReleasedPayment(UUID uetr, String endToEndId) throws IOException {
-    submitTransfers(
-        List.of(createTransfer(uetr, 12_50, TransferIds.deriveReference(uetr, endToEndId))));
-  }
-
-  /** Calls the search directly, since the command accepts no date after today. */
-  private Map<UUID, CandidatePayments> searchHistoryAtLaterDate(String endToEndId)
-      throws IOException {
-    UUID id = TransferIds.deriveFromTransactionId("TX-1");
-    Instruction row =
-        new Instruction(
-            1,
-            createTransfer(id, 12_50, TransferIds.deriveReference(id, endToEndId)),
-            List.of("", endToEndId, "TX-1", ""),
-            RowDetails.NONE,
-            Instant.now().plus(Duration.ofDays(30)).toEpochMilli(),
-            null);
-    ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
-    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
-        InstructionSpool spool = new InstructionSpool()) {
-      spool.addInstruction(1, () -> row);
-      LedgerClient bank =
-          new SdkLedgerClient(
-              connection.openBank(bankId, 0, profile.readSigner()), new OutputOptions());
-      return new HistorySearch(bank, /* isSkipped= */ false, _ -> {})
-          .findDroppedUetrs(new BankLedger(bank), spool);
-    }
-  }
-
-  @Test
-  void findsOldBatchOfTheReleasedVersionWithEveryRowEdited() throws IOException {
-    Transfer row = createTransfer(new UUID(0, 0), 5_00, new byte[0]);
-    submitTransfers(
-        List.of(TransferIds.replaceId(row, TransferIds.deriveFromBatch("old", row, 1))));
-    submitTransfers(
-        IntStream.range(0, 100_001)
-            .mapToObj(index -> createTransfer(new UUID(1, index), 0, new byte[0]))
-            .toList());
-    assertThat(submitFile(BATCH_HEADER + "FROM,TO,5.50,EUR,Anna\n", "--batch=old"))
-        .isEqualTo("1 conflict");
+    // A TxId has one UETR.
+    assertThat(submitFile(addUetr(message))).isEqualTo("1 ACSC already_settled RJCT");
   }
 
   @Test
@@ -367,7 +200,7 @@ class RepeatedFileTest {
   @Test
   void waitsForRunWithAnotherStateFile() throws Exception {
     Path file = Files.writeString(directory.resolve("locked.csv"), HEADER + "1,1,3,1.00,EUR,\n");
-    long fileHash = FileTag.addToFileHash(0, TransferIds.deriveFromColumn("1"));
+    long fileHash = TransferIds.hashSetMember(TransferIds.deriveFromColumn("1"));
     ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
     try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT);
         RunLock lock = RunLock.createForMachine(connection.getNetworkId(), bankId, fileHash)) {
@@ -411,9 +244,9 @@ class RepeatedFileTest {
     assertThat(submitFile(BATCH_HEADER + anna.replace("Anna", "Mei") + anna, BATCH))
         .isEqualTo("1 conflict already_settled");
     String extended = BATCH_HEADER + anna.replace("Anna", "Mei") + anna + anna;
-    assertThat(submitFile(extended, BATCH)).isEqualTo("1 settled already_settled already_settled");
-    assertThat(submitFile(extended, BATCH)).isEqualTo("1" + " already_settled".repeat(3));
-    assertBalance("-15.00");
+    assertThat(submitFile(extended, BATCH)).isEqualTo("1 conflict already_settled already_settled");
+
+    assertBalance("-10.00");
   }
 
   @Test
@@ -455,40 +288,13 @@ class RepeatedFileTest {
   }
 
   private static String readMessage() throws IOException {
-    return Files.readString(RELEASED_DIRECTORY.resolve("message.xml"))
+    return Files.readString(MESSAGE_FILE)
         .replace("<Id>1<", "<Id>FROM<")
         .replace("<Id>3<", "<Id>TO<");
   }
 
   private static String addUetr(String message) {
     return message.replace("</TxId>", "</TxId><UETR>" + UUID.randomUUID() + "</UETR>");
-  }
-
-  private Transfer createTransfer(UUID id, long amount, byte[] reference) {
-    return new Transfer(id, 100L * bankId, PAYEE_ACCOUNT, amount, "EUR", reference);
-  }
-
-  private static Transfer parseTransfer(String line) {
-    JsonNode entry = Json.parseLeniently(line);
-    return new Transfer(
-        UUID.fromString(entry.path("transfer_id").stringValue()),
-        entry.path("payer_account").longValue(),
-        entry.path("payee_account").longValue(),
-        new BigDecimal(entry.path("amount").stringValue()).unscaledValue().longValueExact(),
-        entry.path("currency").stringValue(),
-        HexFormat.of().parseHex(entry.path("reference_hex").stringValue()));
-  }
-
-  private List<TransferReceipt> submitTransfers(List<Transfer> transfers) throws IOException {
-    ClientProfile profile = ClientProfile.read(network.getProfileFile(bankId));
-    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
-      BankClient bank = connection.openBank(bankId, 0, profile.readSigner());
-      return transfers.stream()
-          .gather(Gatherers.windowFixed(4096))
-          .flatMap(window -> window.stream().map(bank::submit).toList().stream())
-          .map(outcome -> ((Outcome.Saved) outcome.join()).receipt())
-          .toList();
-    }
   }
 
   /** Returns the exit code, and then the statuses in the result file. */

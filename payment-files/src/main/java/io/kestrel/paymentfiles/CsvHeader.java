@@ -133,12 +133,12 @@ record CsvHeader(
   }
 
   /** Returns the cells that are not part of the transfer. */
-  List<FileTag.Detail> listDetails(List<String> cells, UnaryOperator<String> converter) {
+  List<Detail> listDetails(List<String> cells, UnaryOperator<String> converter) {
     return IntStream.range(0, cells.size())
         .filter(index -> !indexes.containsValue(index))
         .mapToObj(
             index ->
-                new FileTag.Detail(
+                new Detail(
                     converter.apply(names.get(index)),
                     stripSpace(converter.apply(cells.get(index)))))
         .toList();

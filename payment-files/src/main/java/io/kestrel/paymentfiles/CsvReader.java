@@ -18,8 +18,6 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVParser;
@@ -34,7 +32,6 @@ final class CsvReader {
   private static final int HEADER_SEARCH_CHARACTERS = 1 << 16;
   private static final Pattern REFERENCE =
       Pattern.compile("[ -~]{0," + Transfer.MAX_REFERENCE_BYTES + "}");
-  private static final UUID NO_ID = new UUID(0, 0);
 
   /** A double may have rounded a number of over 15 digits, and 2.000 may be two thousand. */
   private static final Pattern FLOATING_POINT_INTEGER = Pattern.compile("([0-9]{1,15})[.,]00?");
@@ -196,29 +193,24 @@ final class CsvReader {
     String idText = header.getCell(cells, Column.ID);
     Transfer content =
         new Transfer(
-            NO_ID, payerAccount, payeeAccount, amount, currency, reference.getBytes(US_ASCII));
-    Function<UUID, RowDetails> detailsHasher =
-        salt ->
-            RowDetails.createForCsv(
-                salt,
-                header.listDetails(cells, decoder::normalizeText),
-                header.listDetails(cells, FallbackDecoder::toLegacyText));
+            TransferIds.NO_ID,
+            payerAccount,
+            payeeAccount,
+            amount,
+            currency,
+            reference.getBytes(US_ASCII));
+    RowDetails details =
+        RowDetails.createForCsv(
+            header.listDetails(cells, decoder::normalizeText),
+            header.listDetails(cells, FallbackDecoder::toLegacyText));
     if (batch != null) {
-      return batch.addRow(line, content, detailsHasher);
+      return batch.addRow(line, content, details);
     }
-    UUID id = TransferIds.deriveFromColumn(idText);
-    UUID aliasId = TransferIds.findAlias(idText);
     return new Instruction(
         line,
-        TransferIds.replaceId(content, id),
-        List.of(idText),
-        detailsHasher.apply(selectSalt(id, aliasId)),
-        0,
-        aliasId == null ? null : TransferIds.replaceId(content, aliasId));
-  }
-
-  /** Both spellings of a UUID must give the same details hash. */
-  private static UUID selectSalt(UUID id, @Nullable UUID aliasId) {
-    return aliasId != null && aliasId.compareTo(id) < 0 ? aliasId : id;
+        TransferIds.replaceId(content, TransferIds.deriveFromColumn(idText)),
+        new Identifiers.CsvRow(idText),
+        details,
+        0);
   }
 }

@@ -48,14 +48,16 @@ final class CsvResultWriter implements ResultWriter {
     Optional<TransferReceipt> receipt = result.findOwnReceipt();
     printer.printRecord(
         instruction.line(),
-        escapeFormulas(instruction.identifiers().getFirst()),
+        escapeFormulas(((Identifiers.CsvRow) instruction.identifiers()).id()),
         result.status().getName(),
         escapeFormulas(result.detail()),
         transfer.payerAccount(),
         transfer.payeeAccount(),
         Amounts.format(transfer.amount(), transfer.currency()),
         transfer.currency(),
-        result.getTransferId(),
+        result.getTransferId().equals(TransferIds.NO_ID) && receipt.isEmpty()
+            ? ""
+            : result.getTransferId(),
         receipt.map(TransferReceipt::getPosition).orElse(null),
         receipt.map(InstructionResult::getChainTime).orElse(null),
         result.receiptFileName());

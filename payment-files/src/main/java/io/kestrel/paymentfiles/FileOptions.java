@@ -2,6 +2,8 @@ package io.kestrel.paymentfiles;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -50,12 +52,24 @@ public final class FileOptions {
       description = "The expected sum of all amounts, whatever their currency, such as 1362.45.")
   @Nullable BigDecimal controlTotal;
 
-  /** Saves the time of {@link HistorySearch}, and can pay twice (journal/repeated-payments.md). */
+  @Option(
+      names = "--new-payment",
+      paramLabel = "ID",
+      description =
+          "State that the held transaction with this UETR, TxId or transfer ID is no resend. It may"
+              + " be repeated.")
+  Set<String> newPayments = Set.of();
+
+  /**
+   * Saves a bank with recurring amounts its {@code --new-payment} options. It is off because it
+   * pays a resend of an earlier release's payment again if no ID leads to that
+   * (journal/bank-migration.md).
+   */
   @Option(
       names = "--skip-history",
       description =
-          "State that versions 0.1.0 and 0.2.0 paid no form of this file. The bank's feed is then"
-              + " not searched for dropped or added UETRs, and faster for a --batch name.")
+          "State that no form of this file ran before the bank's migration. No transaction is then"
+              + " held, and a --batch name is checked faster.")
   boolean skipsHistory;
 
   @Option(
@@ -72,5 +86,23 @@ public final class FileOptions {
 
   public boolean isDryRun() {
     return isDryRun;
+  }
+
+  public boolean skipsHistory() {
+    return skipsHistory;
+  }
+
+  public boolean isUnchanged() {
+    return isUnchanged;
+  }
+
+  /** Returns whether the user states that {@code row} resends no payment that has other keys. */
+  public boolean isNewPayment(Instruction row) {
+    return skipsHistory
+        || newPayments.contains(row.transfer().id().toString())
+        || newPayments.contains(row.transfer().id().toString().toUpperCase(Locale.ROOT))
+        || (row.identifiers() instanceof Identifiers.Transaction transaction
+            && !transaction.transactionId().isEmpty()
+            && newPayments.contains(transaction.transactionId()));
   }
 }

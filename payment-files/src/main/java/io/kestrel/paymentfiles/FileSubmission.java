@@ -1,14 +1,13 @@
 package io.kestrel.paymentfiles;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
-import io.kestrel.command.Staleness;
-import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,321 +18,186 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a validated payment file against the ledger. */
 final class FileSubmission {
   private final LedgerClient bank;
+  private final LedgerClient.BankStatus status;
   private final InstructionSpool spool;
-  private final PaymentMatcher matcher;
-  private final long initialLedgerSize;
-  private final boolean isBatch;
-
-  /** Set if this run sends no payment. */
-  private final @Nullable Restriction restriction;
-
-  /** The entries of version 0.1.0 that the ledger cannot tell from the rows with these IDs. */
-  private final Map<UUID, CandidatePayments> droppedUetrs;
-
-  /** The result of {@link AddedUetrSearch}. */
-  private final Map<UUID, CandidatePayments> addedUetrs = new HashMap<>();
-
-  /** The result of {@link ResendSearch}. */
-  private final Map<UUID, UUID> resentPaymentIds;
-
-  /** The IDs of the transactions without a UETR whose TxId belongs to another payment. */
-  private final Set<UUID> conflictingIds = new HashSet<>();
-
+  private final @Nullable NamedBatch batch;
+  private final EarlierPayments earlierPayments;
+  private final Function<List<Instruction>, List<RowPlan>> planner;
+  private final long rowsHash;
   private final SubmissionWindow window;
-  private final RowSubmitter submitter;
-  private final RunClaims runClaims;
+  private final @Nullable String stopReason;
   private int answeredCount;
-  private boolean isLedgerUnreadable;
 
-  /** Reads what earlier runs have recorded, and makes the file's claims. Pays nothing. */
+  /** Set by the first failed read. No read follows it, since each would wait for a timeout. */
+  private @Nullable String readFailure;
+
+  /** Sends nothing but the first row of a {@code --batch}. */
   FileSubmission(
-      LedgerClient bank, InstructionSpool spool, @Nullable NamedBatch batch, HistorySearch history)
+      LedgerClient bank,
+      LedgerClient.BankStatus status,
+      InstructionSpool spool,
+      @Nullable NamedBatch batch,
+      EarlierPayments earlierPayments,
+      FileOptions options)
       throws IOException, InterruptedException {
     this.bank = bank;
+    this.status = status;
     this.spool = spool;
-    isBatch = batch != null;
-    matcher = new PaymentMatcher(spool.getFileHash());
-    submitter = new RowSubmitter(bank, matcher, isBatch);
-    runClaims = new RunClaims(bank, spool.getFileHash());
-    BankLedger ledger = new BankLedger(bank);
-    try {
-      Verified<Checkpoint> head = waitForCurrentHead(bank);
-      initialLedgerSize = head.value().size();
-      if (head.freshness().isStale()) {
-        restriction =
-            new Restriction(
-                InstructionResult.Status.PENDING,
-                "refused (no_quorum): not sent, since " + Staleness.describeStaleAnswer(head),
-                this::needsCurrentLedger);
-        droppedUetrs = Map.of();
-        resentPaymentIds = Map.of();
-      } else {
-        restriction =
-            batch == null
-                ? searchAddedUetrs(history)
-                : new BatchClaim(ledger, history, batch, spool).claimName();
-        submitter.findRecordedRows(ledger, spool);
-        submitter.findRejectedRows(ledger, spool);
-        runClaims.findUnrecordedRow(ledger, spool);
-        droppedUetrs = new HashMap<>(history.findDroppedUetrs(ledger, spool));
-        ResendSearch resends = new ResendSearch(bank, matcher);
-        resentPaymentIds = resends.findPaymentIds(spool);
-        conflictingIds.addAll(resends.listConflictingIds());
-        droppedUetrs.keySet().removeAll(resentPaymentIds.keySet());
-      }
-    } catch (CompletionException exception) {
-      throw new CommandFailure(
-          "nothing was sent by this run: " + requireNonNull(exception.getCause()).getMessage(),
-          exception);
+    this.batch = batch;
+    this.earlierPayments = earlierPayments;
+    stopReason =
+        status.staleness() == null
+            ? null
+            : "refused (no_quorum): not sent, since " + status.staleness();
+    if (batch != null) {
+      BatchPlanner batchPlanner = new BatchPlanner(bank, batch, spool, earlierPayments);
+      Function<Instruction, RowPlan> rowPlanner = batchPlanner.bindName(stopReason);
+      planner = rows -> rows.stream().map(rowPlanner).toList();
+      rowsHash = batchPlanner.getRowsHash();
+    } else {
+      planner =
+          status.keyPolicy() == KeyPolicy.UETR_ONLY
+              ? rows ->
+                  earlierPayments.planRows(
+                      rows.stream().map(row -> row.withKeys(row.transfer().id(), null)).toList())
+              : earlierPayments::planRows;
+      rowsHash = spool.getIdSetHash();
     }
     spool.startReading();
     window =
         new SubmissionWindow(
             spool,
-            row -> runClaims.submitAfterClaim(() -> submitRow(row)),
+            this::planRows,
+            row -> bank.submit(createTransfer(row)),
             bank.getTimeout(),
             new WindowLimit(System::nanoTime));
-    if (restriction != null) {
+    if (stopReason != null) {
       window.stopSending();
     }
   }
 
-  /** Returns false if the result's entry is the row's settled payment in every later ledger too. */
-  private boolean needsCurrentLedger(InstructionResult result) {
-    return result.status() != InstructionResult.Status.ALREADY_SETTLED
-        || (isBatch && !identifiesRow(requireNonNull(result.match()), result.instruction()));
+  private Transfer createTransfer(Instruction row) {
+    return FileTag.createForRow(row, rowsHash).attachTo(row.transfer());
   }
 
-  /** In a batch, an entry that may have other trailing zeros may belong to another row. */
-  private boolean identifiesRow(PaymentMatcher.Match match, Instruction row) {
-    return (isBatch && row.details().fractionsHash() != 0)
-        ? match == PaymentMatcher.Match.SAME_FILE
-        : match.hasEqualDetails();
+  private List<RowPlan> planRows(List<Instruction> rows) {
+    return readLedger(() -> planner.apply(rows))
+        .orElseGet(
+            () ->
+                rows.stream()
+                    .<RowPlan>map(
+                        row ->
+                            new RowPlan.Withhold(
+                                row, InstructionResult.Status.PENDING, "not sent: " + readFailure))
+                    .toList());
   }
 
-  /** Returns a restriction if the search fails, so that the message still gets an answer. */
-  private @Nullable Restriction searchAddedUetrs(HistorySearch history)
-      throws IOException, InterruptedException {
-    try {
-      addedUetrs.putAll(history.findAddedUetrs(spool));
-      return null;
-    } catch (CommandFailure failure) {
-      return new Restriction(
-          InstructionResult.Status.PENDING,
-          requireNonNull(failure.getMessage()),
-          this::needsCurrentLedger);
-    }
-  }
-
-  private CompletableFuture<Outcome> submitRow(Instruction row) {
-    UUID rowId = row.transfer().id();
-    if (conflictingIds.contains(rowId)) {
-      return submitter.claimConflict(row);
-    }
-    CandidatePayments earlier =
-        (droppedUetrs.containsKey(rowId) ? droppedUetrs : addedUetrs).get(rowId);
-    if (earlier != null) {
-      TransferReceipt candidate = earlier.entries().getFirst();
-      return row.claimsAlias()
-          ? submitter.claimPending(row, candidate)
-          : CompletableFuture.completedFuture(new Outcome.Conflict(candidate));
-    }
-    UUID paymentId = resentPaymentIds.get(rowId);
-    if (paymentId != null && row.alias() != null) {
-      return submitter.claimResend(row, paymentId);
-    }
-    return runClaims.hasUnrecordedRow() && !row.isCsvRow() && row.details().fractionsHash() != 0
-        ? submitter.submitTransactionWithFractions(row)
-        : submitter.submitRow(row);
-  }
-
-  /**
-   * Waits for the payments of earlier runs that are in a batch, since those of version 0.1.0 have
-   * no claims. Returns a stale head once the bank's timeout has passed.
-   */
-  private static Verified<Checkpoint> waitForCurrentHead(LedgerClient bank)
-      throws InterruptedException {
-    return Retries.repeatWhile(
-        () -> bank.getDrainedLedgerHead().join(),
-        head -> head.freshness().isStale(),
-        bank.getTimeout());
+  boolean hasMoreResults() {
+    return answeredCount < spool.getInstructionCount();
   }
 
   /** Waits for the next results in the file's order. */
   List<InstructionResult> awaitNextResults() throws IOException, InterruptedException {
     List<SubmissionWindow.Answer> answers = new ArrayList<>();
-    PaymentLookup lookup = new PaymentLookup(this::findTransfers);
-    while (hasMoreResults() && answers.size() < BankClient.MAX_LOOKUP_COUNT) {
-      SubmissionWindow.Answer answer = window.awaitNextAnswer();
-      answers.add(answer);
+    int characterCount = 0;
+    while (hasMoreResults()
+        && answers.size() < InstructionSpool.MAX_PAGE_ROW_COUNT
+        && characterCount < InstructionSpool.MAX_PAGE_CHARACTER_COUNT) {
+      answers.add(window.awaitNextAnswer());
       answeredCount++;
-      Optional.ofNullable(answer.findReceipt()).ifPresent(lookup::addEntry);
+      characterCount += answers.getLast().plan().row().details().getCharacterCount();
     }
-    List<Instruction> rows = answers.stream().map(SubmissionWindow.Answer::instruction).toList();
-    lookup.readPayments(rows);
-    lookup.readEntries(
-        rows.stream().flatMap(row -> Stream.ofNullable(resentPaymentIds.get(row.transfer().id()))));
-    lookup.readEntries(
+    // An earlier run may have recorded these. A stale answer suffices, since an entry is final.
+    List<Transfer> openTransfers =
         answers.stream()
-            .filter(answer -> !answer.instruction().acceptsTag() && !holdsRowClaim(answer))
-            .map(answer -> lookup.findPaymentId(answer.instruction()))
-            .filter(id -> lookup.findEntry(id) != null)
-            .map(PaymentMatcher::deriveRowClaimId));
-    AddedUetrCheck check =
-        new AddedUetrCheck(
-            answers.stream().map(answer -> createResult(answer, lookup)).toList(),
-            () -> new PaymentLookup(this::findTransfers));
-    if (!window.isStopped() && !isLedgerUnreadable) {
-      check.claimUndecidedPayments(submitter);
-    }
-    return runClaims.claimResults(check.listCheckedResults(), lookup).stream()
-        .map(
-            result ->
-                restriction == null
-                    ? result
-                    : restriction.restrictResult(result, isLedgerUnreadable))
-        .toList();
+            .filter(FileSubmission::isOpen)
+            .map(answer -> createTransfer(answer.plan().row()))
+            .toList();
+    Map<UUID, Outcome> recordedOutcomes =
+        readLedger(() -> findOutcomes(openTransfers)).orElse(Map.of());
+    List<InstructionResult> results =
+        answers.stream().map(answer -> createResult(answer, recordedOutcomes)).toList();
+    return readLedger(() -> earlierPayments.reviseResults(results, spool, batch))
+        .orElseGet(() -> results.stream().map(this::withdrawUnrevisedResult).toList());
   }
 
-  /**
-   * A stale answer suffices: an entry is final, and an absent payment only leaves its row pending.
-   */
-  private Optional<Map<UUID, TransferReceipt>> findTransfers(List<UUID> ids) {
+  /** Returns, by ID, the outcomes of those of {@code transfers} whose keys are all recorded. */
+  private Map<UUID, Outcome> findOutcomes(List<Transfer> transfers) {
+    Map<UUID, TransferReceipt> entries = new HashMap<>();
+    Set<UUID> requestedKeys = new HashSet<>();
+    Map<UUID, Outcome> outcomes = new HashMap<>();
+    List<UUID> missingKeys = new ArrayList<>();
+    do {
+      entries.putAll(bank.findEntries(missingKeys));
+      missingKeys.clear();
+      for (Transfer transfer : transfers) {
+        PaymentResolver resolver = PaymentResolver.resolveTransfer(transfer, entries::get);
+        resolver.listMissingKeys().stream().filter(requestedKeys::add).forEach(missingKeys::add);
+        if (resolver.listMissingKeys().isEmpty()) {
+          outcomes.computeIfAbsent(transfer.id(), _ -> resolver.findOutcome());
+        }
+      }
+    } while (!missingKeys.isEmpty());
+    return outcomes;
+  }
+
+  private static boolean isOpen(SubmissionWindow.Answer answer) {
+    Outcome outcome = answer.outcome();
+    return !(answer.plan() instanceof RowPlan.Withhold)
+        && (outcome == null || !SubmissionWindow.isFinal(outcome));
+  }
+
+  private InstructionResult createResult(
+      SubmissionWindow.Answer answer, Map<UUID, Outcome> recordedOutcomes) {
+    Instruction row = answer.plan().row();
+    if (answer.plan() instanceof RowPlan.Withhold plan) {
+      return InstructionResult.createUnsent(row, plan.status(), plan.detail());
+    }
+    return switch (recordedOutcomes.getOrDefault(row.transfer().id(), answer.outcome())) {
+      case Outcome.Saved(TransferReceipt receipt) -> {
+        Match match =
+            FileTag.createForRow(row, rowsHash)
+                .matchTransfer(row.transfer(), receipt.getTransfer());
+        boolean isEarlier =
+            isOpen(answer)
+                || match != Match.SAME_FILE
+                || receipt.getPosition() < status.ledgerSize();
+        yield InstructionResult.createRecorded(row, receipt, match, isEarlier);
+      }
+      case Outcome.Conflict(TransferReceipt receipt) ->
+          InstructionResult.createRecorded(
+              row, receipt, Match.OTHER_PAYMENT, /* isEarlier= */ true);
+      case null ->
+          InstructionResult.createUnsent(
+              row, InstructionResult.Status.PENDING, requireNonNullElse(stopReason, "not sent"));
+      case Outcome outcome -> InstructionResult.createPending(row, outcome);
+    };
+  }
+
+  private InstructionResult withdrawUnrevisedResult(InstructionResult result) {
+    TransferReceipt receipt = result.receipt();
+    return receipt != null && receipt.getPosition() < status.migrationPosition().orElseThrow()
+        ? InstructionResult.createUnsent(
+            result.instruction(), InstructionResult.Status.PENDING, "unknown: " + readFailure)
+        : result;
+  }
+
+  private <T> Optional<T> readLedger(Supplier<T> reader) {
     try {
-      return isLedgerUnreadable
-          ? Optional.empty()
-          : Optional.of(bank.findTransfers(ids).join().value());
-    } catch (CompletionException _) {
-      isLedgerUnreadable = true;
-      return Optional.empty();
+      return readFailure == null ? Optional.of(reader.get()) : Optional.empty();
+    } catch (CompletionException exception) {
+      readFailure = String.valueOf(requireNonNull(exception.getCause()).getMessage());
+    } catch (CommandFailure failure) {
+      readFailure = String.valueOf(failure.getMessage());
     }
-  }
-
-  private boolean holdsRowClaim(SubmissionWindow.Answer answer) {
-    return answer.outcome() instanceof Outcome.Saved(TransferReceipt receipt)
-        && submitter.needsRowClaim(answer.instruction())
-        && receipt.getTransfer().equals(answer.instruction().transfer());
-  }
-
-  /**
-   * Only a payment's entry gives a final result. A claim without its payment leaves the row
-   * pending.
-   */
-  private InstructionResult createResult(SubmissionWindow.Answer answer, PaymentLookup lookup) {
-    Instruction row = answer.instruction();
-    UUID rowId = row.transfer().id();
-    if (conflictingIds.contains(rowId) && answer.findReceipt() == null) {
-      return InstructionResult.createPending(row, answer.outcome());
-    }
-    CandidatePayments droppedUetr = droppedUetrs.get(rowId);
-    if (droppedUetr != null) {
-      return InstructionResult.createUnsent(
-          row,
-          InstructionResult.Status.CONFLICT,
-          "not sent: it has no UETR, and %s; %s"
-              .formatted(
-                  droppedUetr.describeEntries("version 0.1.0"),
-                  droppedUetr.describeNextStep(describeReplacement(droppedUetr))));
-    }
-    CandidatePayments addedUetr = addedUetrs.get(rowId);
-    if (addedUetr != null) {
-      return InstructionResult.createUnsent(
-          row,
-          InstructionResult.Status.PENDING,
-          "not sent: it has %s, and version 0.2.0 recorded no ID that a resend added; %s"
-              .formatted(
-                  addedUetr.describeEntries("an earlier version"),
-                  addedUetr.describeNextStep("pass --skip-history")));
-    }
-    UUID paymentId = resentPaymentIds.getOrDefault(rowId, lookup.findPaymentId(row));
-    TransferReceipt payment = lookup.findEntry(paymentId);
-    if (lookup.isAbsent(paymentId) && answer.findReceipt() != null) {
-      return InstructionResult.createUnsent(
-          row, InstructionResult.Status.PENDING, describeOtherClaim(row, paymentId));
-    }
-    // A resend with only the TxId would be paid again, or rejected, until its claims are recorded.
-    Transfer alias = row.alias();
-    boolean hasUnclaimedId =
-        !row.isCsvRow()
-            && alias != null
-            && answer.findReceipt() == null
-            && (lookup.findEntry(alias.id()) == null || resentPaymentIds.containsKey(rowId));
-    PaymentMatcher.Match match = payment == null ? null : matchPayment(answer, payment, lookup);
-    if (payment == null || match == null || hasUnclaimedId) {
-      return InstructionResult.createPending(row, answer.outcome());
-    }
-    boolean isNew = payment.getPosition() >= initialLedgerSize;
-    // The searches that precede the payments have not seen this entry.
-    if (isNew && !identifiesRow(match, row) && (isBatch || !row.isCsvRow())) {
-      return new InstructionResult(
-          row,
-          InstructionResult.Status.PENDING,
-          null,
-          match,
-          "",
-          "a concurrent run recorded id=%s at position=%d"
-              .formatted(paymentId, payment.getPosition()));
-    }
-    boolean isSentByThisRun =
-        isNew
-            && match == PaymentMatcher.Match.SAME_FILE
-            && paymentId.equals(rowId)
-            && answer.outcome() != null
-            && !(answer.outcome() instanceof Outcome.Conflict);
-    return InstructionResult.createRecorded(row, payment, match, !isSentByThisRun);
-  }
-
-  private static String describeReplacement(CandidatePayments candidates) {
-    if (candidates.transactionIdPayment() != null) {
-      return "give it a new TxId and a new UETR";
-    }
-    return candidates.entries().stream()
-            .anyMatch(entry -> TransferIds.isFromTransactionId(entry.getTransfer().id()))
-        ? "pass --skip-history"
-        : "give it a new UETR";
-  }
-
-  private static String describeOtherClaim(Instruction row, UUID paymentId) {
-    return row.isCsvRow()
-        ? "not sent: an unfinished run of another file has claimed this ID; run that file again,"
-            + " and then this one"
-        : "not sent: an unfinished run has claimed the TxId for UETR %s; resend the transaction with that UETR"
-            .formatted(paymentId);
-  }
-
-  /** Returns null if the claim that holds the payment's tag could not be read. */
-  private PaymentMatcher.@Nullable Match matchPayment(
-      SubmissionWindow.Answer answer, TransferReceipt payment, PaymentLookup lookup) {
-    Instruction row = answer.instruction();
-    if (resentPaymentIds.containsKey(row.transfer().id())) {
-      return matcher.matchFile(row, requireNonNull(FileTag.parseTag(payment.getTransfer())));
-    }
-    if (row.acceptsTag()) {
-      return matcher.matchReceipt(row, payment, null);
-    }
-    if (holdsRowClaim(answer)) {
-      return PaymentMatcher.Match.SAME_FILE;
-    }
-    UUID claimId = PaymentMatcher.deriveRowClaimId(payment.getTransfer().id());
-    return lookup.isKnown(claimId)
-        ? matcher.matchReceipt(
-            row, payment, PaymentMatcher.findClaimedTag(payment, lookup.findEntry(claimId)))
-        : null;
-  }
-
-  long getInitialLedgerSize() {
-    return initialLedgerSize;
-  }
-
-  boolean hasMoreResults() {
-    return answeredCount < spool.getInstructionCount();
+    return Optional.empty();
   }
 }

@@ -1,9 +1,13 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.TransferIdConverter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.Sha256;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
 import java.util.UUID;
@@ -14,97 +18,58 @@ import org.jspecify.annotations.Nullable;
  *
  * @param line where it starts in the file, from 1
  * @param transfer as the file states it, without a {@link FileTag}
- * @param identifiers the file's own names for it, which the result repeats and the ledger never
- *     sees
  * @param earliestMillis an entry with an earlier chain time cannot be this payment
- * @param alias the same payment under the ID that another form of the file would give it
  */
-record Instruction(
-    int line,
-    Transfer transfer,
-    List<String> identifiers,
-    RowDetails details,
-    long earliestMillis,
-    @Nullable Transfer alias)
+public record Instruction(
+    int line, Transfer transfer, Identifiers identifiers, RowDetails details, long earliestMillis)
     implements Encodable {
-  private static final int PACS_IDENTIFIER_COUNT = 4;
-  private static final int MAX_IDENTIFIER_BYTES = 256;
-
-  /** Creates an instruction without details, settlement date or alias. */
-  Instruction(int line, Transfer transfer, List<String> identifiers) {
-    this(line, transfer, identifiers, RowDetails.NONE, 0, null);
-  }
-
   static Instruction decode(ByteReader reader) {
     return new Instruction(
         reader.readInt(),
         Transfer.decode(reader),
-        reader.readList(PACS_IDENTIFIER_COUNT, element -> element.readString(MAX_IDENTIFIER_BYTES)),
+        Identifiers.decode(reader),
         RowDetails.decode(reader),
-        reader.readLong(),
-        reader.readBoolean() ? Transfer.decode(reader) : null);
+        reader.readLong());
   }
 
-  boolean isCsvRow() {
-    return identifiers.size() != PACS_IDENTIFIER_COUNT;
+  public List<UUID> listKeys() {
+    return new PaymentKeys(transfer.id(), transfer.alternateId()).toList();
   }
 
-  /** Not valid for a CSV row. */
-  String getEndToEndId() {
-    return identifiers.get(1);
-  }
-
-  boolean lacksUetr() {
-    return !isCsvRow() && identifiers.getLast().isEmpty();
-  }
-
-  /** Of a payment's two forms, exactly one claims the other's ID; see {@link RowSubmitter}. */
-  boolean claimsAlias() {
-    return alias != null && !(isCsvRow() && TransferIdConverter.isUuid(identifiers.getFirst()));
-  }
-
-  Instruction withId(UUID id) {
-    return new Instruction(
-        line, TransferIds.replaceId(transfer, id), identifiers, details, earliestMillis, alias);
-  }
-
-  /** Returns a copy of bounded size, for a caller that holds many rows. */
-  Instruction withoutDetailsText() {
-    return new Instruction(
-        line, transfer, identifiers, details.withoutText(), earliestMillis, alias);
-  }
-
-  Instruction withAlias(UUID id) {
-    return new Instruction(
-        line, transfer, identifiers, details, earliestMillis, createTransferWithId(id));
-  }
-
-  /** Returns the transfer as a form of the file with the transfer ID {@code id} would state it. */
-  Transfer createTransferWithId(UUID id) {
-    if (id.equals(transfer.id())) {
-      return transfer;
+  public Instruction withKeys(UUID id, @Nullable UUID alternateId) {
+    Transfer keyedTransfer = TransferIds.replaceId(transfer, id);
+    if (alternateId != null && !alternateId.equals(id)) {
+      boolean isUetr =
+          identifiers instanceof Identifiers.Transaction transaction
+              && id.equals(transaction.findUetr());
+      keyedTransfer = keyedTransfer.withAlternateId(alternateId).withDerivedId(!isUetr);
     }
-    byte[] reference =
-        isCsvRow() ? transfer.reference() : TransferIds.deriveReference(id, getEndToEndId());
-    return new Transfer(
-        id,
-        transfer.payerAccount(),
-        transfer.payeeAccount(),
-        transfer.amount(),
-        transfer.currency(),
-        reference);
+    return new Instruction(line, keyedTransfer, identifiers, details, earliestMillis);
   }
 
-  /** Returns false for a row with a {@code ledger_reference}, which is recorded unchanged. */
-  boolean acceptsTag() {
-    return !isCsvRow() || transfer.reference().length == 0;
+  /**
+   * Returns null without details. No key is part of the hash, since a resend may keep either of a
+   * payment's keys.
+   */
+  public @Nullable Hash hashDetails() {
+    String text = details.text();
+    if (identifiers instanceof Identifiers.Transaction transaction) {
+      text += ";" + details.fractionsHash() + ";" + transaction.endToEndId();
+    }
+    if (text.isEmpty()) {
+      return null;
+    }
+    String input = "kestrel/file/v2/details:" + TransferIds.formatContent(transfer) + "," + text;
+    return Hash.fromBytes(Sha256.getThreadDigest().digest(input.getBytes(UTF_8)));
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeInt(line).write(transfer);
-    writer.writeList(
-        identifiers.stream().<Encodable>map(text -> element -> element.writeString(text)).toList());
-    writer.write(details).writeLong(earliestMillis).writeOptional(alias);
+    writer
+        .writeInt(line)
+        .write(transfer)
+        .write(identifiers)
+        .write(details)
+        .writeLong(earliestMillis);
   }
 }

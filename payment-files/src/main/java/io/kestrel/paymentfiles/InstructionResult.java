@@ -16,18 +16,23 @@ import org.jspecify.annotations.Nullable;
  * @param match what that entry is to the instruction
  * @param receiptFileName empty unless a receipt file was written
  */
-record InstructionResult(
+public record InstructionResult(
     Instruction instruction,
     Status status,
     @Nullable TransferReceipt receipt,
-    PaymentMatcher.@Nullable Match match,
+    @Nullable Match match,
     String receiptFileName,
     String detail) {
-  enum Status {
+  /** Starts the detail of a pending row that a repeat of the command does not send either. */
+  static final String HOLD_PREFIX = "held: ";
+
+  /** The status of a row in a CSV result. */
+  public enum Status {
     SETTLED,
     /** The money moved before this run. */
     ALREADY_SETTLED,
     FAILED,
+    CANCELLED,
     CONFLICT,
     /**
      * No final answer. Even a refusal is one: an earlier run's submission may still be recorded.
@@ -42,29 +47,42 @@ record InstructionResult(
   }
 
   /** {@code isEarlier} says that {@code receipt} was not recorded by this run. */
-  static InstructionResult createRecorded(
-      Instruction instruction,
-      TransferReceipt receipt,
-      PaymentMatcher.Match match,
-      boolean isEarlier) {
-    if (match == PaymentMatcher.Match.OTHER_PAYMENT) {
+  public static InstructionResult createRecorded(
+      Instruction instruction, TransferReceipt receipt, Match match, boolean isEarlier) {
+    boolean isTransaction = instruction.identifiers() instanceof Identifiers.Transaction;
+    if (match == Match.OTHER_PAYMENT) {
       return new InstructionResult(
           instruction,
           Status.CONFLICT,
           receipt,
           match,
           "",
-          "%s at position %d, on %s%s"
+          "%s is recorded with other content at position %d, on %s, as id=%s%s"
               .formatted(
-                  RowSubmitter.isConflictClaim(receipt.getTransfer())
-                      ? "the ID belongs to a transaction that was rejected for a reused TxId; that"
-                          + " rejection is recorded"
-                      : "the ID is recorded with other content",
+                  isTransaction ? "the UETR or the TxId" : "the ID",
                   receipt.getPosition(),
                   getChainTime(receipt),
-                  instruction.lacksUetr() || (!instruction.isCsvRow() && instruction.claimsAlias())
+                  receipt.getTransfer().id(),
+                  isTransaction
                       ? "; if this is another payment, give it both a new TxId and a new UETR"
                       : ""));
+    }
+    if (match == Match.UNDECIDED) {
+      return createUnsent(
+          instruction,
+          Status.PENDING,
+          HOLD_PREFIX
+              + "it has the UETR of %s, whose details cannot be compared; remove the transaction if it is that payment, or else give it both a new TxId and a new UETR"
+                  .formatted(describeEntry(receipt)));
+    }
+    if (receipt.getResult() == ResultCode.CANCELLED) {
+      return new InstructionResult(
+          instruction,
+          Status.CANCELLED,
+          receipt,
+          null,
+          "",
+          "cancelled on " + getChainTime(receipt));
     }
     if (receipt.getResult() != ResultCode.OK) {
       return new InstructionResult(
@@ -96,17 +114,30 @@ record InstructionResult(
     return new InstructionResult(instruction, status, null, null, "", detail);
   }
 
-  /** {@code outcome} is null if the instruction was not sent. */
-  static InstructionResult createPending(Instruction instruction, @Nullable Outcome outcome) {
-    String detail =
-        switch (outcome) {
-          case Outcome.Refused refused ->
-              "refused (%s): %s"
-                  .formatted(refused.code().name().toLowerCase(Locale.ROOT), refused.detail());
-          case Outcome.Unknown unknown -> "unknown: " + unknown.detail();
-          case null, default -> "not sent";
-        };
-    return new InstructionResult(instruction, Status.PENDING, null, null, "", detail);
+  static InstructionResult createPending(Instruction instruction, Outcome outcome) {
+    return createUnsent(instruction, Status.PENDING, describePending(outcome));
+  }
+
+  static String describePending(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Refused refused ->
+          "refused (%s): %s"
+              .formatted(refused.code().name().toLowerCase(Locale.ROOT), refused.detail());
+      case Outcome.Unknown unknown -> "unknown: " + unknown.detail();
+      default -> throw new IllegalArgumentException("outcome=" + outcome + " is final");
+    };
+  }
+
+  /** Names a recorded transfer in a message. */
+  public static String describeEntry(TransferReceipt receipt) {
+    return "id=%s at position=%d (%s on %s)"
+        .formatted(
+            receipt.getTransfer().id(),
+            receipt.getPosition(),
+            receipt.getResult() == ResultCode.OK
+                ? "settled"
+                : "not paid: " + receipt.getResult().getName(),
+            getChainTime(receipt));
   }
 
   InstructionResult withReceiptFileName(String name) {
@@ -114,16 +145,16 @@ record InstructionResult(
   }
 
   /** Returns the receipt if it is that of the instruction's own transfer. */
-  Optional<TransferReceipt> findOwnReceipt() {
+  public Optional<TransferReceipt> findOwnReceipt() {
     return status == Status.CONFLICT ? Optional.empty() : Optional.ofNullable(receipt);
   }
 
-  /** Returns the ID under which the payment is recorded, which may be the instruction's alias. */
+  /** Returns the ID under which the payment is recorded, which may be another of its keys. */
   UUID getTransferId() {
     return findOwnReceipt().map(TransferReceipt::getTransfer).orElse(instruction.transfer()).id();
   }
 
-  static Instant getChainTime(TransferReceipt receipt) {
+  public static Instant getChainTime(TransferReceipt receipt) {
     return Instant.ofEpochMilli(receipt.getEntry().origin().timestampMillis());
   }
 }

@@ -1,9 +1,9 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.client.BankClient;
 import io.kestrel.command.Amounts;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
 import java.io.BufferedInputStream;
@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * Holds a file's instructions in a temporary file between validation and submission. What is sent
  * is thus what was validated, even if the user's file changes meanwhile.
  */
-final class InstructionSpool implements Closeable {
+public final class InstructionSpool implements Closeable {
   static final int MAX_INSTRUCTION_COUNT = 10_000_000;
+  static final int MAX_PAGE_ROW_COUNT = 1024;
+  static final int MAX_PAGE_CHARACTER_COUNT = 1 << 22;
   private static final int MAX_ERROR_COUNT = 20;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -49,12 +51,14 @@ final class InstructionSpool implements Closeable {
   private final ByteWriter encoder = new ByteWriter();
   private final TransferIdMap linesById = new TransferIdMap();
   private final List<String> errors = new ArrayList<>();
-  private final TransferIdMap linesByAlias = new TransferIdMap();
+
   private final SortedMap<String, BigDecimal> totals = new TreeMap<>();
-  private @Nullable Function<Instruction, UUID> idReplacement;
+  private @Nullable String repeatedTxIdError;
+  private @Nullable String missingUetrError;
   private int instructionCount;
   private int readCount;
-  private long fileHash;
+  private boolean hasTxId;
+  private long idSetHash;
 
   InstructionSpool() throws IOException {}
 
@@ -90,32 +94,54 @@ final class InstructionSpool implements Closeable {
 
   private void encodeInstruction(Instruction instruction) {
     Transfer transfer = instruction.transfer();
-    validateTransfer(instruction.line(), transfer, instruction.alias());
+    validateAccounts(transfer);
+    validateKeys(instruction);
     encoder.reset().write(instruction);
-    fileHash = FileTag.addToFileHash(fileHash, transfer.id());
+    idSetHash += TransferIds.hashSetMember(instruction);
     totals.merge(
         transfer.currency(),
         BigDecimal.valueOf(transfer.amount(), Amounts.getDecimalCount(transfer.currency())),
         BigDecimal::add);
   }
 
-  private void validateTransfer(int line, Transfer transfer, @Nullable Transfer alias) {
+  private static void validateAccounts(Transfer transfer) {
     if (transfer.payerAccount() == transfer.payeeAccount()) {
       throw new IllegalArgumentException(
           "payer and payee are both account %d, expected two accounts"
               .formatted(transfer.payerAccount()));
     }
-    int earlierLine =
-        Math.max(linesById.putValue(transfer.id(), line), linesByAlias.getValue(transfer.id()));
-    if (alias != null) {
-      earlierLine = Math.max(earlierLine, linesById.getValue(alias.id()));
-      linesByAlias.putValue(alias.id(), line);
-    }
+  }
+
+  private void validateKeys(Instruction row) {
+    int earlierLine = linesById.putValue(row.transfer().id(), row.line());
     if (earlierLine != TransferIdMap.ABSENT) {
       throw new IllegalArgumentException(
           "the ID is that of line %d; remove the copy, or give it its own ID to pay both"
               .formatted(earlierLine));
     }
+    hasTxId |=
+        row.identifiers() instanceof Identifiers.Transaction identifiers
+            && !identifiers.transactionId().isEmpty();
+    UUID alternateId = row.transfer().alternateId();
+    earlierLine =
+        alternateId == null ? TransferIdMap.ABSENT : linesById.putValue(alternateId, row.line());
+    if (earlierLine != TransferIdMap.ABSENT && repeatedTxIdError == null) {
+      repeatedTxIdError =
+          "line %d: the TxId is that of line %d; give each payment its own, or omit it beside a UETR; a bank that reuses its TxIds runs 'kestrel bank migrate --uetr-only' before its first message"
+              .formatted(row.line(), earlierLine);
+    }
+    if (row.identifiers() instanceof Identifiers.Transaction transaction
+        && transaction.uetr().isEmpty()
+        && missingUetrError == null) {
+      missingUetrError =
+          "line %d: PmtId/UETR is missing, expected one in every transaction, since the bank identifies payments by their UETR alone"
+              .formatted(row.line());
+    }
+  }
+
+  /** Returns the first error that depends on the bank's choice of keys, or null. */
+  @Nullable String findKeyError(@Nullable KeyPolicy policy) {
+    return policy == KeyPolicy.UETR_ONLY ? missingUetrError : repeatedTxIdError;
   }
 
   /** Returns the exception for an error that ends the validation, with the errors before it. */
@@ -137,16 +163,17 @@ final class InstructionSpool implements Closeable {
     }
   }
 
+  boolean hasTxId() {
+    return hasTxId;
+  }
+
   int getInstructionCount() {
     return instructionCount;
   }
 
-  long getFileHash() {
-    return fileHash;
-  }
-
-  boolean hasId(UUID id) {
-    return linesById.getValue(id) != TransferIdMap.ABSENT;
+  /** Returns the sum of {@link TransferIds#hashSetMember(Instruction)} over all IDs. */
+  public long getIdSetHash() {
+    return idSetHash;
   }
 
   /** Returns the sum of the amounts in each currency. */
@@ -177,24 +204,28 @@ final class InstructionSpool implements Closeable {
     return readCount < instructionCount;
   }
 
-  /** Reads as many instructions as one look-up takes. */
   List<Instruction> readPage() throws IOException {
     List<Instruction> page = new ArrayList<>();
-    while (hasUnreadInstructions() && page.size() < BankClient.MAX_LOOKUP_COUNT) {
+    int characterCount = 0;
+    while (hasUnreadInstructions()
+        && page.size() < MAX_PAGE_ROW_COUNT
+        && characterCount < MAX_PAGE_CHARACTER_COUNT) {
       page.add(readInstruction());
+      characterCount += page.getLast().details().getCharacterCount();
     }
     return page;
   }
 
-  /** Gives each instruction that is read from now on the ID that {@code replacement} returns. */
-  void replaceIds(Function<Instruction, UUID> replacement) {
-    idReplacement = replacement;
+  void forEachInstruction(Consumer<Instruction> action) throws IOException {
+    startReading();
+    while (hasUnreadInstructions()) {
+      action.accept(readInstruction());
+    }
   }
 
   Instruction readInstruction() throws IOException {
     readCount++;
-    Instruction row = ByteReader.decode(input.readNBytes(input.readInt()), Instruction::decode);
-    return idReplacement == null ? row : row.withId(idReplacement.apply(row));
+    return ByteReader.decode(input.readNBytes(input.readInt()), Instruction::decode);
   }
 
   @Override

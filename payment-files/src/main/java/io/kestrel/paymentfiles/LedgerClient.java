@@ -2,28 +2,45 @@ package io.kestrel.paymentfiles;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.Verified;
-import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of a {@code BankClient} that pay a file. Tests implement them on a simulated ledger.
+ * The calls of a {@code BankClient} that pay a file. Tests implement them on a simulated ledger. A
+ * read blocks, and throws {@link CompletionException} if it fails.
  */
-interface LedgerClient {
+public interface LedgerClient {
+  /**
+   * The ledger's size and the bank's choices.
+   *
+   * @param ledgerSize includes the batches that the bank's region had committed
+   * @param staleness describes a ledger that is not current, or is null
+   * @param migrationPosition 0 for a bank that started migrated, and empty before its migration
+   * @param keyPolicy null until the bank has chosen one
+   */
+  record BankStatus(
+      long ledgerSize,
+      @Nullable String staleness,
+      OptionalLong migrationPosition,
+      @Nullable KeyPolicy keyPolicy) {}
+
   Duration getTimeout();
+
+  BankStatus readStatus();
+
+  /** Records {@code policy} unless the bank has one. */
+  void chooseKeyPolicy(KeyPolicy policy);
 
   CompletableFuture<Outcome> submit(Transfer transfer);
 
-  CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids);
-
-  CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead();
-
-  /** Reads, from its feed, the transfers that the bank has submitted. */
-  void readTransfers(Consumer<TransferReceipt> consumer);
+  /** Returns the entry that has each of any number of keys, be it a duplicate or a claim. */
+  Map<UUID, TransferReceipt> findEntries(List<UUID> keys);
 }

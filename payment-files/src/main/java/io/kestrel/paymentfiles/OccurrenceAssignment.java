@@ -1,353 +1,251 @@
 package io.kestrel.paymentfiles;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
-
-import io.kestrel.client.TransferReceipt;
-import io.kestrel.paymentfiles.VariantIndex.Precision;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges the IDs of batch rows with one content, so that each row gets the entry that has its
- * reference and details. After a sort or an insertion, a paid row would otherwise get an unused ID.
+ * Decides which of a batch's rows with equal accounts and amounts gets which ID, whatever the
+ * file's order. A row that matches a recorded payment gets that payment's ID. The others get the
+ * free IDs in the order of their hashes.
  */
-final class OccurrenceAssignment {
-  private record Occurrence(Transfer content, int number, UUID id) {}
+public final class OccurrenceAssignment {
+  private static final int UNMATCHED = 1;
+  private static final int MATCHED = 2;
 
-  /** A payment, or the claim of a row whose payment is absent. */
-  private record RecordedRow(Occurrence occurrence, ContentGroup.RowKey key, boolean isPayment) {}
+  /** The ID of the {@code occurrence}-th row with the accounts and amount of {@code content}. */
+  private record Slot(Transfer content, int occurrence, UUID id) {}
 
   private final NamedBatch batch;
-  private final BankLedger ledger;
+  private final InstructionSpool spool;
 
-  /** By their first ID. A row with unique content has one only if its entry differs from it. */
-  private final SortedMap<UUID, ContentGroup> groups = new TreeMap<>();
+  /** By the ID that a row has in the spool. */
+  private final TransferIdMap occurrences = new TransferIdMap();
 
-  /** The occurrence that the file's order gives each row of a group, by that occurrence's ID. */
-  private final TransferIdMap fileOccurrences = new TransferIdMap();
+  private final TransferIdMap paymentStates = new TransferIdMap();
 
-  private final TransferIdMap ambiguousIds = new TransferIdMap();
+  /** The occurrences of the payments with each hash of a content and a label. */
+  private final Map<UUID, Deque<Integer>> paymentsByLabel = new HashMap<>();
 
-  /** The rows' details hashes, by the legacy ones that differ from them. */
-  private final Map<Long, Long> detailsHashes = new HashMap<>();
+  private int paymentCount;
+  private int matchedCount;
+  private long matchedRowsHash;
 
-  /** The file hash of each revision of the batch's name. */
-  private final List<Long> claimedFileHashes;
-
-  /** The set of the rows' fractions hashes, each as the low half of a key. */
-  private final TransferIdMap fractionsHashes = new TransferIdMap();
-
-  /** The keys of the rows whose {@code ledger_reference} has the form of a tag. */
-  private final TransferIdMap quotedTags = new TransferIdMap();
-
-  private final VariantIndex fractionVariants = new VariantIndex(Precision.NORMALIZED_DETAILS);
-  private final LegacyPayments legacyPayments = new LegacyPayments();
-
-  /** If false, a spreadsheet may have dropped the zeros, so fractions are not compared. */
-  private boolean hasTrailingZeros;
-
-  private final boolean hasAmbiguousLegacyPayment;
-
-  private long rowsHash;
-  private int recordedCount;
-  private long recordedIdsHash;
-
-  OccurrenceAssignment(
-      NamedBatch batch, InstructionSpool spool, BankLedger ledger, List<Long> claimedFileHashes)
-      throws IOException {
+  public OccurrenceAssignment(NamedBatch batch, InstructionSpool spool) {
     this.batch = batch;
-    this.ledger = ledger;
-    this.claimedFileHashes = List.copyOf(claimedFileHashes);
-    spool.startReading();
-    while (spool.hasUnreadInstructions()) {
-      Instruction row = spool.readInstruction();
-      RowDetails details = row.details();
-      if (FileTag.findSoleTag(row.transfer()) != null) {
-        quotedTags.putValue(computeReferenceKey(row.transfer()), 1);
-      }
-      hasTrailingZeros |= details.hasTrailingZeros();
-      if (details.fractionsHash() != 0) {
-        fractionsHashes.putValue(new UUID(0, details.fractionsHash()), 1);
-        fractionVariants.addRow(row);
-      }
-      if (details.legacyHash() != details.hash()) {
-        detailsHashes.put(details.legacyHash(), details.hash());
-      }
-    }
-    TransferIdMap contentCounts = new TransferIdMap();
-    spool.startReading();
-    while (spool.hasUnreadInstructions()) {
-      addRows(spool.readPage(), contentCounts);
-    }
-    groups.values().forEach(ContentGroup::assignOccurrences);
-    // After the removal of a row, another row's entry may have an ID beyond the file's.
-    List<ContentGroup> unmatchedGroups =
-        groups.values().stream().filter(ContentGroup::hasUnmatchedPayment).toList();
-    readFurtherPayments(unmatchedGroups.stream().map(ContentGroup::getContent).toList())
-        .forEach(this::addEntry);
-    boolean hasUnpaidRow = recordedCount < spool.getInstructionCount();
-    for (ContentGroup group : unmatchedGroups) {
-      group.assignOccurrences();
-      group
-          .listUnpaidOccurrences()
-          .forEach(number -> legacyPayments.markUnpaid(batch.deriveId(group.getContent(), number)));
-      if (hasUnpaidRow) {
-        group
-            .listAmbiguousOccurrences()
-            .forEach(
-                number -> ambiguousIds.putValue(batch.deriveId(group.getContent(), number), 1));
-      }
-    }
-    hasAmbiguousLegacyPayment =
-        (hasUnpaidRow || unmatchedGroups.stream().anyMatch(ContentGroup::hasUnpaidRow))
-            && legacyPayments.findAmbiguousIds(spool, this::getAssignedId);
-  }
-
-  private void addRows(List<Instruction> rows, TransferIdMap contentCounts) {
-    List<Occurrence> occurrences = new ArrayList<>();
-    for (Instruction row : rows) {
-      Transfer content = row.transfer();
-      occurrences.add(
-          new Occurrence(
-              content, contentCounts.incrementValue(batch.deriveId(content, 1)), content.id()));
-    }
-    Map<UUID, RecordedRow> entries = readEntries(occurrences);
-    for (int index = 0; index < rows.size(); index++) {
-      Occurrence occurrence = occurrences.get(index);
-      RowDetails details = rows.get(index).details();
-      ContentGroup.RowKey key =
-          ContentGroup.RowKey.create(
-              occurrence.content, details.hash(), hasTrailingZeros ? details.fractionsHash() : 0);
-      if (key.detailsHash() != FileTag.NO_DETAILS || !key.reference().isEmpty()) {
-        String text =
-            batch.deriveId(occurrence.content, 1) + "," + key.detailsHash() + "," + key.reference();
-        // Only the zeros that tell rows apart count, so that a saved copy can finish the file.
-        if (key.fractionsHash() != 0 && fractionVariants.hasVariant(rows.get(index))) {
-          text = key.fractionsHash() + "," + text;
-        }
-        rowsHash = FileTag.addHashes(rowsHash, FileTag.computeHash("key", text));
-      }
-      RecordedRow entry = entries.get(occurrence.id);
-      if (entry != null && entry.isPayment) {
-        recordedCount++;
-        recordedIdsHash = FileTag.addToFileHash(recordedIdsHash, occurrence.id);
-      }
-      int rowCount = batch.getRowCount(occurrence.content);
-      if (rowCount > 1
-          || (entry != null
-              && !entry.key.equals(key)
-              && !entry.key.equals(key.withoutFractions()))) {
-        groups
-            .computeIfAbsent(
-                batch.deriveId(occurrence.content, 1),
-                _ -> new ContentGroup(occurrence.content, rowCount))
-            .addRow(key);
-        fileOccurrences.putValue(occurrence.id, occurrence.number);
-        if (entry != null) {
-          addEntry(entry);
-        }
-      }
-    }
-  }
-
-  private void addEntry(RecordedRow entry) {
-    getGroup(entry.occurrence.content)
-        .addEntry(entry.occurrence.number, entry.key, entry.isPayment);
-  }
-
-  private ContentGroup getGroup(Transfer content) {
-    return requireNonNull(groups.get(batch.deriveId(content, 1)));
-  }
-
-  private Map<UUID, RecordedRow> readEntries(List<Occurrence> occurrences) {
-    Map<UUID, TransferReceipt> payments =
-        ledger.findTransfers(occurrences.stream().map(Occurrence::id).toList());
-    Map<UUID, RecordedRow> entries = new HashMap<>();
-    List<Occurrence> untagged = new ArrayList<>();
-    for (Occurrence occurrence : occurrences) {
-      TransferReceipt payment = payments.get(occurrence.id);
-      FileTag tag = payment == null ? null : findOwnTag(payment.getTransfer());
-      if (payment == null || tag == null) {
-        untagged.add(occurrence);
-      } else {
-        legacyPayments.addPayment(occurrence.id, findPrecision(payment, tag));
-        entries.put(
-            occurrence.id,
-            new RecordedRow(
-                occurrence,
-                new ContentGroup.RowKey("", getDetailsHash(tag), findFractionsHash(tag)),
-                true));
-      }
-    }
-    Map<UUID, TransferReceipt> claims =
-        ledger.findTransfers(
-            untagged.stream()
-                .map(occurrence -> PaymentMatcher.deriveRowClaimId(occurrence.id))
-                .toList());
-    for (Occurrence occurrence : untagged) {
-      TransferReceipt payment = payments.get(occurrence.id);
-      TransferReceipt claim = claims.get(PaymentMatcher.deriveRowClaimId(occurrence.id));
-      TransferReceipt entry = payment != null ? payment : claim;
-      if (entry != null) {
-        FileTag tag =
-            payment == null
-                ? FileTag.parseTag(entry.getTransfer())
-                : PaymentMatcher.findClaimedTag(payment, claim);
-        if (payment != null) {
-          legacyPayments.addPayment(occurrence.id, findPrecision(payment, tag));
-        }
-        long detailsHash = tag == null ? ContentGroup.RowKey.UNKNOWN_DETAILS : getDetailsHash(tag);
-        entries.put(
-            occurrence.id,
-            new RecordedRow(
-                occurrence,
-                ContentGroup.RowKey.create(
-                    entry.getTransfer(), detailsHash, tag == null ? 0 : findFractionsHash(tag)),
-                payment != null));
-      }
-    }
-    return entries;
-  }
-
-  private @Nullable FileTag findOwnTag(Transfer payment) {
-    return quotedTags.getValue(computeReferenceKey(payment)) == TransferIdMap.ABSENT
-        ? FileTag.findSoleTag(payment)
-        : null;
-  }
-
-  private UUID computeReferenceKey(Transfer transfer) {
-    return TransferIds.deriveId(
-        "quoted", batch.deriveId(transfer, 1) + "," + new String(transfer.reference(), US_ASCII));
-  }
-
-  private long getDetailsHash(FileTag tag) {
-    return detailsHashes.getOrDefault(tag.detailsHash(), tag.detailsHash());
-  }
-
-  /** Returns the fractions hash in {@code tag}, as a {@link ContentGroup.RowKey} has it. */
-  private long findFractionsHash(FileTag tag) {
-    if (!hasTrailingZeros || claimedFileHashes.contains(tag.fileHash())) {
-      return 0;
-    }
-    return claimedFileHashes.stream()
-        .map(fileHash -> FileTag.addHashes(tag.fileHash(), -fileHash))
-        .filter(hash -> fractionsHashes.getValue(new UUID(0, hash)) != TransferIdMap.ABSENT)
-        .findFirst()
-        .orElse(ContentGroup.RowKey.OTHER_FRACTIONS);
-  }
-
-  /** Returns null if {@code payment} lacks nothing that is needed to identify its row. */
-  private @Nullable Precision findPrecision(TransferReceipt payment, @Nullable FileTag tag) {
-    if (batch.isUnchangedSince(InstructionResult.getChainTime(payment))) {
-      return null;
-    }
-    if (tag == null) {
-      return Precision.REFERENCE;
-    }
-    return hasTrailingZeros && findFractionsHash(tag) == 0 ? Precision.NORMALIZED_DETAILS : null;
-  }
-
-  /** Reads the payments whose occurrences follow those of the file, in steps that double. */
-  private List<RecordedRow> readFurtherPayments(List<Transfer> contents) {
-    List<RecordedRow> payments = new ArrayList<>();
-    List<Transfer> openContents = contents;
-    for (int step = 1; !openContents.isEmpty(); step *= 2) {
-      List<Occurrence> occurrences = new ArrayList<>();
-      for (Transfer content : openContents) {
-        int first = batch.getRowCount(content) + step;
-        IntStream.range(first, first + step)
-            .forEach(
-                number ->
-                    occurrences.add(
-                        new Occurrence(content, number, batch.deriveId(content, number))));
-      }
-      List<RecordedRow> found =
-          BankLedger.splitIntoPages(occurrences).stream()
-              .flatMap(page -> readEntries(page).values().stream())
-              .filter(RecordedRow::isPayment)
-              .toList();
-      payments.addAll(found);
-      openContents = found.stream().map(entry -> entry.occurrence.content).distinct().toList();
-    }
-    return payments;
-  }
-
-  /** Returns how many of the file's IDs are recorded. */
-  int getRecordedCount() {
-    return recordedCount;
+    this.spool = spool;
   }
 
   /**
-   * Returns the hash of the file's recorded IDs, and of the further ones of {@code removedRows}.
+   * Reads the payments that have the content of a row, also beyond the file's number of such rows.
+   *
+   * @param labelReader returns, for those of some IDs that are recorded, the labels by which {@link
+   *     #matchRows} finds each payment
    */
-  long hashRecordedIds(List<Transfer> removedRows) {
-    long hash = recordedIdsHash;
-    for (RecordedRow entry : readFurtherPayments(removedRows)) {
-      // A payment that arrived after the assignment may be a row's, so its file counts as
-      // unfinished.
-      ContentGroup group = groups.get(batch.deriveId(entry.occurrence.content, 1));
-      if (group == null
-          || !group.hasUnmatchedPayment()
-          || group.hasPayment(entry.occurrence.number)) {
-        hash = FileTag.addToFileHash(hash, entry.occurrence.id);
+  public void readPayments(Function<List<UUID>, Map<UUID, List<String>>> labelReader)
+      throws IOException {
+    TransferIdMap readCounts = new TransferIdMap();
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      List<Slot> slots = new ArrayList<>();
+      List<Slot> excessSlots = new ArrayList<>();
+      for (Instruction row : spool.readPage()) {
+        Transfer content = row.transfer();
+        int occurrence = readCounts.incrementValue(batch.deriveId(content, 1));
+        slots.add(new Slot(content, occurrence, content.id()));
+        if (occurrence == batch.getRowCount(content)) {
+          excessSlots.add(createSlot(content, occurrence + 1));
+        }
+      }
+      slots.addAll(excessSlots);
+      readSlots(slots, labelReader);
+      excessSlots.forEach(slot -> readFollowingSlots(slot, labelReader));
+    }
+  }
+
+  private void readFollowingSlots(
+      Slot first, Function<List<UUID>, Map<UUID, List<String>>> labelReader) {
+    Slot last = first;
+    while (isRecorded(last.id)) {
+      int count = Math.min(last.occurrence, InstructionSpool.MAX_PAGE_ROW_COUNT);
+      List<Slot> slots =
+          IntStream.rangeClosed(last.occurrence + 1, last.occurrence + count)
+              .mapToObj(occurrence -> createSlot(first.content, occurrence))
+              .toList();
+      readSlots(slots, labelReader);
+      last = slots.getLast();
+    }
+  }
+
+  private void readSlots(
+      List<Slot> slots, Function<List<UUID>, Map<UUID, List<String>>> labelReader) {
+    Map<UUID, List<String>> labels =
+        labelReader.apply(slots.stream().map(Slot::id).filter(id -> !isRecorded(id)).toList());
+    for (Slot slot : slots) {
+      List<String> slotLabels = labels.get(slot.id);
+      if (slotLabels != null) {
+        paymentStates.putValue(slot.id, UNMATCHED);
+        paymentCount++;
+        for (String label : slotLabels) {
+          paymentsByLabel
+              .computeIfAbsent(hashLabel(slot.content, label), _ -> new ArrayDeque<>(1))
+              .add(slot.occurrence);
+        }
       }
     }
-    return hash;
   }
 
-  /** Returns a hash of the rows' references and details, or NO_DETAILS. It ignores their order. */
-  long getRowsHash() {
-    return rowsHash;
+  private Slot createSlot(Transfer content, int occurrence) {
+    return new Slot(content, occurrence, batch.deriveId(content, occurrence));
   }
 
-  Collection<ContentGroup> getGroups() {
-    return groups.values();
+  private static UUID hashLabel(Transfer content, String label) {
+    return PaymentKeys.deriveKey("label", TransferIds.formatContent(content) + ";" + label);
   }
 
-  /** Returns whether the ledger cannot tell if the row with {@code assignedId} is paid. */
-  boolean isAmbiguous(UUID assignedId) {
-    return ambiguousIds.getValue(assignedId) != TransferIdMap.ABSENT;
+  /**
+   * Gives each unmatched row the first unmatched payment that has its content and one of its
+   * labels.
+   */
+  public void matchRows(Function<Instruction, List<String>> labelFunction) throws IOException {
+    spool.startReading();
+    while (matchedCount < paymentCount && spool.hasUnreadInstructions()) {
+      Instruction row = spool.readInstruction();
+      if (!isAssigned(row)) {
+        matchRow(row, labelFunction.apply(row));
+      }
+    }
   }
 
-  /** Returns whether an unpaid row may be the earlier version's payment with {@code id}. */
-  boolean isAmbiguousLegacyPayment(UUID id) {
-    return legacyPayments.isAmbiguous(id);
+  private void matchRow(Instruction row, List<String> labels) {
+    for (String label : labels) {
+      Deque<Integer> candidates = paymentsByLabel.get(hashLabel(row.transfer(), label));
+      while (candidates != null && !candidates.isEmpty()) {
+        int occurrence = candidates.remove();
+        if (paymentStates.putValue(batch.deriveId(row.transfer(), occurrence), MATCHED)
+            == UNMATCHED) {
+          occurrences.putValue(row.transfer().id(), occurrence);
+          matchedCount++;
+          matchedRowsHash += NamedBatch.hashRow(row);
+          return;
+        }
+      }
+    }
   }
 
-  /** Returns whether an unpaid row may be a payment of an earlier version. */
-  boolean hasAmbiguousLegacyPayment() {
-    return hasAmbiguousLegacyPayment;
+  /** Gives the unmatched rows the IDs that no payment has. */
+  void assignFreeIds() throws IOException {
+    // The key is a hash of the content and one of the row. The value is a count, and then a rank.
+    TransferIdMap ranks = new TransferIdMap();
+    List<UUID> variants = new ArrayList<>();
+    TransferIdMap freeOccurrences = new TransferIdMap();
+    TransferIdMap rowCounts = new TransferIdMap();
+    spool.forEachInstruction(
+        row -> {
+          if (!isAssigned(row)) {
+            UUID variant = hashVariant(row);
+            if (ranks.incrementValue(variant) == 1) {
+              variants.add(variant);
+            }
+            if (paymentCount > 0) {
+              int rank = rowCounts.incrementValue(createRankKey(variant, 0));
+              int previous = freeOccurrences.getValue(createRankKey(variant, rank - 1));
+              freeOccurrences.putValue(
+                  createRankKey(variant, rank), findFreeOccurrence(row, previous + 1));
+            }
+          }
+        });
+    convertCountsToRanks(variants, ranks);
+    variants.clear();
+    spool.forEachInstruction(
+        row -> {
+          if (!isAssigned(row)) {
+            UUID variant = hashVariant(row);
+            int rank = ranks.incrementValue(variant) - 1;
+            occurrences.putValue(
+                row.transfer().id(),
+                paymentCount > 0 ? freeOccurrences.getValue(createRankKey(variant, rank)) : rank);
+          }
+        });
   }
 
-  /** Returns whether an unpaid row has the accounts and the amount of such a payment. */
-  boolean hasAmbiguousLegacyGroup() {
-    return groups.values().stream()
-        .filter(ContentGroup::hasUnpaidRow)
-        .flatMap(
-            group ->
-                group
-                    .listOccurrences()
-                    .mapToObj(number -> batch.deriveId(group.getContent(), number)))
-        .anyMatch(legacyPayments::isAmbiguous);
+  /**
+   * Replaces each variant's count with the rank, from 1, of its first row among those with its
+   * content.
+   */
+  private static void convertCountsToRanks(List<UUID> variants, TransferIdMap counts) {
+    Collections.sort(variants);
+    int nextRank = 1;
+    for (int index = 0; index < variants.size(); index++) {
+      if (index > 0
+          && variants.get(index).getMostSignificantBits()
+              != variants.get(index - 1).getMostSignificantBits()) {
+        nextRank = 1;
+      }
+      nextRank += counts.putValue(variants.get(index), nextRank);
+    }
   }
 
-  /** Returns the ID of a row that still has the ID from the file's order. */
-  UUID getAssignedId(Instruction row) {
-    Transfer content = row.transfer();
-    int occurrence = fileOccurrences.getValue(content.id());
-    return occurrence == TransferIdMap.ABSENT
-        ? content.id()
-        : batch.deriveId(content, getGroup(content).getOccurrence(occurrence - 1));
+  private UUID hashVariant(Instruction row) {
+    return new UUID(
+        batch.deriveId(row.transfer(), 1).getMostSignificantBits(), NamedBatch.hashRow(row));
+  }
+
+  private static UUID createRankKey(UUID variant, int rank) {
+    return new UUID(variant.getMostSignificantBits(), rank);
+  }
+
+  private int findFreeOccurrence(Instruction row, int firstOccurrence) {
+    int occurrence = firstOccurrence;
+    while (isRecorded(batch.deriveId(row.transfer(), occurrence))) {
+      occurrence++;
+    }
+    return occurrence;
+  }
+
+  boolean isAssigned(Instruction row) {
+    return occurrences.getValue(row.transfer().id()) != TransferIdMap.ABSENT;
+  }
+
+  /** Returns a row of the spool with its assigned ID. */
+  Instruction applyId(Instruction row) {
+    return row.withKeys(
+        batch.deriveId(row.transfer(), occurrences.getValue(row.transfer().id())), null);
+  }
+
+  private boolean isRecorded(UUID id) {
+    return paymentStates.getValue(id) != TransferIdMap.ABSENT;
+  }
+
+  /** Returns whether a row matches the payment that has {@code id}. */
+  public boolean isMatched(UUID id) {
+    return paymentStates.getValue(id) == MATCHED;
+  }
+
+  /** Returns a hash of the rows, and of which are matched, that ignores their order. */
+  long hashRows() {
+    return TransferIds.computeHash("batch-rows", batch.getRowsHash() + "," + matchedRowsHash);
+  }
+
+  public int getMatchedCount() {
+    return matchedCount;
+  }
+
+  public boolean hasUnmatchedRow() {
+    return matchedCount < spool.getInstructionCount();
+  }
+
+  public boolean hasUnmatchedPayment() {
+    return matchedCount < paymentCount;
   }
 }

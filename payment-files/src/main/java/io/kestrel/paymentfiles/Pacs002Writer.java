@@ -17,7 +17,6 @@ import java.io.Writer;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import javax.xml.namespace.QName;
@@ -64,18 +63,19 @@ final class Pacs002Writer implements ResultWriter {
 
   @Override
   public void writeResult(InstructionResult result) throws IOException {
-    List<String> identifiers = result.instruction().identifiers();
+    Identifiers.Transaction identifiers =
+        (Identifiers.Transaction) result.instruction().identifiers();
     PaymentTransaction110 status =
         new PaymentTransaction110()
             .setStsId(formatIdentifier(result.getTransferId()))
-            .setOrgnlInstrId(omitIfEmpty(identifiers.get(0)))
-            .setOrgnlEndToEndId(identifiers.get(1))
-            .setOrgnlTxId(omitIfEmpty(identifiers.get(2)))
-            .setOrgnlUETR(omitIfEmpty(identifiers.get(3)))
+            .setOrgnlInstrId(omitIfEmpty(identifiers.instructionId()))
+            .setOrgnlEndToEndId(identifiers.endToEndId())
+            .setOrgnlTxId(omitIfEmpty(identifiers.transactionId()))
+            .setOrgnlUETR(omitIfEmpty(identifiers.uetr()))
             .setTxSts(
                 switch (result.status()) {
                   case SETTLED, ALREADY_SETTLED -> "ACSC";
-                  case FAILED, CONFLICT -> "RJCT";
+                  case FAILED, CANCELLED, CONFLICT -> "RJCT";
                   case PENDING -> "PDNG";
                 });
     result
@@ -97,6 +97,8 @@ final class Pacs002Writer implements ResultWriter {
     StatusReasonInformation12 reason = new StatusReasonInformation12();
     if (result.status() == InstructionResult.Status.CONFLICT) {
       reason.setRsn(new StatusReason6Choice().setCd("AM05"));
+    } else if (result.status() == InstructionResult.Status.CANCELLED) {
+      reason.setRsn(new StatusReason6Choice().setCd("DS02"));
     } else if (result.status() == InstructionResult.Status.FAILED) {
       reason.setRsn(
           new StatusReason6Choice()

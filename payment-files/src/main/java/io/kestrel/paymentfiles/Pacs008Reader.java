@@ -2,6 +2,7 @@ package io.kestrel.paymentfiles;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.FieldParser;
 import io.kestrel.protocol.transfer.Transfer;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXException;
@@ -115,45 +115,44 @@ final class Pacs008Reader implements Pacs008Parser.Listener {
       throw FieldParser.createError(
           "PmtId/UETR", uetr, "a UUID, or else no UETR and a TxId that is unique for the bank");
     }
-    UUID id =
-        uetr.isEmpty() ? TransferIds.deriveFromTransactionId(transactionId) : UUID.fromString(uetr);
+    Identifiers.Transaction identifiers =
+        new Identifiers.Transaction(instructionId, endToEndId, transactionId, uetr);
+    PaymentKeys keys =
+        PaymentKeys.createForTransaction(
+            identifiers.findUetr(), transactionId.isEmpty() ? null : transactionId);
     MessageElement amount = requireNonNull(transaction.findElement("IntrBkSttlmAmt"));
     Transfer transfer =
         new Transfer(
-            id,
+            keys.id(),
             parseAccount(transaction, "DbtrAgtAcct"),
             parseAccount(transaction, "CdtrAgtAcct"),
             Amounts.parse(amount.getCanonicalText(), amount.getCurrency()),
             amount.getCurrency(),
-            TransferIds.deriveReference(id, endToEndId));
+            new byte[0]);
     terms.validateTransaction(header, transaction, transfer);
-    // The salt is the same with and without the UETR.
-    UUID salt = transactionId.isEmpty() ? id : TransferIds.deriveFromTransactionId(transactionId);
     LocalDate date = SettlementTerms.findDate(header, transaction);
-    Instruction instruction =
-        new Instruction(
-            transaction.getLine(),
-            transfer,
-            List.of(instructionId, endToEndId, transactionId, uetr),
-            RowDetails.createForPacs008(
-                salt, listDetails(transaction, date, MessageElement::getCanonicalText)),
-            date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli(),
-            null);
-    return salt.equals(id) ? instruction : instruction.withAlias(salt);
+    RowDetails details =
+        RowDetails.createForPacs008(
+            listDetails(transaction, date, MessageElement::getCanonicalText),
+            listDetails(transaction, date, MessageElement::getText));
+    long earliestMillis =
+        date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli();
+    return new Instruction(transaction.getLine(), transfer, identifiers, details, earliestMillis)
+        .withKeys(keys.id(), keys.alternateId());
   }
 
-  private static List<FileTag.Detail> listDetails(
+  private static List<Detail> listDetails(
       MessageElement transaction,
       @Nullable LocalDate date,
       Function<MessageElement, String> formatter) {
-    List<FileTag.Detail> details = new ArrayList<>();
+    List<Detail> details = new ArrayList<>();
     for (MessageElement subtree : transaction.getChildren()) {
       if (DETAIL_SUBTREES.contains(subtree.getName())) {
         subtree.visitValues(
-            value -> details.add(new FileTag.Detail(subtree.getName(), formatter.apply(value))));
+            value -> details.add(new Detail(subtree.getName(), formatter.apply(value))));
       }
     }
-    details.add(new FileTag.Detail("IntrBkSttlmDt", Objects.toString(date, "")));
+    details.add(new Detail("IntrBkSttlmDt", Objects.toString(date, "")));
     return details;
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
@@ -7,6 +8,7 @@ import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,10 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FilenameUtils;
@@ -66,10 +68,7 @@ public final class PaymentFile implements Closeable {
           "--batch=\"%s\", expected a name of printable ASCII characters, such as payroll-2027-01"
               .formatted(options.batchName));
     }
-    NamedBatch batch =
-        options.batchName == null
-            ? null
-            : new NamedBatch(options.batchName, findLastChangeTime(options));
+    NamedBatch batch = options.batchName == null ? null : new NamedBatch(options.batchName);
     InstructionSpool spool = new InstructionSpool();
     try (RecordLimitInputStream input = new RecordLimitInputStream(Files.newInputStream(file))) {
       ResultWriter.Factory writerFactory =
@@ -104,21 +103,6 @@ public final class PaymentFile implements Closeable {
     }
   }
 
-  /**
-   * A partial result shows that an earlier version ran this very file, but not that it made the
-   * payments that precede the file's last change.
-   */
-  private static Instant findLastChangeTime(FileOptions options) throws IOException {
-    if (options.isUnchanged) {
-      return Instant.MIN;
-    }
-    Path resultFile =
-        requireNonNullElse(options.resultFile, ResultFile.deriveName(options.file, "csv"));
-    return ResultFile.hasLegacyPartialFile(resultFile, options.file)
-        ? ResultFile.readChangeTime(options.file).toInstant()
-        : Instant.MAX;
-  }
-
   /** Prints the number of transfers and each currency's sum. */
   public void printTotals(OutputOptions output) {
     Map<String, String> totals = new TreeMap<>();
@@ -140,6 +124,7 @@ public final class PaymentFile implements Closeable {
       BankClient bank,
       Hash networkId,
       Path stateFile,
+      EarlierPayments.Factory earlierPayments,
       boolean hasSelfContainedReceipts,
       OutputOptions output)
       throws IOException, InterruptedException {
@@ -148,42 +133,85 @@ public final class PaymentFile implements Closeable {
         options.receiptDirectory == null
             ? null
             : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
-    try (RunLock lock = new RunLock(stateFile, spool.getFileHash());
+    try (RunLock lock = new RunLock(stateFile, spool.getIdSetHash());
         RunLock machineLock =
-            RunLock.createForMachine(networkId, bank.getBankId(), spool.getFileHash())) {
+            RunLock.createForMachine(networkId, bank.getBankId(), spool.getIdSetHash())) {
       if (lock.waitForOtherRun(bank.getTimeout(), output)) {
         machineLock.waitForOtherRun(bank.getTimeout(), output);
       }
-      return submit(new SdkLedgerClient(bank, output), receipts, output);
+      return submit(new SdkLedgerClient(bank), earlierPayments, receipts, output);
     }
   }
 
-  boolean submit(LedgerClient bank, @Nullable ReceiptDirectory receipts, OutputOptions output)
+  boolean submit(
+      LedgerClient bank,
+      EarlierPayments.Factory factory,
+      @Nullable ReceiptDirectory receipts,
+      OutputOptions output)
       throws IOException, InterruptedException {
-    SubmissionSummary summary;
-    Path writtenFile;
-    try (ResultFile result = new ResultFile(resultFile)) {
-      FileSubmission submission =
-          new FileSubmission(
-              bank,
-              spool,
-              batch,
-              new HistorySearch(bank, options.skipsHistory, output::printProgress));
-      summary = new SubmissionSummary(submission.getInitialLedgerSize());
-      try (ProgressBar progress = output.startProgressBar("Submitting")) {
-        writeResults(
-            submission,
-            writerFactory.createWriter(result.getWriter()),
-            receipts,
-            summary,
-            progress);
-        writtenFile = result.publishResult(summary.hasPendingRow());
-      } catch (IOException exception) {
-        throw new CommandFailure(
-            "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
-                .formatted(resultFile, exception.getMessage()),
-            exception);
+    try {
+      LedgerClient.BankStatus status = readValidStatus(bank);
+      if (spool.hasTxId() && status.keyPolicy() == null && status.staleness() == null) {
+        // Another process may choose first, so the status is read again.
+        bank.chooseKeyPolicy(KeyPolicy.UETR_AND_TX_ID);
+        status = readValidStatus(bank);
       }
+      long migrationPosition = status.migrationPosition().orElseThrow();
+      try (ResultFile result = new ResultFile(resultFile);
+          EarlierPayments earlierPayments =
+              migrationPosition == 0
+                  ? EarlierPayments.NONE
+                  : factory.openPayments(bank, migrationPosition, options)) {
+        return publishResults(
+            new FileSubmission(bank, status, spool, batch, earlierPayments, options),
+            new SubmissionSummary(status.ledgerSize()),
+            result,
+            receipts,
+            output);
+      }
+    } catch (CompletionException exception) {
+      throw new CommandFailure(
+          "this run has no results: %s; run the same command again, which pays nothing twice"
+              .formatted(requireNonNull(exception.getCause()).getMessage()),
+          exception);
+    }
+  }
+
+  /** Returns a stale status only once the bank's timeout has passed. */
+  private LedgerClient.BankStatus readValidStatus(LedgerClient bank) throws InterruptedException {
+    LedgerClient.BankStatus status =
+        Retries.repeatWhile(
+            bank::readStatus, answer -> answer.staleness() != null, bank.getTimeout());
+    if (status.migrationPosition().isEmpty()) {
+      throw new CommandFailure(
+          "nothing was sent, since the bank is not migrated; upgrade all of its programs, and then"
+              + " run 'kestrel bank migrate' (docs/upgrades.md)");
+    }
+    String keyError = spool.findKeyError(status.keyPolicy());
+    if (keyError != null) {
+      throw new InputException(
+          "%s is invalid, and nothing was sent:\n  %s".formatted(options.file, keyError));
+    }
+    return status;
+  }
+
+  private boolean publishResults(
+      FileSubmission submission,
+      SubmissionSummary summary,
+      ResultFile result,
+      @Nullable ReceiptDirectory receipts,
+      OutputOptions output)
+      throws InterruptedException {
+    Path writtenFile;
+    try (ProgressBar progress = output.startProgressBar("Submitting")) {
+      writeResults(
+          submission, writerFactory.createWriter(result.getWriter()), receipts, summary, progress);
+      writtenFile = result.publishResult(summary.hasPendingRow());
+    } catch (IOException exception) {
+      throw new CommandFailure(
+          "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
+              .formatted(resultFile, exception.getMessage()),
+          exception);
     }
     if (!writtenFile.equals(resultFile)) {
       output.printProgress(

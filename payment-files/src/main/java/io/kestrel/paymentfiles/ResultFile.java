@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
@@ -63,23 +62,6 @@ final class ResultFile implements Closeable {
     Path sibling = Path.of(baseName + "." + extension);
     boolean isShared = Files.exists(sibling) && !Files.isSameFile(sibling, paymentFile);
     return Path.of((isShared ? name + ".result-2." : baseName + ".result.") + extension);
-  }
-
-  /**
-   * Returns whether an earlier version began {@code file} after the last change of {@code
-   * paymentFile}, and did not finish it. Unlike the modification time, the ctime also shows a
-   * replacement by an older file.
-   */
-  static boolean hasLegacyPartialFile(Path file, Path paymentFile) throws IOException {
-    Path partialFile = Path.of(file + ".partial");
-    return Files.exists(partialFile)
-        && readChangeTime(paymentFile)
-                .compareTo((FileTime) Files.getAttribute(partialFile, "creationTime"))
-            < 0;
-  }
-
-  static FileTime readChangeTime(Path file) throws IOException {
-    return (FileTime) Files.getAttribute(file, "unix:ctime");
   }
 
   private static void deleteAbandonedFiles(Path file) {

@@ -5,83 +5,108 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import java.math.BigDecimal;
+import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a file says about a payment beyond its transfer.
  *
- * @param hash from {@link FileTag#hashDetails}
- * @param legacyHash that of version 0.2.0, which lacks {@link FallbackDecoder#normalizeText}
- * @param fractionsHash from {@link FileTag#hashFractions}
- * @param unsaltedHash compares CSV rows that have different salts, and is never recorded
- * @param hasTrailingZeros whether a fraction of a CSV row ends in 0
- * @param text the hashed text if {@link ResendSearch} may need it, and otherwise empty
+ * @param text a form that ignores order, letter case, punctuation and the trailing zeros of numbers
+ * @param fractionsHash of the numbers' fractions with their trailing zeros, or 0 if there are none.
+ *     A spreadsheet drops those zeros, but 2027.10 may be another period than 2027.1.
+ * @param hasTrailingZeros whether a fraction ends in 0
+ * @param raw the details before their decimals and code page were made canonical, if they differ
  */
-record RowDetails(
-    long hash,
-    long legacyHash,
-    long fractionsHash,
-    long unsaltedHash,
-    boolean hasTrailingZeros,
-    String text)
+public record RowDetails(
+    String text, long fractionsHash, boolean hasTrailingZeros, @Nullable RowDetails raw)
     implements Encodable {
-  static final RowDetails NONE =
-      new RowDetails(FileTag.NO_DETAILS, FileTag.NO_DETAILS, 0, 0, false, "");
+  private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\h\\v]+");
 
-  static RowDetails createForCsv(
-      UUID salt, List<FileTag.Detail> details, List<FileTag.Detail> legacyDetails) {
-    String text = FileTag.normalizeDetails(details);
-    long hash = FileTag.hashDetails(salt, text);
-    long legacyHash =
-        legacyDetails.equals(details)
-            ? hash
-            : FileTag.hashDetails(salt, FileTag.normalizeDetails(legacyDetails));
-    return new RowDetails(
-        hash,
-        legacyHash,
-        FileTag.hashFractions(details),
-        text.isEmpty() ? FileTag.NO_DETAILS : FileTag.computeHash("details", text),
-        FileTag.hasTrailingZeros(details),
-        "");
+  /** A separator between digits counts, or 1/11 and 11/1 would be one date. */
+  private static final Pattern IGNORED_SEPARATOR = Pattern.compile("(?<!\\p{Nd}) | (?!\\p{Nd})");
+
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,40}([.,][0-9]{1,40})?");
+  private static final Pattern NONZERO_FRACTION = Pattern.compile("[.,](0*[1-9][0-9]*)");
+
+  static RowDetails createForCsv(List<Detail> details, List<Detail> rawDetails) {
+    return createDetails(details, rawDetails, _ -> true);
   }
 
   /** The schema makes {@code InstdAmt} a number, so its trailing zeros mean nothing. */
-  static RowDetails createForPacs008(UUID salt, List<FileTag.Detail> details) {
-    String text = FileTag.normalizeDetails(details);
-    long hash = FileTag.hashDetails(salt, text);
-    return new RowDetails(
-        hash,
-        hash,
-        FileTag.hashFractions(
-            details.stream().filter(detail -> !detail.name().equals("InstdAmt")).toList()),
-        0,
-        false,
-        text);
+  static RowDetails createForPacs008(List<Detail> details, List<Detail> rawDetails) {
+    return createDetails(details, rawDetails, detail -> !detail.name().equals("InstdAmt"));
   }
 
-  RowDetails withoutText() {
-    return new RowDetails(hash, legacyHash, fractionsHash, unsaltedHash, hasTrailingZeros, "");
+  private static RowDetails createDetails(
+      List<Detail> details, List<Detail> rawDetails, Predicate<Detail> mayBeText) {
+    List<String> fractions = listFractions(details, mayBeText);
+    long fractionsHash = 0;
+    for (String fraction : fractions) {
+      fractionsHash += TransferIds.computeHash("fraction", fraction);
+    }
+    return new RowDetails(
+        normalizeDetails(details),
+        fractionsHash,
+        fractions.stream().anyMatch(fraction -> fraction.endsWith("0")),
+        rawDetails.equals(details) ? null : createDetails(rawDetails, rawDetails, mayBeText));
+  }
+
+  private static String normalizeDetails(List<Detail> details) {
+    return details.stream()
+        .map(detail -> normalizeValue(detail.name()) + "=" + normalizeValue(detail.value()))
+        .filter(pair -> !pair.endsWith("="))
+        .sorted()
+        .collect(Collectors.joining(","));
+  }
+
+  private static List<String> listFractions(List<Detail> details, Predicate<Detail> filter) {
+    List<String> fractions = new ArrayList<>();
+    for (Detail detail : details) {
+      Matcher fraction = NONZERO_FRACTION.matcher(detail.value());
+      if (filter.test(detail) && NUMBER.matcher(detail.value()).matches() && fraction.find()) {
+        fractions.add(normalizeValue(detail.name()) + "=" + fraction.group(1));
+      }
+    }
+    return fractions;
+  }
+
+  private static String normalizeValue(String value) {
+    if (NUMBER.matcher(value).matches()) {
+      return new BigDecimal(value.replace(',', '.')).stripTrailingZeros().toPlainString();
+    }
+    String words =
+        PUNCTUATION.matcher(Normalizer.normalize(value, Normalizer.Form.NFC)).replaceAll(" ");
+    return IGNORED_SEPARATOR.matcher(words).replaceAll("").toUpperCase(Locale.ROOT);
+  }
+
+  int getCharacterCount() {
+    return text.length() + (raw == null ? 0 : raw.text.length());
+  }
+
+  /** Returns these details, and then {@code raw} if they differ. */
+  public List<RowDetails> listForms() {
+    return raw == null ? List.of(this) : List.of(this, raw);
   }
 
   static RowDetails decode(ByteReader reader) {
     return new RowDetails(
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
+        new String(reader.readBytes(reader.getRemaining()), UTF_8),
         reader.readLong(),
         reader.readBoolean(),
-        new String(reader.readBytes(reader.getRemaining()), UTF_8));
+        reader.readOptional(RowDetails::decode));
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer
-        .writeLong(hash)
-        .writeLong(legacyHash)
-        .writeLong(fractionsHash)
-        .writeLong(unsaltedHash)
-        .writeBoolean(hasTrailingZeros)
-        .writeBytes(text.getBytes(UTF_8));
+    writer.writeBytes(text.getBytes(UTF_8));
+    writer.writeLong(fractionsHash).writeBoolean(hasTrailingZeros).writeOptional(raw);
   }
 }

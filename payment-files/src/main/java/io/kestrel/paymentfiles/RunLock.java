@@ -15,26 +15,28 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the runs of one file that share a lock file take turns. They then need no claims of results
- * from {@link RunClaims}, which may fail. No payment depends on this lock.
+ * Serializes the runs of one file that share a lock file, so that one reports a row as settled and
+ * the others as already settled. No payment depends on this lock.
  */
 final class RunLock implements Closeable {
+  private static final long OFFSET_MASK = (1L << 48) - 1;
+
   private final Path lockFile;
-  private final long fileHash;
+  private final long lockOffset;
   private @Nullable FileChannel channel;
 
   RunLock(Path stateFile, long fileHash) {
     this.lockFile = Path.of(stateFile + ".runs");
-    this.fileHash = fileHash;
+    this.lockOffset = fileHash & OFFSET_MASK;
   }
 
   /** Returns the lock of all of this user's runs on this machine, whatever their state file. */
   static RunLock createForMachine(Hash networkId, int bankId, long fileHash) {
     String name =
-        "kestrel-%x".formatted(FileTag.computeHash("user", System.getProperty("user.name")));
+        "kestrel-%x".formatted(TransferIds.computeHash("user", System.getProperty("user.name")));
     return new RunLock(
         Path.of(System.getProperty("java.io.tmpdir"), name),
-        FileTag.computeHash("run", networkId + "," + bankId + "," + fileHash));
+        TransferIds.computeHash("run", networkId + "," + bankId + "," + fileHash));
   }
 
   /** Takes the lock, or returns false after {@code timeout}, since its holder may be paused. */
@@ -45,14 +47,14 @@ final class RunLock implements Closeable {
     output.printProgress("Waiting for another run of this file.");
     if (!Retries.repeatWhile(this::acquireLock, isAcquired -> !isAcquired, timeout)) {
       output.printProgress(
-          "warning: the other run has outlasted --timeout; nothing is paid twice, but both runs may"
-              + " report a row as settled");
+          "warning: the other run did not end within --timeout; nothing is paid twice, but both"
+              + " runs may report a row as settled");
       return false;
     }
     return true;
   }
 
-  /** Returns false only if another run holds the byte at the offset {@code fileHash}. */
+  /** Returns false only if another run holds the byte at {@code lockOffset}. */
   private boolean acquireLock() {
     try {
       if (channel == null) {
@@ -67,7 +69,7 @@ final class RunLock implements Closeable {
                     LinkOption.NOFOLLOW_LINKS),
                 PrivateFiles.FILE_PERMISSIONS);
       }
-      return channel.tryLock(fileHash, 1, /* shared= */ false) != null;
+      return channel.tryLock(lockOffset, 1, /* shared= */ false) != null;
     } catch (OverlappingFileLockException _) {
       return false;
     } catch (IOException _) {

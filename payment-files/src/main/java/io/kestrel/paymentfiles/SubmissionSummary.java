@@ -1,8 +1,11 @@
 package io.kestrel.paymentfiles;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the results of one run. */
 final class SubmissionSummary {
@@ -10,6 +13,7 @@ final class SubmissionSummary {
    * The JSON form.
    *
    * @param settledCount includes {@code alreadySettledCount}
+   * @param pendingCount includes {@code heldCount}
    * @param isMixed whether some rows may have been paid by another file, whose IDs this one may
    *     have reused
    * @param earlierCount the settled and failed transfers that were recorded before this run
@@ -19,8 +23,10 @@ final class SubmissionSummary {
       int settledCount,
       int alreadySettledCount,
       int failedCount,
+      int cancelledCount,
       int conflictCount,
       int pendingCount,
+      int heldCount,
       int earlierCount,
       boolean isMixed,
       Path resultFile) {}
@@ -29,6 +35,8 @@ final class SubmissionSummary {
   private final int[] statusCounts = new int[InstructionResult.Status.values().length];
   private final Map<InstructionResult.Status, InstructionResult> firstResults =
       new EnumMap<>(InstructionResult.Status.class);
+  private @Nullable InstructionResult firstHeldResult;
+  private int heldCount;
   private int transferCount;
   private int earlierCount;
   private boolean hasRowOfThisFile;
@@ -42,6 +50,11 @@ final class SubmissionSummary {
 
   void addResult(InstructionResult result) {
     transferCount++;
+    if (result.detail().startsWith(InstructionResult.HOLD_PREFIX)) {
+      heldCount++;
+      firstHeldResult = requireNonNullElse(firstHeldResult, result);
+      return;
+    }
     statusCounts[result.status().ordinal()]++;
     firstResults.putIfAbsent(result.status(), result);
     if (result
@@ -50,12 +63,10 @@ final class SubmissionSummary {
         .isPresent()) {
       earlierCount++;
     }
-    hasRowOfThisFile |= result.match() == PaymentMatcher.Match.SAME_FILE;
+    hasRowOfThisFile |= result.match() == Match.SAME_FILE;
     if (result.status() == InstructionResult.Status.ALREADY_SETTLED) {
-      hasRowOfOtherFile |=
-          result.match() == PaymentMatcher.Match.OTHER_FILE
-              || result.match() == PaymentMatcher.Match.UNVERIFIED;
-      hasRowOfUnknownFile |= result.match() == PaymentMatcher.Match.UNTAGGED;
+      hasRowOfOtherFile |= result.match() == Match.OTHER_FILE || result.match() == Match.UNVERIFIED;
+      hasRowOfUnknownFile |= result.match() == Match.UNTAGGED;
     }
   }
 
@@ -65,7 +76,7 @@ final class SubmissionSummary {
   }
 
   boolean hasPendingRow() {
-    return getCount(InstructionResult.Status.PENDING) > 0;
+    return getCount(InstructionResult.Status.PENDING) + heldCount > 0;
   }
 
   private boolean isMixed() {
@@ -83,8 +94,10 @@ final class SubmissionSummary {
         getPaidCount(),
         getCount(InstructionResult.Status.ALREADY_SETTLED),
         getCount(InstructionResult.Status.FAILED),
+        getCount(InstructionResult.Status.CANCELLED),
         getCount(InstructionResult.Status.CONFLICT),
-        getCount(InstructionResult.Status.PENDING),
+        getCount(InstructionResult.Status.PENDING) + heldCount,
+        heldCount,
         earlierCount,
         isMixed(),
         resultFile);
@@ -115,12 +128,22 @@ final class SubmissionSummary {
         "That is final: to pay them, fix the cause and submit only them, with new IDs.");
     appendProblem(
         text,
+        InstructionResult.Status.CANCELLED,
+        "That is final: they are never paid under these IDs.");
+    appendProblem(
+        text,
         InstructionResult.Status.CONFLICT,
         "Check the recorded transfer before you give one a new ID or a new --batch.");
     appendProblem(
         text,
         InstructionResult.Status.PENDING,
         "They may be recorded. Run the same command again: it pays nothing twice.");
+    if (firstHeldResult != null) {
+      text.append(
+          "pending: %d, the first at line %d: %s\n  A repeat does not send them. Take the step that each result names.\n"
+              .formatted(
+                  heldCount, firstHeldResult.instruction().line(), firstHeldResult.detail()));
+    }
     return text.toString();
   }
 

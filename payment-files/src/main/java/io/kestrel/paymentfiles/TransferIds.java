@@ -1,39 +1,24 @@
 package io.kestrel.paymentfiles;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.command.FieldParser;
-import io.kestrel.command.TransferIdConverter;
-import io.kestrel.protocol.crypto.Sha256;
 import io.kestrel.protocol.transfer.Transfer;
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.function.IntFunction;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Derives transfer IDs from a file's content. They depend on no file name, row number, key or local
  * state, so any later run on any machine derives the same. Changing one would pay old files again.
  */
-final class TransferIds {
-  /** Spreadsheets round numbers to this many digits. */
-  static final int MAX_SPREADSHEET_DIGITS = 15;
+public final class TransferIds {
+  /** Stands for the ID of a row that has none. */
+  static final UUID NO_ID = new UUID(0, 0);
 
-  static final int REFERENCE_HASH_BYTES = 16;
-
-  private static final int VERSION = 1;
   private static final int UUID_DIGIT_COUNT = 32;
-  private static final int UETR_VERSION = 4;
-  private static final int UETR_VARIANT = 2;
-  private static final Pattern NUMBER =
-      Pattern.compile("0*([0-9]{1," + MAX_SPREADSHEET_DIGITS + "})");
-  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9._/-]{0,63}");
-  private static final Pattern UUID_LIKE_NAME = Pattern.compile("[A-Fa-f]\\p{XDigit}{31}");
+
+  /** A spreadsheet reads these as numbers, and rounds them. */
+  private static final Pattern NUMBER_LIKE_UUID = Pattern.compile("(?=.{32}$)[0-9]+([Ee][0-9]+)?");
 
   private TransferIds() {}
 
@@ -42,30 +27,24 @@ final class TransferIds {
    * one gives the same ID or is rejected.
    */
   static UUID deriveFromColumn(String text) {
-    if (TransferIdConverter.isUuid(text)) {
-      return UUID.fromString(text);
+    if (NUMBER_LIKE_UUID.matcher(text).matches()) {
+      throw FieldParser.createError(
+          "id",
+          text,
+          "a UUID with its hyphens, or a number with fewer leading zeros; if this spelling was"
+              + " submitted before, remove the zeros, which keeps its transfer ID");
     }
-    Matcher number = NUMBER.matcher(text);
-    if (number.matches()) {
-      if (text.length() == UUID_DIGIT_COUNT) {
-        throw FieldParser.createError(
-            "id",
-            text,
-            "a UUID with its hyphens, or a number with fewer leading zeros; if this spelling was"
-                + " submitted before, remove the zeros, which keeps its transfer ID");
-      }
-      return deriveId("id", number.group(1));
-    }
-    String name = text.toUpperCase(Locale.ROOT);
-    if (!NAME.matcher(text).matches()) {
+    UUID id = PaymentKeys.findId(text);
+    if (id == null) {
       throw FieldParser.createError(
           "id",
           text,
           "a UUID, up to %d digits, or a name such as PAY-0001 that is not date-like (a letter, then letters, digits and ._/-); if a spreadsheet changed the value, restore the original"
-              .formatted(MAX_SPREADSHEET_DIGITS));
+              .formatted(PaymentKeys.MAX_NUMBER_DIGITS));
     }
-    UUID id = deriveId("id", name);
-    if (SpreadsheetDates.isDateLike(text)) {
+    if (Character.isLetter(text.charAt(0))
+        && PaymentKeys.findUuid(text) == null
+        && SpreadsheetDates.isDateLike(text)) {
       throw FieldParser.createError(
           "id",
           text,
@@ -78,50 +57,22 @@ final class TransferIds {
   /**
    * Returns the ID of the {@code occurrence}-th row, from 1, with this content in a named batch.
    */
-  static UUID deriveFromBatch(String batchName, Transfer content, int occurrence) {
-    return createBatchIdFunction(batchName, content).apply(occurrence);
+  public static UUID deriveFromBatch(String batchName, String content, int occurrence) {
+    return PaymentKeys.deriveKey("batch", content + "," + occurrence + "," + batchName);
   }
 
-  /** Returns {@link #deriveFromBatch} as a thread-safe function of the occurrence. */
-  static IntFunction<UUID> createBatchIdFunction(String batchName, Transfer content) {
-    String prefix =
-        content.payerAccount()
-            + ","
-            + content.payeeAccount()
-            + ","
-            + content.amount()
-            + ","
-            + content.currency()
-            + ",";
-    String suffix = "," + normalizeName(batchName);
-    return occurrence -> deriveId("batch", prefix + occurrence + suffix);
+  /** Returns a transfer's content: its accounts, amount and currency. */
+  public static String formatContent(Transfer transfer) {
+    return transfer.payerAccount()
+        + ","
+        + transfer.payeeAccount()
+        + ","
+        + transfer.amount()
+        + ","
+        + transfer.currency();
   }
 
-  static UUID deriveForClaim(String batchName, int revision) {
-    return deriveId("claim", revision + "," + normalizeName(batchName));
-  }
-
-  private static String normalizeName(String batchName) {
-    return batchName.strip().toUpperCase(Locale.ROOT);
-  }
-
-  /**
-   * Returns the ID of the other spelling of a UUID in the {@code id} column, or null. Without its
-   * hyphens, a UUID that starts with a letter is a name, and any other is rejected.
-   */
-  static @Nullable UUID findAlias(String text) {
-    boolean isUuid = TransferIdConverter.isUuid(text);
-    String digits = isUuid ? text.replace("-", "") : text;
-    if (!UUID_LIKE_NAME.matcher(digits).matches()) {
-      return null;
-    }
-    return isUuid
-        ? deriveFromColumn(digits)
-        : new UUID(
-            HexFormat.fromHexDigitsToLong(digits, 0, 16),
-            HexFormat.fromHexDigitsToLong(digits, 16, 32));
-  }
-
+  /** Returns a plain payment under {@code id}. */
   static Transfer replaceId(Transfer transfer, UUID id) {
     return new Transfer(
         id,
@@ -132,38 +83,30 @@ final class TransferIds {
         transfer.reference());
   }
 
-  static boolean isUetr(UUID id) {
-    return id.version() == UETR_VERSION && id.variant() == UETR_VARIANT;
+  public static boolean isUetr(UUID id) {
+    return id.version() == 4 && id.variant() == 2;
   }
 
-  /** Returns false for a counter, since only one hash in 2^48 begins with 48 zero bits. */
-  static boolean mayBeDerived(UUID id) {
-    return Long.numberOfLeadingZeros(id.getMostSignificantBits()) < 48;
+  /** 64 bits suffice, since only the bank's own files can collide. */
+  public static long computeHash(String kind, String text) {
+    return PaymentKeys.deriveKey(kind, text).getLeastSignificantBits();
   }
 
-  /** Returns whether the ID of a pacs.008 payment shows that it had no UETR. */
-  static boolean isFromTransactionId(UUID id) {
-    return mayBeDerived(id) && !isUetr(id);
+  /** Returns the summand of {@code id} in the hash of a set of IDs, which ignores their order. */
+  public static long hashSetMember(UUID id) {
+    return computeHash("member", id.toString());
   }
 
-  static UUID deriveFromTransactionId(String transactionId) {
-    return deriveId("txid", transactionId);
-  }
-
-  /** Returns a reference that commits to {@code endToEndId}, with the transfer ID as its salt. */
-  static byte[] deriveReference(UUID id, String endToEndId) {
-    return HexFormat.of()
-        .formatHex(computeHash("reference", id + "," + endToEndId), 0, REFERENCE_HASH_BYTES)
-        .getBytes(US_ASCII);
-  }
-
-  static UUID deriveId(String kind, String text) {
-    ByteBuffer hash = ByteBuffer.wrap(computeHash(kind, text));
-    return new UUID(hash.getLong(), hash.getLong());
-  }
-
-  private static byte[] computeHash(String kind, String text) {
-    return Sha256.getThreadDigest()
-        .digest(("kestrel/file/v" + VERSION + "/" + kind + ":" + text).getBytes(UTF_8));
+  /**
+   * Earlier releases took a UUID without hyphens for a name, and a repeat of their file must have
+   * its hash.
+   */
+  static long hashSetMember(Instruction row) {
+    return hashSetMember(
+        row.identifiers() instanceof Identifiers.CsvRow(String text)
+                && text.length() == UUID_DIGIT_COUNT
+                && Character.isLetter(text.charAt(0))
+            ? PaymentKeys.deriveKey("id", text.toUpperCase(Locale.ROOT))
+            : row.transfer().id());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
 import io.kestrel.testkit.fixture.ByteMutator;
@@ -136,7 +137,7 @@ class CsvReaderTest {
   @ValueSource(strings = {"SUB-2001", "sub-12", "KAS-12", "kas-1", "GEN-2027", "LIS-01", "PAZ-10"})
   void acceptsIdWhosePrefixAbbreviatesAMonth(String id) {
     assertThat(TransferIds.deriveFromColumn(id))
-        .isEqualTo(TransferIds.deriveId("id", id.toUpperCase(Locale.ROOT)));
+        .isEqualTo(PaymentKeys.deriveKey("id", id.toUpperCase(Locale.ROOT)));
   }
 
   @Test

@@ -1,61 +1,49 @@
 package io.kestrel.paymentfiles;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.contentOf;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
-import java.io.IOException;
+import io.kestrel.support.InputException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
-class EditedFileTest {
-  private static final UUID UETR = UUID.fromString("3f2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59");
-  private static final UUID OTHER_UETR = UUID.fromString("5a2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59");
-
-  private final SimulatedLedger ledger = new SimulatedLedger();
-  @TempDir private Path directory;
-  private SimulatedLedger.Client nextClient = ledger.createClient();
-  private SimulatedRun lastRun;
-
+class EditedFileTest extends FileScenario {
   @Test
-  void paysOnlyTheInsertedRowOfBatchWithReferences() {
+  void paysInsertedRowOfBatchOnlyUnderANewName() {
     submitBatch("INV-1,", "INV-2,");
 
     assertThat(submitBatch("INV-3,", "INV-1,", "INV-2,"))
-        .isEqualTo("1 settled already_settled already_settled");
-    assertThat(listReferences()).containsExactly("INV-1", "INV-2", "INV-3");
+        .isEqualTo("1 conflict already_settled already_settled");
+    assertThat(lastRun.rows().getFirst().transferId()).isNull();
+    assertThat(submitFile("added.csv", formatCsv("ledger_reference", "INV-3"), "--batch=added"))
+        .isEqualTo("0 settled");
+    assertThat(listReferences()).containsExactlyInAnyOrder("INV-1", "INV-2", "INV-3");
   }
 
   @Test
-  void sortsAndExtendsBatchWhoseReferencesAreTags() {
+  void matchesRowsOfBatchWhoseReferencesAreTags() {
     String first = "file:00000000000a:00000000000b,";
     String second = "file:00000000000c:00000000000b,";
     submitBatch(first, second);
 
     assertThat(submitBatch(second, first)).isEqualTo("0 already_settled already_settled");
     assertThat(submitBatch(",", first, second))
-        .isEqualTo("1 settled already_settled already_settled");
+        .isEqualTo("1 conflict already_settled already_settled");
   }
 
   @Test
@@ -65,7 +53,7 @@ class EditedFileTest {
     assertThat(submitBatch(",Anna 07.01.2027", ",Zoe 07.01.2027")).isEqualTo("1 conflict conflict");
     assertThat(ledger.listPayments()).hasSize(1);
     assertThat(submitBatch(",Anna 2027-01-07", ",Zoe 2027-01-07"))
-        .isEqualTo("1 settled already_settled");
+        .isEqualTo("1 conflict already_settled");
   }
 
   @Test
@@ -78,31 +66,9 @@ class EditedFileTest {
   @Test
   void sendsNoBatchWhoseAmountsAreExchangedDuringARun() {
     runBeforePayment(
-        1, () -> assertThat(submitAmounts("6.00,Anna", "5.00,Mei")).isEqualTo("1 pending pending"));
+        2, () -> assertThat(submitAmounts("6.00,Anna", "5.00,Mei")).isEqualTo("1 pending pending"));
 
     assertThat(submitAmounts("5.00,Anna", "6.00,Mei")).isEqualTo("0 settled settled");
-  }
-
-  @Test
-  void sendsNoBatchRowThatAnEntryWithoutDetailsMayBe() {
-    recordFirstReleaseRow(5_00);
-
-    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 pending pending");
-    assertThat(ledger.listPayments()).hasSize(1);
-    assertThat(submitBatch(",Zoe", ",Zoe")).isEqualTo("1 already_settled settled");
-  }
-
-  @Test
-  void findsEditedBatchOfTheFirstReleaseDespiteSkipHistory() {
-    recordFirstReleaseRow(5_00);
-
-    assertThat(
-            submitFile(
-                "batch.csv",
-                "from,to,amount,currency\n1,3,5.50,EUR\n",
-                "--batch=payroll",
-                "--skip-history"))
-        .isEqualTo("1 conflict");
   }
 
   @Test
@@ -153,10 +119,10 @@ class EditedFileTest {
     killBeforePayment(2);
     submitBatch(",Anna", ",Mei");
 
-    assertThat(submitBatch(",Anna", ",Mei", ",Zoe")).isEqualTo("1 already_settled pending pending");
-    assertThat(submitBatch(",Anna", ",Mei")).isEqualTo("0 already_settled settled");
+    assertThat(submitBatch(",Anna", ",Mei", ",Zoe")).isEqualTo("1 pending already_settled pending");
+    assertThat(submitBatch(",Anna", ",Mei")).isEqualTo("0 settled already_settled");
     assertThat(submitBatch(",Anna", ",Mei", ",Zoe"))
-        .isEqualTo("1 already_settled already_settled settled");
+        .isEqualTo("1 already_settled already_settled conflict");
   }
 
   @Test
@@ -176,23 +142,6 @@ class EditedFileTest {
     assertFailureWithAndWithoutUetr();
   }
 
-  private void assertFailureWithAndWithoutUetr() {
-    for (UUID uetr : Arrays.asList(UETR, null)) {
-      assertThat(
-              submitMessage(
-                  SimulatedRun.formatTransaction(
-                      "TX-1", uetr, SimulatedLedger.UNKNOWN_ACCOUNT, 5, "rent")))
-          .isEqualTo("1 failed");
-    }
-  }
-
-  @Test
-  void reportsFailureWhenResendWithSharedTxIdDropsUetr() {
-    submitTransaction("TX-1", OTHER_UETR, "fee");
-
-    assertFailureWithAndWithoutUetr();
-  }
-
   @Test
   void keepsFailureFinalInTheOtherSpellingOfUuid() {
     String file = "id,from,to,amount,currency\nac9e6679-7425-40de-944b-e07fc1f90ae7,1,9,5,EUR\n";
@@ -200,96 +149,6 @@ class EditedFileTest {
     assertThat(submitFile("ids.csv", file)).isEqualTo("1 failed");
     assertThat(submitFile("ids.csv", file.replace("-", "").replace(",9,", ",3,")))
         .isEqualTo("1 conflict");
-  }
-
-  @Test
-  void keepsFailureOfTheFirstReleaseFinalWhenResendDropsUetr() {
-    nextClient
-        .submit(
-            new Transfer(
-                UETR,
-                1,
-                SimulatedLedger.UNKNOWN_ACCOUNT,
-                5_00,
-                "EUR",
-                TransferIds.deriveReference(UETR, "NOTPROVIDED")))
-        .join();
-
-    assertThat(
-            submitMessage(
-                SimulatedRun.formatTransaction(
-                    "TX-1", null, SimulatedLedger.UNKNOWN_ACCOUNT, 5, "rent")))
-        .isEqualTo("1 conflict");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void namesPaymentOfTheFirstReleaseWhoseTxIdAnotherPaymentUsed(boolean hasOtherUetr) {
-    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UETR);
-    submitMessage(
-        SimulatedRun.formatTransaction("TX-1", hasOtherUetr ? OTHER_UETR : null, 3, 6, "fee"));
-
-    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 conflict");
-    assertThat(lastRun.resultFile()).content().contains(UETR.toString());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void namesTenOfManyEqualPaymentsAndStatesThatMoreExist(boolean isFirstRelease)
-      throws IOException {
-    for (int month = 1; month <= 12; month++) {
-      recordReleasedTransaction(isFirstRelease, "TX-" + month, null);
-    }
-
-    submitTransaction("TX-13", isFirstRelease ? null : UETR, "rent");
-
-    assertThat(Files.readString(lastRun.resultFile()).replaceAll("</AddtlInf>\\s*<AddtlInf>", " "))
-        .contains(
-            ledger.listPayments().stream()
-                .limit(10)
-                .map(entry -> entry.getTransfer().id().toString())
-                .toList())
-        .contains("and of later entries", "remove it if it is any of those payments, or else pass");
-  }
-
-  @Test
-  void namesPaymentOfTheTxIdBesideAnEqualPaymentOfTheFirstRelease() {
-    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UETR);
-    submitTransaction("TX-2", OTHER_UETR, "fee");
-
-    assertThat(submitMessage(SimulatedRun.formatTransaction("TX-2", null, 3, 5, "other")))
-        .isEqualTo("1 conflict");
-    assertThat(lastRun.resultFile())
-        .content()
-        .contains(UETR.toString(), OTHER_UETR.toString())
-        .doesNotContain("give it a new UETR");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void namesEveryEqualPaymentOfAnEarlierRelease(boolean isFirstRelease) {
-    List<String> transactionIds = List.of("TX-1", "TX-2");
-    transactionIds.forEach(id -> recordReleasedTransaction(isFirstRelease, id, null));
-
-    submitTransaction("TX-3", isFirstRelease ? null : UETR, "rent");
-
-    assertThat(ledger.listPayments()).hasSize(2);
-    assertThat(lastRun.resultFile())
-        .content()
-        .contains(
-            transactionIds.stream()
-                .map(id -> TransferIds.deriveFromTransactionId(id).toString())
-                .toList());
-  }
-
-  @Test
-  void recognizesResendWithSharedTxIdDespiteAnEqualPaymentOfTheFirstRelease() {
-    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UUID.randomUUID());
-    submitTransaction("TX-1", UETR, "rent");
-    submitTransaction("TX-1", OTHER_UETR, "fee");
-
-    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
-    assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 already_settled");
   }
 
   @Test
@@ -313,41 +172,9 @@ class EditedFileTest {
   }
 
   @Test
-  void recognizesResendsOfPaymentsThatShareTxId() {
-    submitTransaction("1", UETR, "rent");
-    assertThat(submitTransaction("1", OTHER_UETR, "fee")).isEqualTo("0 settled");
-
-    assertThat(submitTransaction("2", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
-    assertThat(submitTransaction("1", null, "fee")).isEqualTo("1 already_settled");
-    assertThat(lastRun.rows().getFirst().transferId()).isEqualTo(OTHER_UETR);
-  }
-
-  @Test
-  void recognizesResendWhoseKilledFormSharedAnotherTxId() {
-    submitTransaction("1", UUID.randomUUID(), "rent");
-    submitTransaction("2", OTHER_UETR, "tax");
-    killBeforePayment(1);
-    submitTransaction("1", UETR, "fee");
-    assertThat(submitTransaction("2", UETR, "fee")).isEqualTo("0 settled");
-
-    assertThat(submitTransaction("3", UETR, "fee")).isEqualTo("0 already_settled");
-  }
-
-  @Test
-  void reportsClaimWithoutPaymentAsPending() {
-    killBeforePayment(1);
-    submitTransaction("TX-1", UETR, "rent");
-
-    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 pending");
-    assertThat(lastRun.resultFile()).content().contains(UETR.toString());
-    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("0 settled");
-  }
-
-  @Test
   void rejectsNoPaidRowWhoseLookupFails() {
     submitTransaction("TX-1", UETR, "rent");
-    SimulatedLedger.Client client = nextClient;
-    runBeforePayment(1, () -> client.callListener = _ -> client.isDisconnected = true);
+    killBeforePayment(1);
 
     assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 pending");
   }
@@ -366,41 +193,14 @@ class EditedFileTest {
         .isEqualTo("0 already_settled already_settled");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "UTF-8,„Weiß“,„Weiß“",
-    "windows-1252,„Weiß“,„Wei\u07d3",
-    "windows-1252,José,Jos\ufffd"
-  })
-  void recognizesDetailsAsTheSecondReleaseDecodedThem(
-      Charset charset, String name, String decodedName) {
-    Transfer content = new Transfer(UETR, 1, 3, 5_00, "EUR", new byte[0]);
-    UUID id = TransferIds.deriveFromBatch("payroll", content, 1);
-    long detailsHash =
-        FileTag.hashDetails(
-            id, FileTag.normalizeDetails(List.of(new FileTag.Detail("name", decodedName))));
-    nextClient
-        .submit(new FileTag(detailsHash, 0).appendTo(TransferIds.replaceId(content, id)))
-        .join();
-    byte[] bytes =
-        ("from,to,amount,currency,name\n1,3,5,EUR,Mei\n1,3,5,EUR," + name).getBytes(charset);
-
-    assertThat(
-            SimulatedRun.submitFile(
-                    nextClient, directory.resolve("batch.csv"), bytes, "--batch=payroll")
-                .formatStatuses())
-        .isEqualTo("1 settled already_settled");
-  }
-
   @Test
-  void rejectsNoPaidRowOnStaleLedger() throws IOException {
+  void rejectsNoPaidRowOnStaleLedger() {
     submitBatch(",Zoe", ",Anna");
     submitTransaction("TX-1", UETR, "rent");
-    String result = Files.readString(directory.resolve("batch.result.csv"));
 
     nextClient.isStale = true;
-    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 pending pending");
-    assertThat(directory.resolve("batch.result.csv")).hasContent(result);
+    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("0 already_settled already_settled");
+
     nextClient.isStale = true;
     assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
   }
@@ -410,7 +210,7 @@ class EditedFileTest {
     submitBatch(",2027.1");
     nextClient.isStale = true;
 
-    assertThat(submitBatch(",2027.10", ",2027.1")).isEqualTo("1 pending pending");
+    assertThat(submitBatch(",2027.10", ",2027.1")).isEqualTo("1 conflict already_settled");
   }
 
   @Test
@@ -453,18 +253,21 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail("The transfers of both runs are identical, and so are their receipts.")
-  void reportsRowAsSettledOnOnlyOneMachine() {
+  void reportsOnePaymentOnTwoMachines() {
     List<String> results = new ArrayList<>();
     runBeforePayment(1, () -> results.add(submitRows("1,RENT,")));
     results.add(submitRows("1,RENT,"));
 
-    assertThat(results).containsExactlyInAnyOrder("0 settled", "0 already_settled");
+    assertThat(results)
+        .hasSize(2)
+        .contains("0 settled")
+        .isSubsetOf("0 settled", "0 already_settled");
+    assertThat(ledger.listSenders()).hasSize(1);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
-  void reportsRowAsSettledOnceWhicheverCallAnotherRunPrecedes(int callNumber) {
+  @ValueSource(ints = {1, 2, 3, 4})
+  void paysTransactionOnceWhicheverCallAnotherRunPrecedes(int callNumber) {
     List<String> results = new ArrayList<>();
     AtomicInteger callCount = new AtomicInteger();
     nextClient.callListener =
@@ -475,11 +278,15 @@ class EditedFileTest {
         };
     results.add(submitTransactionIds("TX-1"));
 
-    assertThat(results).containsExactlyInAnyOrder("0 settled", "0 already_settled");
+    assertThat(results)
+        .hasSize(2)
+        .contains("0 settled")
+        .isSubsetOf("0 settled", "0 already_settled");
+    assertThat(ledger.listSenders()).hasSize(1);
   }
 
   @Test
-  void reportsEachRowAsSettledByOneOfThreeRunsWithOtherSortOrders() {
+  void paysEachRowOnceInThreeRunsWithOtherSortOrders() {
     List<String> results = new ArrayList<>();
     runBeforePayment(
         2,
@@ -489,46 +296,36 @@ class EditedFileTest {
         });
     results.add(submitTransactionIds("TX-1", "TX-2", "TX-3"));
 
-    assertThat(results).hasSize(3).containsOnly("0 settled already_settled already_settled");
+    assertThat(results).hasSize(3).allMatch(result -> result.matches("0( (already_)?settled){3}"));
+    assertThat(ledger.listSenders()).hasSize(3);
   }
 
-  @Test
-  void reportsRowsAsSettledDespiteOverlappingRunThatSentNone() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsRowsAsSettledDespiteOverlappingRunThatSentNone(boolean isCsv) {
     runBeforePayment(
         2,
         () -> {
           killBeforePayment(1);
-          submitTransactionIds("TX-1", "TX-2");
+          submitTwoPayments(isCsv);
         });
 
-    assertThat(submitTransactionIds("TX-1", "TX-2")).isEqualTo("0 settled settled");
+    assertThat(submitTwoPayments(isCsv)).isEqualTo("0 settled settled");
   }
 
-  @Test
-  void reportsPaidRowOfResumedFileDespiteOutage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsPaidRowOfResumedFileDespiteOutage(boolean isCsv) {
     killBeforePayment(1);
-    submitTransactionIds("TX-1", "TX-2");
+    submitTwoPayments(isCsv);
     SimulatedLedger.Client client = nextClient;
     runBeforePayment(2, () -> client.isStale = true);
 
-    assertThat(submitTransactionIds("TX-1", "TX-2")).isEqualTo("1 settled pending");
+    assertThat(submitTwoPayments(isCsv)).isEqualTo("1 settled pending");
   }
 
   @Test
-  void recordsTheUpgradeAndRunClaimsForAMessageAndNoneForItsRepeat() {
-    submitTransactionIds("TX-1", "TX-2");
-    assertThat(ledger.listSenders()).hasSize(4);
-
-    submitTransactionIds("TX-1", "TX-2");
-    assertThat(ledger.listSenders()).hasSize(4);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "A run that cannot reach the ledger has the same receipt with and without another run.",
-      withExceptions = AssertionError.class)
-  void reportsRowAsSettledOnOnlyOneMachineDespiteOutage() {
+  void reportsPaymentOfOverlappingRunDespiteOutage() {
     SimulatedLedger.Client client = nextClient;
     runBeforePayment(
         1,
@@ -537,107 +334,8 @@ class EditedFileTest {
           client.callListener = _ -> client.isDisconnected = true;
         });
 
-    assertThat(submitTransactionIds("TX-1")).isNotEqualTo("0 settled");
-  }
-
-  @Test
-  void recordsNoClaimForACsvFileWithIds() {
-    submitRows("1,,", "2,,");
-
-    assertThat(ledger.listSenders()).hasSize(2);
-  }
-
-  @Test
-  @ExpectedToFail("Version 0.1.0 reads no claim, and its transfer is valid under a new ID.")
-  void keepsTheFirstReleaseFromPayingAnEditedBatch() {
-    submitBatch(",Zoe");
-    recordFirstReleaseRow(5_50);
-
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @Test
-  void sendsNoEditedRowOfTheFirstReleaseWhoseOldAmountAnotherRowHas() {
-    recordFirstReleaseRow(5_00);
-
-    assertThat(submitAmounts("6.00,Anna", "5.00,Mei")).isEqualTo("1 pending pending");
-    assertThat(submitAmounts("5.00,Mei", "6.00,Anna")).isEqualTo("1 pending pending");
-    assertThat(lastRun.resultFile()).content().contains("--unchanged");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {18, 1025, 16_384})
-  void sendsNoEditedRowThatTheFirstReleasePaidAfterManyUnpaidOnes(int occurrence) {
-    recordFirstReleaseRow(5_00, occurrence);
-
-    assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 conflict");
-    assertThat(submitAmounts("5.00,Anna")).isEqualTo("1 conflict");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @Test
-  void findsEditedRowAfterManyUnpaidOnesDespiteLaterPayments() {
-    recordFirstReleaseRow(5_00, 18);
-    for (int index = 0; index < 600; index++) {
-      UUID id = TransferIds.deriveFromColumn("PAY-" + index);
-      nextClient.submit(new Transfer(id, 1, 3, 10_00 + index, "EUR", new byte[0])).join();
-    }
-
-    assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 conflict");
-  }
-
-  @Test
-  void paysBatchWhoseContentTheFirstReleasePaidUnderAnotherName() {
-    recordFirstReleaseRow(5_00, 18);
-
-    assertThat(submitFile("batch.csv", formatCsv("note", "Anna"), "--batch=bonus"))
-        .isEqualTo("0 settled");
-  }
-
-  @Test
-  void sendsNoEditedRowsOfWhichTheFirstReleasePaidOnlyTheSecond() {
-    recordFirstReleaseRow(5_00, 2);
-
-    assertThat(submitAmounts("6.00,Anna", "6.00,Mei")).isEqualTo("1 conflict conflict");
-    assertThat(submitAmounts("5.00,Anna", "6.00,Mei")).startsWith("1 ").doesNotContain("settled");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @Test
-  void extendsBatchOfTheFirstReleaseThatHasNoDetails() {
-    recordFirstReleaseRow(5_00);
-
-    assertThat(submitAmounts("6.00,", "5.00,")).isEqualTo("1 settled already_settled");
-  }
-
-  @Test
-  void sendsNoEditedRowOfTheSecondReleaseWhoseOldAmountAnotherPeriodHas() {
-    recordSecondReleaseRow("2027.1");
-
-    assertThat(submitAmounts("6.00,2027.1", "5.00,2027.10")).isEqualTo("1 pending pending");
-    assertThat(submitAmounts("5.00,2027.10", "5.00,2027.1")).isEqualTo("1 pending pending");
-    assertThat(submitAmounts("6.00,January", "5.00,2027.10")).isEqualTo("1 pending pending");
-  }
-
-  @Test
-  void extendsBatchOfTheSecondReleaseWhosePaidRowsHaveNoFractions() {
-    recordSecondReleaseRow("Anna");
-
-    assertThat(submitAmounts("5.00,7.50", "5.00,Anna")).isEqualTo("1 settled already_settled");
-  }
-
-  @Test
-  @ExpectedToFail("A tag of version 0.2.0 is the same for 2027.1 and 2027.10.")
-  void neverPassesOtherTrailingZerosThanTheSecondReleasePaid() {
-    UUID id = TransferIds.deriveFromColumn("1");
-    long detailsHash =
-        FileTag.hashDetails(
-            id, FileTag.normalizeDetails(List.of(new FileTag.Detail("note", "2027.1"))));
-    FileTag tag = new FileTag(detailsHash, FileTag.addToFileHash(0, id));
-    nextClient.submit(tag.appendTo(new Transfer(id, 1, 3, 5_00, "EUR", new byte[0]))).join();
-
-    assertThat(submitRows("1,,2027.10")).startsWith("1");
+    assertThat(submitTransactionIds("TX-1")).isEqualTo("0 settled");
+    assertThat(ledger.listSenders()).hasSize(1);
   }
 
   @Test
@@ -672,17 +370,6 @@ class EditedFileTest {
   }
 
   @Test
-  void paysSecondUetrThatIsAddedToTxId() {
-    submitTransaction("TX-1", null, "rent");
-    submitTransaction("TX-1", UETR, "rent");
-
-    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
-    assertThat(submitTransaction("TX-2", OTHER_UETR, "rent")).isEqualTo("0 already_settled");
-    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
-    assertThat(ledger.listPayments()).hasSize(2);
-  }
-
-  @Test
   void recognizesAddedUetrAfterAnotherPaymentIsResentWithTheTxId() {
     submitTransaction("TX-1", null, "rent");
     submitTransaction("TX-2", OTHER_UETR, "rent");
@@ -713,27 +400,8 @@ class EditedFileTest {
   }
 
   @Test
-  void resumesAndExtendsBatchWhoseTrailingZerosASpreadsheetDropped() {
-    killBeforePayment(2);
-    submitAmounts("5.00,7.50", "5.00,8.50", "6.00,7.50");
-
-    assertThat(submitAmounts("5.00,8.5", "5.00,7.5", "6.00,7.5"))
-        .isEqualTo("1 settled already_settled settled");
-    assertThat(submitAmounts("5.00,8.5", "5.00,7.5", "6.00,7.5", "7.00,7.5"))
-        .isEqualTo("1 already_settled already_settled already_settled settled");
-  }
-
-  @Test
-  void paysClaimedBatchRowWhoseTrailingZerosASpreadsheetDropped() {
-    killBeforePayment(1);
-    submitBatch("INV-1,7.50");
-
-    assertThat(submitBatch("INV-1,7.5")).isEqualTo("0 settled");
-  }
-
-  @Test
   void sendsNoBatchWhosePeriodsAreExchangedDuringARun() {
-    killBeforePayment(1);
+    killBeforePayment(2);
     submitAmounts("5.00,2027.1", "6.00,2027.10");
 
     assertThat(submitAmounts("6.00,2027.1", "5.00,2027.10")).isEqualTo("1 pending pending");
@@ -750,17 +418,6 @@ class EditedFileTest {
   }
 
   @Test
-  void finishesUnchangedBatchOfTheFirstRelease() {
-    recordFirstReleaseRow(5_00);
-    String text = formatCsv("note", "Zoe", "Anna", "Mei");
-
-    assertThat(submitFile("batch.csv", text, "--batch=payroll", "--unchanged"))
-        .isEqualTo("1 already_settled settled settled");
-    assertThat(submitFile("batch.csv", text, "--batch=payroll"))
-        .isEqualTo("1 already_settled already_settled already_settled");
-  }
-
-  @Test
   void sendsNoEditedBatchDespiteUnchangedOption() {
     submitBatch(",Zoe");
 
@@ -768,253 +425,6 @@ class EditedFileTest {
             submitFile(
                 "batch.csv", formatCsv("note", "Anna", "Zoey"), "--batch=payroll", "--unchanged"))
         .isEqualTo("1 conflict conflict");
-  }
-
-  @Test
-  void sendsNoBatchThatIsWrittenAfterTheFirstReleaseWasKilled() throws IOException {
-    recordFirstReleaseRow(5_00);
-    Files.createFile(directory.resolve("batch.result.csv.partial"));
-
-    assertThat(submitBatch(",Anna", ",Zoe")).isEqualTo("1 pending pending");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void recognizesResendOfSecondReleasePaymentWithSharedTxId(boolean hasFirstUetr) {
-    submitMessage(SimulatedRun.formatTransaction("TX-1", hasFirstUetr ? UETR : null, 3, 6, "rent"));
-    recordSecondReleaseTransaction("TX-1", OTHER_UETR, "fee");
-
-    assertThat(submitTransaction("TX-9", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
-    assertThat(submitTransaction("TX-9", OTHER_UETR, "fee")).isEqualTo("0 already_settled");
-    assertThat(submitTransaction("TX-9", null, "fee")).isEqualTo("1 already_settled");
-    assertThat(submitTransaction("TX-9", OTHER_UETR, "tax")).isEqualTo("1 conflict");
-    assertThat(ledger.listPayments()).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void sendsNoTxIdThatTheSecondReleaseAddedToAPaymentWithSharedTxId(boolean hasFirstUetr) {
-    submitMessage(SimulatedRun.formatTransaction("TX-1", hasFirstUetr ? UETR : null, 3, 6, "rent"));
-    recordSecondReleaseTransaction("TX-1", OTHER_UETR, "fee");
-
-    assertThat(submitTransaction("TX-9", null, "fee")).isEqualTo("1 pending");
-    assertThat(lastRun.resultFile()).content().contains(OTHER_UETR.toString());
-    assertThat(submitTransaction("TX-8", null, "tax")).isEqualTo("0 settled");
-    assertThat(submitTransaction("TX-7", UUID.randomUUID(), "fee")).isEqualTo("0 settled");
-  }
-
-  @Test
-  void sendsNoTxIdThatTheSecondReleaseAddedToAFailedTransaction() {
-    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
-    UUID aliasId = TransferIds.deriveFromTransactionId("TX-1");
-    nextClient.submit(BankLedger.createClaim(aliasId, "alias/" + UETR)).join();
-    recordSecondReleaseTransaction("TX-1", UETR, "rent");
-    recordSecondReleaseTransaction("TX-4", null, "rent");
-    ledger.paymentResult = ResultCode.OK;
-
-    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
-    assertThat(submitTransaction("TX-3", OTHER_UETR, "rent")).isEqualTo("0 settled");
-  }
-
-  @Test
-  void sendsNoResendThatKeepsOnlyTheTxIdOfAPendingTransaction() {
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-    submitTransaction("TX-2", UETR, "rent");
-
-    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
-  }
-
-  @Test
-  void sendsNoRewrittenResendOfAPendingTransactionAfterItsUetrIsClaimed() {
-    recordSecondReleaseTransaction("TX-1", null, "2027-01-07");
-    submitTransaction("TX-2", UETR, "2027-01-07");
-    assertThat(submitTransaction("TX-1", UETR, "2027-01-07")).isEqualTo("1 already_settled");
-
-    assertThat(submitTransaction("TX-2", null, "07.01.2027")).isEqualTo("1 pending");
-    assertThat(submitTransaction("TX-2", UETR, "2027-01-07")).isEqualTo("1 already_settled");
-    assertThat(submitTransaction("TX-2", null, "2027-01-07")).isEqualTo("1 already_settled");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void paysPendingTransactionOnceWithSkipHistory(boolean keepsUetr) {
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("1 pending");
-    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
-    String message =
-        SimulatedRun.formatMessage(
-            List.of(SimulatedRun.formatTransaction("TX-2", keepsUetr ? UETR : null, 3, 5, "rent")));
-
-    assertThat(submitFile("message.xml", message, "--skip-history")).isEqualTo("0 settled");
-    assertThat(submitTransaction("TX-2", null, "rent")).endsWith(" already_settled");
-    assertThat(submitTransaction("TX-2", UETR, "rent")).endsWith(" already_settled");
-    assertThat(ledger.listPayments()).hasSize(2);
-  }
-
-  @Test
-  void paysOtherAmountUnderTheTxIdOfAPendingTransaction() {
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-    submitTransaction("TX-2", UETR, "rent");
-
-    assertThat(submitMessage(SimulatedRun.formatTransaction("TX-2", null, 3, 6, "rent")))
-        .isEqualTo("0 settled");
-  }
-
-  @Test
-  void advisesPayingTheReplacementOfAFailedCandidate() {
-    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
-    recordSecondReleaseTransaction(null, UETR, "rent");
-    ledger.paymentResult = ResultCode.OK;
-
-    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
-    assertThat(readJoinedResult())
-        .contains("pass --skip-history if it replaces a failed payment")
-        .doesNotContain("remove it");
-  }
-
-  @Test
-  void listsFailedAndSettledCandidatesOfAResendThatDropsItsUetr() {
-    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
-    recordSecondReleaseTransaction(null, OTHER_UETR, "rent");
-    ledger.paymentResult = ResultCode.OK;
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-    submitTransaction("TX-2", UETR, "rent");
-
-    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 pending");
-    assertThat(readJoinedResult())
-        .contains(
-            OTHER_UETR.toString(),
-            TransferIds.deriveFromTransactionId("TX-1").toString(),
-            "remove it if it is any of those payments that settled");
-  }
-
-  @Test
-  void describesConflictClaimAsARejection() {
-    submitTransaction("TX-1", OTHER_UETR, "fee");
-    submitTransaction("TX-1", null, "rent");
-
-    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 conflict");
-    assertThat(readJoinedResult()).contains("that rejection is recorded at position");
-  }
-
-  /** Returns the pacs.002 result, with the parts of each {@code AddtlInf} text joined. */
-  private String readJoinedResult() {
-    return contentOf(lastRun.resultFile().toFile()).replaceAll("</AddtlInf>\\s*<AddtlInf>", " ");
-  }
-
-  @Test
-  void recognizesResendOfFailedTransactionThatTheSecondReleasePaidWithAUetr() {
-    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-    recordSecondReleaseTransaction("TX-2", null, "rent");
-    ledger.paymentResult = ResultCode.OK;
-    recordSecondReleaseTransaction("TX-1", UETR, "rent");
-
-    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
-    assertThat(lastRun.rows().getFirst().transferId()).isEqualTo(UETR);
-    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("1 failed");
-    assertThat(ledger.listPayments()).hasSize(3);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void recognizesResendThatKeepsOnlyTheTxIdOfAnotherPayment(boolean hasFirstUetr) {
-    submitTransaction("TX-1", hasFirstUetr ? UETR : null, "rent");
-    submitTransaction("TX-2", OTHER_UETR, "fee");
-    assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 conflict");
-    submitTransaction("TX-1", OTHER_UETR, "fee");
-
-    assertThat(submitTransaction("TX-1", null, "fee")).isEqualTo("1 already_settled");
-    assertThat(lastRun.rows().getFirst().transferId()).isEqualTo(OTHER_UETR);
-    assertThat(submitTransaction("TX-1", null, "tax")).isEqualTo("1 conflict");
-    assertThat(ledger.listPayments()).hasSize(2);
-  }
-
-  @Test
-  void sendsNoUetrThatTheSecondReleaseMayHaveAdded() {
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-
-    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
-    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("1 pending");
-    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
-    assertThat(submitTransaction("TX-2", UETR, "rent")).isEqualTo("1 already_settled");
-    assertThat(ledger.listPayments()).hasSize(1);
-    assertThat(submitTransaction("TX-3", OTHER_UETR, "fee")).isEqualTo("0 settled");
-  }
-
-  @Test
-  void sendsNoRewrittenResendWithAUetrThatTheSecondReleaseAdded() {
-    recordSecondReleaseTransaction("TX-1", null, "2027-01-07");
-
-    assertThat(submitTransaction("TX-2", UETR, "07.01.2027")).isEqualTo("1 pending");
-    assertThat(lastRun.resultFile()).content().contains("--skip-history");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void sendsNoResendWithAnAddedUetrAndADateAfterTheUpgrade(boolean isFirstRelease) {
-    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
-    recordReleasedTransaction(isFirstRelease, "TX-1", null);
-
-    assertThat(submitFebruaryTransaction("TX-2", UETR)).isEqualTo("1 pending");
-    assertThat(submitFebruaryTransaction(null, UETR)).isEqualTo("1 pending");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void paysRecurringTransactionThatAReleasePaidUnderAnotherUetr(boolean isFirstRelease) {
-    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
-    recordReleasedTransaction(isFirstRelease, null, OTHER_UETR);
-
-    assertThat(submitFebruaryTransaction("TX-2", UETR)).isEqualTo("0 settled");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      value = {"TX-1,2027-01-07", "TX-1,07.01.2027", "none,2027-01-07"},
-      nullValues = "none")
-  void sendsNoTxIdThatTheSecondReleaseMayHaveSeenInAResend(String transactionId, String note) {
-    if (transactionId != null) {
-      UUID aliasId = TransferIds.deriveFromTransactionId(transactionId);
-      nextClient.submit(BankLedger.createClaim(aliasId, "alias/" + UETR)).join();
-    }
-    recordSecondReleaseTransaction(transactionId, UETR, "2027-01-07");
-
-    assertThat(submitTransaction("TX-2", null, note)).isEqualTo("1 pending");
-    assertThat(submitTransaction("TX-2", UETR, "2027-01-07")).isEqualTo("0 already_settled");
-    assertThat(submitTransaction("TX-2", null, "2027-01-07")).isEqualTo("1 already_settled");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @Test
-  void paysRecurringTransactionThatTheSecondReleasePaidUnderAnotherTxId() {
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-
-    assertThat(submitTransaction("TX-2", null, "rent")).isEqualTo("0 settled");
-  }
-
-  @Test
-  void sendsNoUetrThatTheSecondReleaseAddedAfterTheUpgrade() {
-    submitTransaction("TX-2", OTHER_UETR, "fee");
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-
-    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
-  }
-
-  @Test
-  void sendsNoCopyOfATransactionThatTheSecondReleasePaidAMonthAfterTheUpgrade() {
-    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
-    submitTransaction("TX-2", null, "fee");
-    ledger.chainTime = Instant.parse("2025-02-08T00:00:00Z");
-    SimulatedLedger otherLedger = new SimulatedLedger();
-    nextClient = otherLedger.createClient();
-    submitFebruaryTransaction(null, UETR);
-    nextClient.submit(otherLedger.listPayments().getFirst().getTransfer()).join();
-
-    assertThat(submitFebruaryTransaction("TX-1", null)).isEqualTo("1 pending");
   }
 
   @ParameterizedTest
@@ -1028,144 +438,6 @@ class EditedFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The ledger is the same with and without the resend that version 0.2.0 answered.",
-      withExceptions = AssertionError.class)
-  void sendsNoUetrThatTheSecondReleaseAddedToAPaymentOfThisVersion() {
-    submitTransaction("TX-1", null, "rent");
-
-    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 pending");
-  }
-
-  @Test
-  void sendsNoUetrThatTheSecondReleaseAddedAfterALongFeedWithoutTxIds() {
-    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
-    recordLongFeed();
-    submitFebruaryTransaction("TX-2", OTHER_UETR);
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-
-    assertThat(submitFebruaryTransaction(null, UETR)).isEqualTo("1 pending");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "true,3f2b8c1e5d4a4b6f9a7c0e1d2c3b4a59",
-    "false,3f2b8c1e-5d4a-4b6f-9a7c-0e1d2c3b4a59"
-  })
-  void takesNoOtherPaymentWithALongReferenceForATransaction(boolean isCsv, String reference) {
-    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
-    if (isCsv) {
-      submitRows("1," + reference + ",");
-    } else {
-      UUID id = TransferIds.deriveFromColumn("1");
-      nextClient.submit(new Transfer(id, 1, 3, 5_00, "EUR", reference.getBytes(US_ASCII))).join();
-    }
-    UUID paymentId = ledger.listPayments().getFirst().getTransfer().id();
-    recordLongFeed();
-    submitFebruaryTransaction("TX-1", OTHER_UETR);
-    SimulatedLedger.Client client = nextClient;
-
-    assertThat(submitFebruaryTransaction("TX-2", UETR)).isEqualTo("0 settled");
-    // The search looks up this claim for each of its candidates.
-    assertThat(client.lookedUpIds)
-        .contains(UETR)
-        .doesNotContain(AddedUetrClaims.createForPayment(paymentId).deriveClaimId());
-  }
-
-  @Test
-  void recognizesAddedUetrOfRecurringTransactionThatAReleaseAlsoPaid() {
-    recordSecondReleaseTransaction("TX-1", null, "January");
-    assertThat(submitTransaction("TX-2", null, "February")).isEqualTo("0 settled");
-
-    assertThat(submitTransaction("TX-2", UETR, "February")).isEqualTo("1 already_settled");
-  }
-
-  @Test
-  void sendsNoRewrittenResendAfterAnotherPaymentIsResentWithItsTxId() {
-    recordSecondReleaseTransaction("TX-1", null, "2027-01-07");
-    recordSecondReleaseTransaction("TX-2", OTHER_UETR, "2027-01-07");
-    submitTransaction("TX-1", OTHER_UETR, "2027-01-07");
-
-    assertThat(submitTransaction("TX-3", UETR, "07.01.2027")).isEqualTo("1 pending");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true,0 settled", "false,1 pending"})
-  void readsLongFeedOnceForEachMessageWithNewUetrs(boolean hasUetr, String expected) {
-    recordSecondReleaseTransaction("TX-1", hasUetr ? OTHER_UETR : null, "rent");
-    recordLongFeed();
-    ledger.chainTime = Instant.parse("2025-01-08T00:00:00Z");
-    submitFebruaryTransaction("TX-2", UUID.randomUUID());
-    SimulatedLedger.Client client = nextClient;
-
-    assertThat(submitFebruaryTransaction("TX-3", UETR)).isEqualTo(expected);
-    assertThat(client.feedReadCount).isOne();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The entry equals that of a payment under a UETR, after which a new UETR is paid.",
-      withExceptions = AssertionError.class)
-  void sendsNoRewrittenResendOfATxIdWhoseHashIsAUetr() {
-    String transactionId =
-        IntStream.range(0, 1000)
-            .mapToObj(index -> "TX-" + index)
-            .filter(text -> TransferIds.isUetr(TransferIds.deriveFromTransactionId(text)))
-            .findFirst()
-            .orElseThrow();
-    recordSecondReleaseTransaction(transactionId, null, "2027-01-07");
-    submitTransaction(null, UETR, "07.01.2027");
-
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @Test
-  void paysCopyOfSecondReleaseTransactionWithSkipHistory() {
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-    String message =
-        SimulatedRun.formatMessage(
-            List.of(SimulatedRun.formatTransaction("TX-2", UETR, 3, 5, "rent")));
-
-    assertThat(submitFile("message.xml", message, "--skip-history")).isEqualTo("0 settled");
-  }
-
-  @Test
-  void paysSecondUetrOfATxIdThatTheFirstReleasePaid() {
-    UUID id = TransferIds.deriveFromTransactionId("TX-1");
-    nextClient
-        .submit(new Transfer(id, 1, 3, 5_00, "EUR", TransferIds.deriveReference(id, "NOTPROVIDED")))
-        .join();
-    assertThat(submitTransaction("TX-1", UETR, "rent")).endsWith(" already_settled");
-
-    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
-
-    assertThat(submitTransaction("TX-1", UETR, "rent")).endsWith(" already_settled");
-    assertThat(submitTransaction("TX-2", OTHER_UETR, "rent")).endsWith(" already_settled");
-    assertThat(ledger.listPayments()).hasSize(2);
-  }
-
-  @Test
-  void paysNoResendOfTheFirstReleaseAfterAnotherPaymentReusedItsTxId() {
-    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", null);
-    submitTransaction("TX-1", OTHER_UETR, "fee");
-
-    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 already_settled");
-    assertThat(ledger.listPayments()).hasSize(1);
-  }
-
-  @Test
-  void sendsNoUetrThatMayHaveBeenAddedToAPaymentOfTheFirstRelease() {
-    UUID id = TransferIds.deriveFromTransactionId("TX-1");
-    nextClient
-        .submit(new Transfer(id, 1, 3, 5_00, "EUR", TransferIds.deriveReference(id, "INV-1")))
-        .join();
-    String transaction = SimulatedRun.formatTransaction("TX-2", UETR, 3, 5, "rent");
-
-    assertThat(submitMessage(transaction.replace("NOTPROVIDED", "INV-1"))).isEqualTo("1 pending");
-    assertThat(submitMessage(transaction.replace("NOTPROVIDED", "INV-2"))).isEqualTo("0 settled");
-  }
-
-  @Test
   void answersMessageWhoseFirstClaimIsRefused() {
     SimulatedLedger.Client client = nextClient;
     runBeforeSubmission(_ -> true, 1, () -> client.isStale = true);
@@ -1173,32 +445,26 @@ class EditedFileTest {
     assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 pending");
   }
 
-  @Test
-  @ExpectedToFail("A resend by version 0.2.0 that adds the first UETR records nothing.")
-  void paysSecondUetrAfterTheSecondReleaseAddedTheFirst() {
-    recordSecondReleaseTransaction("TX-1", null, "rent");
-
-    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
-  }
-
   @ParameterizedTest
   @CsvSource({"''", "RENT"})
-  void paysInsertedBatchRowThatDiffersInTrailingZeros(String reference) {
+  void reportsNoInsertedBatchRowThatDiffersInTrailingZerosAsPaid(String reference) {
     submitBatch(reference + ",2027.1");
 
     assertThat(submitBatch(reference + ",2027.10", reference + ",2027.1"))
-        .isEqualTo("1 settled already_settled");
+        .isEqualTo("1 conflict already_settled");
     assertThat(submitBatch(reference + ",2027.100", reference + ",2027.1", reference + ",2027.10"))
-        .isEqualTo("1 settled already_settled already_settled");
+        .isEqualTo("1 conflict already_settled conflict");
   }
 
   @Test
-  @ExpectedToFail("The ledger cannot tell this from a resend whose details were rewritten.")
-  void paysUetrWhoseConflictingTxIdIsCorrected() {
+  void paysConflictingTransactionOnceBothIdsAreNew() {
     submitTransaction("TX-1", null, "January");
     submitTransaction("TX-1", UETR, "February");
 
-    assertThat(submitTransaction("TX-2", UETR, "February")).isEqualTo("0 settled");
+    assertThat(readJoinedResult()).contains("both a new TxId and a new UETR");
+    assertThat(submitTransaction("TX-2", OTHER_UETR, "February")).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-3", UETR, "February")).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -1213,22 +479,19 @@ class EditedFileTest {
     assertThat(submitTransaction("TX-3", UETR, "rent")).isEqualTo("1 conflict");
     assertThat(submitTransaction("TX-3", null, "rent")).isEqualTo("1 conflict");
     assertThat(ledger.listPayments()).hasSize(2);
-    assertThat(submitTransaction("TX-1", UUID.randomUUID(), "tax")).isEqualTo("0 settled");
+    assertThat(submitTransaction("TX-1", UUID.randomUUID(), "tax")).isEqualTo("1 conflict");
   }
 
   @Test
-  void reportsConflictOfTxIdOnlyOnceItIsRecorded() {
+  void reportsConflictOfTxIdOnlyOnceItsUetrIsRecorded() {
     submitTransaction("TX-1", OTHER_UETR, "fee");
     nextClient.delaysRequests = true;
 
-    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 pending");
-    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 conflict");
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 pending");
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 conflict");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The resend equals a new payment of a bank that reuses its TxIds beside UETRs.",
-      withExceptions = AssertionError.class)
   void keepsConflictOfTxIdFinalWhenRewrittenResendAddsUetr() {
     submitTransaction("TX-1", OTHER_UETR, "fee");
     submitTransaction("TX-1", null, "2027-01-07");
@@ -1241,201 +504,103 @@ class EditedFileTest {
     submitTransaction("TX-1", null, "2027-01-07");
 
     assertThat(submitTransaction("TX-1", UETR, "07.01.2027")).isEqualTo("1 conflict");
-    assertThat(lastRun.resultFile()).content().contains("a new TxId and a new UETR");
+    assertThat(readJoinedResult()).contains("a new TxId and a new UETR");
     assertThat(submitTransaction("TX-2", UETR, "07.01.2027")).isEqualTo("1 conflict");
     assertThat(submitTransaction("TX-3", UETR, "2027-01-07")).isEqualTo("1 already_settled");
     assertThat(submitTransaction("TX-4", OTHER_UETR, "07.01.2027")).isEqualTo("0 settled");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      value = {"TX-1", "TX-2", "none"},
-      nullValues = "none")
-  void reportsNoRejectedUetrAsThePaymentOfAnotherUetr(String transactionId) {
-    submitTransaction("TX-1", null, "rent");
-    submitTransaction("TX-1", UETR, "rent");
-    assertThat(submitTransaction("TX-1", OTHER_UETR, "fee")).isEqualTo("1 conflict");
+  @Test
+  void recordsOneEntryForEachPaymentAndNoneForARepeat() {
+    for (int run = 0; run < 2; run++) {
+      assertThat(submitRows("1,RENT,2027.10", "ac9e6679742540de944be07fc1f90ae7,,"))
+          .startsWith("0");
+      assertThat(submitBatch("INV-1,Anna", ",Mei", ",Zoe")).startsWith("0");
+      assertThat(submitFile("single.csv", formatCsv("note", "Anna"), "--batch=single"))
+          .startsWith("0");
+      assertThat(submitTransaction("TX-1", UETR, "2027.10")).startsWith("0");
+      assertThat(ledger.listSenders()).hasSize(7);
+    }
+    assertThat(listReferences()).containsOnly("RENT", "INV-1", "");
+  }
 
-    assertThat(submitTransaction(transactionId, OTHER_UETR, "rent")).isEqualTo("1 conflict");
-    nextClient.isStale = true;
-    assertThat(submitTransaction(transactionId, OTHER_UETR, "rent")).isEqualTo("1 pending");
-    assertThat(submitTransaction(transactionId, UETR, "rent")).isEqualTo("1 already_settled");
+  @Test
+  void rejectsSecondUetrOfATxId() {
+    submitTransaction("TX-1", UETR, "rent");
+    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("1 conflict");
+    assertThat(submitTransaction(null, OTHER_UETR, "rent")).isEqualTo("1 conflict");
+  }
+
+  @Test
+  void keysOnTheUetrAloneForABankThatReusesTxIds() {
+    ledger.keyPolicy = KeyPolicy.UETR_ONLY;
+    assertThat(submitTwoUetrsWithOneTxId()).isEqualTo("0 settled settled");
+    assertThat(submitTransaction("2", OTHER_UETR, "rent")).isEqualTo("1 already_settled");
+    assertThatThrownBy(() -> submitTransaction("1", null, "rent"))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("PmtId/UETR is missing");
+    assertThat(ledger.listSenders()).hasSize(2);
+  }
+
+  @Test
+  void sendsNothingOfMessageThatRepeatsATxId() {
+    assertThatThrownBy(this::submitTwoUetrsWithOneTxId)
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("--uetr-only");
+    assertThat(ledger.keyPolicy).isNull();
+  }
+
+  @Test
+  void recordsTheDefaultPolicyBeforeItsFirstTxId() {
+    submitTransaction(null, UETR, "rent");
+    assertThat(ledger.keyPolicy).isNull();
+    runBeforePayment(1, () -> assertThat(ledger.keyPolicy).isEqualTo(KeyPolicy.UETR_AND_TX_ID));
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("0 settled");
+  }
+
+  @Test
+  void reportsCancelledRowsUnderEachOfTheirKeys() {
+    cancelPayment(PaymentKeys.findId("PAY-1"));
+    cancelPayment(PaymentKeys.deriveFromTransactionId("TX-1"));
+    assertThat(submitRows("pay-1,,", "PAY-2,,")).isEqualTo("1 cancelled settled");
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 cancelled");
+    assertThat(submitTransaction(null, UETR, "rent")).isEqualTo("1 cancelled");
     assertThat(ledger.listPayments()).hasSize(1);
   }
 
   @ParameterizedTest
-  @CsvSource(
-      value = {"TX-1", "TX-2", "none"},
-      nullValues = "none")
-  void paysSecondUetrAfterARejectedOneIsAcceptedAsResend(String transactionId) {
-    submitTransaction("TX-1", null, "rent");
-    submitTransaction("TX-1", UETR, "fee");
-    assertThat(submitTransaction(transactionId, UETR, "rent")).isEqualTo("1 already_settled");
+  @ValueSource(ints = {0, 1, 2})
+  void bindsAndFinishesBatchWhicheverRowIsCancelled(int rowIndex) {
+    killBeforePayment(1);
+    submitBatch(",Anna", ",Mei", ",Zoe");
+    cancelPayment(lastRun.rows().get(rowIndex).transferId());
 
-    assertThat(submitTransaction("TX-1", OTHER_UETR, "rent")).isEqualTo("0 settled");
+    assertThat(submitBatch(",Anna", ",Mei", ",Zoe"))
+        .isEqualTo(
+            "1" + " settled".repeat(rowIndex) + " cancelled" + " settled".repeat(2 - rowIndex));
+    assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(2);
   }
 
   @Test
-  void recognizesPartialResultThatIsNewerThanTheFile() throws IOException {
-    Path file = Files.createFile(directory.resolve("batch.csv"));
-    createNewerPartialFile(file);
-
-    assertThat(ResultFile.hasLegacyPartialFile(directory.resolve("batch.result.csv"), file))
-        .isTrue();
+  void paysOnlyOneOfTwoFilesThatRaceForABatchName() {
+    runBeforePayment(
+        1, () -> assertThat(submitAmounts("6.00,Anna", "5.00,Mei")).isEqualTo("0 settled settled"));
+    assertThat(submitAmounts("5.00,Anna", "6.00,Mei")).isEqualTo("1 conflict conflict");
+    assertThat(ledger.listPayments()).hasSize(2);
   }
 
-  @ParameterizedTest
-  @CsvSource({"-60,1 pending pending", "60,1 already_settled settled"})
-  void impliesUnchangedOnlyForPaymentsAfterTheLastEdit(int delaySeconds, String expected)
-      throws IOException {
-    String text = formatCsv("note", "Zoe", "Anna");
-    Path file = Files.writeString(directory.resolve("batch.csv"), text);
-    createNewerPartialFile(file);
-    ledger.chainTime = Files.getLastModifiedTime(file).toInstant().plusSeconds(delaySeconds);
-    recordFirstReleaseRow(5_00);
-
-    assertThat(submitFile("batch.csv", text, "--batch=payroll")).isEqualTo(expected);
+  private void cancelPayment(UUID key) {
+    nextClient.submit(Transfer.createCancellation(key, null)).join();
   }
 
-  private void createNewerPartialFile(Path file) throws IOException {
-    Path partialFile = directory.resolve("batch.result.csv.partial");
-    // File times advance in ticks of some milliseconds.
-    do {
-      Files.deleteIfExists(partialFile);
-      Files.createFile(partialFile);
-    } while (Files.getLastModifiedTime(partialFile).toMillis()
-        < Files.getLastModifiedTime(file).toMillis() + 20);
-  }
-
-  private void recordFirstReleaseRow(long amount) {
-    recordFirstReleaseRow(amount, 1);
-  }
-
-  private void recordFirstReleaseRow(long amount, int occurrence) {
-    Transfer content = new Transfer(UETR, 1, 3, amount, "EUR", new byte[0]);
-    nextClient
-        .submit(
-            TransferIds.replaceId(
-                content, TransferIds.deriveFromBatch("payroll", content, occurrence)))
-        .join();
-  }
-
-  private void recordSecondReleaseRow(String name) {
-    Transfer content = new Transfer(UETR, 1, 3, 5_00, "EUR", new byte[0]);
-    UUID id = TransferIds.deriveFromBatch("payroll", content, 1);
-    long fileHash = FileTag.addToFileHash(0, id);
-    long detailsHash =
-        FileTag.hashDetails(
-            id, FileTag.normalizeDetails(List.of(new FileTag.Detail("name", name))));
-    Transfer claim = BankLedger.createClaim(TransferIds.deriveForClaim("payroll", 1), "batch");
-    nextClient.submit(new FileTag(FileTag.NO_DETAILS, fileHash).appendTo(claim)).join();
-    nextClient
-        .submit(new FileTag(detailsHash, fileHash).appendTo(TransferIds.replaceId(content, id)))
-        .join();
-  }
-
-  /** Records the payment of a transaction, and none of its claims. */
-  private void recordSecondReleaseTransaction(String transactionId, UUID uetr, String note) {
-    SimulatedLedger otherLedger = new SimulatedLedger();
-    nextClient = otherLedger.createClient();
-    submitTransaction(transactionId, uetr, note);
-    nextClient.submit(otherLedger.listPayments().getFirst().getTransfer()).join();
-  }
-
-  private void recordReleasedTransaction(boolean isFirstRelease, String transactionId, UUID uetr) {
-    if (!isFirstRelease) {
-      recordSecondReleaseTransaction(transactionId, uetr, "rent");
-      return;
-    }
-    UUID id = uetr == null ? TransferIds.deriveFromTransactionId(transactionId) : uetr;
-    nextClient
-        .submit(new Transfer(id, 1, 3, 5_00, "EUR", TransferIds.deriveReference(id, "NOTPROVIDED")))
-        .join();
-  }
-
-  private String submitTransactionIds(String... transactionIds) {
+  private String submitTwoUetrsWithOneTxId() {
     return submitMessage(
-        Arrays.stream(transactionIds)
-            .map(id -> SimulatedRun.formatTransaction(id, null, 3, 5, "rent"))
-            .toArray(String[]::new));
+        SimulatedRun.formatTransaction("1", UETR, 3, 5, "rent"),
+        SimulatedRun.formatTransaction("1", OTHER_UETR, 3, 5, "rent"));
   }
 
-  private void recordLongFeed() {
-    for (int index = 0; index < 10_000; index++) {
-      nextClient.submit(new Transfer(new UUID(0, index), 1, 3, 1, "EUR", new byte[0])).join();
-    }
-  }
-
-  private void killBeforePayment(int paymentNumber) {
-    SimulatedLedger.Client client = nextClient;
-    runBeforePayment(paymentNumber, () -> client.isDisconnected = true);
-  }
-
-  private void runBeforePayment(int paymentNumber, Runnable action) {
-    runBeforeSubmission(transfer -> transfer.amount() > 0, paymentNumber, action);
-  }
-
-  /** Pauses the next run before its {@code number}-th submission that passes {@code filter}. */
-  private void runBeforeSubmission(Predicate<Transfer> filter, int number, Runnable action) {
-    AtomicInteger count = new AtomicInteger();
-    nextClient.callListener =
-        transfer -> {
-          if (transfer != null && filter.test(transfer) && count.incrementAndGet() == number) {
-            action.run();
-          }
-        };
-  }
-
-  private List<String> listReferences() {
-    return ledger.listPayments().stream()
-        .map(entry -> new String(entry.getTransfer().reference(), US_ASCII))
-        .toList();
-  }
-
-  /** Each row has a reference and a note. */
-  private String submitBatch(String... rows) {
-    return submitFile("batch.csv", formatCsv("ledger_reference,note", rows), "--batch=payroll");
-  }
-
-  /** Each row has an amount and a name. */
-  private String submitAmounts(String... rows) {
-    return submitFile(
-        "batch.csv",
-        Stream.of(rows)
-            .map(row -> "1,3,EUR," + row + "\n")
-            .collect(Collectors.joining("", "from,to,currency,amount,name\n", "")),
-        "--batch=payroll");
-  }
-
-  /** Each row has an ID, a reference and a note. */
-  private String submitRows(String... rows) {
-    return submitFile("ids.csv", formatCsv("id,ledger_reference,note", rows));
-  }
-
-  private static String formatCsv(String columns, String... rows) {
-    return Stream.of(rows)
-        .map(row -> "1,3,5.00,EUR," + row + "\n")
-        .collect(Collectors.joining("", "from,to,amount,currency," + columns + "\n", ""));
-  }
-
-  private String submitTransaction(String transactionId, UUID uetr, String note) {
-    return submitMessage(SimulatedRun.formatTransaction(transactionId, uetr, 3, 5, note));
-  }
-
-  private String submitFebruaryTransaction(String transactionId, UUID uetr) {
-    return submitMessage(
-        SimulatedRun.formatTransaction(transactionId, uetr, 3, 5, "rent")
-            .replace("<ChrgBr>", "<IntrBkSttlmDt>2025-02-08</IntrBkSttlmDt><ChrgBr>"));
-  }
-
-  private String submitMessage(String... transactions) {
-    return submitFile("message.xml", SimulatedRun.formatMessage(List.of(transactions)));
-  }
-
-  private String submitFile(String name, String text, String... arguments) {
-    SimulatedLedger.Client client = nextClient;
-    nextClient = ledger.createClient();
-    lastRun = SimulatedRun.submitFile(client, directory.resolve(name), text, arguments);
-    return lastRun.formatStatuses();
+  private String submitTwoPayments(boolean isCsv) {
+    return isCsv ? submitRows("1,RENT,", "2,,") : submitTransactionIds("TX-1", "TX-2");
   }
 }

@@ -18,7 +18,10 @@ final class ModelFile {
     FIRST_RELEASE_BATCH,
     SECOND_RELEASE_BATCH,
     PACS008,
-    /** Messages of one transaction each, whose payments draw from the same TxIds. */
+    /** A message of which version 0.1.0 has paid the first transactions. */
+    FIRST_RELEASE_PACS008,
+    SECOND_RELEASE_PACS008,
+    /** Messages of one transaction each, of a bank that reuses its TxIds. */
     SHARED_TXIDS;
 
     boolean isBatch() {
@@ -30,7 +33,11 @@ final class ModelFile {
     }
 
     boolean isMessage() {
-      return this == PACS008 || this == SHARED_TXIDS;
+      return this == PACS008 || this == SHARED_TXIDS || isLegacyMessage();
+    }
+
+    boolean isLegacyMessage() {
+      return this == FIRST_RELEASE_PACS008 || this == SECOND_RELEASE_PACS008;
     }
   }
 
@@ -141,7 +148,7 @@ final class ModelFile {
                     row.transactionNumber,
                     row.hasUetr,
                     row.isRewritten,
-                    kind == Kind.PACS008 ? row.amount : random.nextInt(5, 7)));
+                    kind.isMessage() ? row.amount : random.nextInt(5, 7)));
       }
       case 8, 9 -> moveAmountToNewRow();
       default -> {
@@ -169,12 +176,12 @@ final class ModelFile {
   private void insertRow() {
     rows.add(
         random.nextInt(rows.size() + 1),
-        new Row(++paymentCount, 1, random.nextBoolean(), false, random.nextInt(5, 7)));
+        new Row(++paymentCount, 1, drawHasUetr(), false, random.nextInt(5, 7)));
   }
 
   /** A resend keeps an ID of a form that has a final status, or one of every earlier form. */
   private Row changeIds(Row row) {
-    boolean hasUetr = random.nextBoolean();
+    boolean hasUetr = drawHasUetr();
     int transactionNumber = kind.isMessage() ? random.nextInt(hasUetr ? 0 : 1, 4) : 1;
     Row resend = new Row(row.payment, transactionNumber, hasUetr, row.isRewritten, row.amount);
     Predicate<Row> isSamePayment = other -> other.payment == row.payment;
@@ -222,16 +229,21 @@ final class ModelFile {
     return switch (kind) {
       case IDS -> (row.hasUetr ? uuid : uuid.replace("-", "")) + "," + cells;
       case BATCH, FIRST_RELEASE_BATCH, SECOND_RELEASE_BATCH -> cells;
-      case PACS008, SHARED_TXIDS ->
+      case PACS008, FIRST_RELEASE_PACS008, SECOND_RELEASE_PACS008, SHARED_TXIDS ->
           SimulatedRun.formatTransaction(
               row.transactionNumber == 0
                   ? null
                   : "M%d-%d"
-                      .formatted(row.transactionNumber, kind == Kind.PACS008 ? row.payment : 0),
+                      .formatted(
+                          row.transactionNumber, kind != Kind.SHARED_TXIDS ? row.payment : 0),
               row.hasUetr ? UUID.fromString(uuid) : null,
               payeeAccount,
               amount,
               note);
     };
+  }
+
+  private boolean drawHasUetr() {
+    return random.nextBoolean() || kind == Kind.SHARED_TXIDS;
   }
 }

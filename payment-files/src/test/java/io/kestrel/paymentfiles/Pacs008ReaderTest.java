@@ -49,14 +49,14 @@ class Pacs008ReaderTest {
                 3,
                 250_00,
                 "EUR",
-                "e5c787f9d944eef25fa055c89110fa51".getBytes(UTF_8)),
+                new byte[0]),
             new Transfer(
                 UUID.fromString("a650f9b8-1cd0-bced-ad93-8cc385f67dbb"),
                 1,
                 11,
                 12_50,
                 "EUR",
-                "8f3efe22f3374a4865082814e1cbdcd2".getBytes(UTF_8)));
+                new byte[0]));
   }
 
   @Test
@@ -180,10 +180,10 @@ class Pacs008ReaderTest {
         insertElement(
             "</RmtInf>", "<Strd><RfrdDocAmt><RmtdAmt Ccy='EUR'>%1$s</RmtdAmt></RfrdDocAmt></Strd>");
 
-    assertThat(readFirstInstruction(message.formatted("100.50")))
-        .isEqualTo(readFirstInstruction(message.formatted("100.5")))
-        .isEqualTo(readFirstInstruction(message.formatted("+0100.500")))
-        .isNotEqualTo(readFirstInstruction(message.formatted("100.05")));
+    assertThat(readFirstTag(message.formatted("100.50")))
+        .isEqualTo(readFirstTag(message.formatted("100.5")))
+        .isEqualTo(readFirstTag(message.formatted("+0100.500")))
+        .isNotEqualTo(readFirstTag(message.formatted("100.05")));
   }
 
   @Test
@@ -239,11 +239,11 @@ class Pacs008ReaderTest {
         .replace(nextTag, element + nextTag);
   }
 
-  private static Instruction readFirstInstruction(String text) throws IOException {
+  private static FileTag readFirstTag(String text) throws IOException {
     try (InstructionSpool spool = new InstructionSpool()) {
       readMessage(text, spool);
       spool.startReading();
-      return spool.readInstruction();
+      return FileTag.createForRow(spool.readInstruction(), 0);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,17 +84,19 @@ class PaymentFileModelTest {
     private final List<ModelFile.Version> versions = new ArrayList<>();
     private final Map<SimulatedLedger.Client, Run> runs = new LinkedHashMap<>();
     private final List<ModelFile.Version> unfinishedVersions = new ArrayList<>();
-    private final Set<SimulatedLedger.Client> faultyClients = new HashSet<>();
+
+    private final Set<Integer> legacyPayments = new HashSet<>();
     private int startedCount;
 
     History(ModelFile.Kind kind, int seed) {
       this.kind = kind;
       random = Random.from(new SplittableRandom(seed));
       file = new ModelFile(kind, random);
+      ledger.keyPolicy = kind == ModelFile.Kind.SHARED_TXIDS ? KeyPolicy.UETR_ONLY : null;
     }
 
     void runAndCheck() {
-      if (kind.isLegacyBatch()) {
+      if (kind.isLegacyBatch() || kind.isLegacyMessage()) {
         submitLegacyVersion();
       }
       while (versions.size() < RUN_COUNT) {
@@ -105,8 +108,8 @@ class PaymentFileModelTest {
         List<ModelFile.Version> repeats = List.copyOf(unfinishedVersions);
         unfinishedVersions.clear();
         repeats.forEach(version -> submitVersion(version, ledger.createClient()));
-        // An edited batch of an earlier release may stay pending until its rows are restored.
-        if (kind.isLegacyBatch()
+        // An edited file of an earlier release may stay held until its rows are restored.
+        if ((kind.isLegacyBatch() || kind.isLegacyMessage())
             && unfinishedVersions.equals(repeats)
             && !repeats.contains(versions.getFirst())) {
           break;
@@ -125,13 +128,24 @@ class PaymentFileModelTest {
       versions.add(version);
       unfinishedVersions.add(version);
       SimulatedLedger.Client client = ledger.createClient();
+      int paidCount = random.nextInt(1, 2 * version.rows().size() + 1);
       SimulatedRun result =
-          LegacyRun.submitBatch(
-              client,
-              "payroll",
-              version.text(),
-              random.nextInt(1, 2 * version.rows().size() + 1),
-              kind == ModelFile.Kind.SECOND_RELEASE_BATCH);
+          kind.isBatch()
+              ? LegacyRun.submitBatch(
+                  client,
+                  "payroll",
+                  version.text(),
+                  paidCount,
+                  kind == ModelFile.Kind.SECOND_RELEASE_BATCH)
+              : LegacyRun.submitMessage(
+                  client, version.text(), paidCount, kind == ModelFile.Kind.SECOND_RELEASE_PACS008);
+      version.rows().stream()
+          .limit(paidCount)
+          .forEach(
+              row -> {
+                file.addFinalRow(row);
+                legacyPayments.add(row.payment());
+              });
       runs.put(client, new Run(startedCount++, 0, List.of(), version, result));
     }
 
@@ -162,9 +176,6 @@ class PaymentFileModelTest {
           }
         }
       }
-      if (client.isDisconnected || client.isStale || client.delaysRequests) {
-        faultyClients.add(client);
-      }
     }
 
     private void submitVersion(ModelFile.Version version, SimulatedLedger.Client client) {
@@ -179,7 +190,7 @@ class PaymentFileModelTest {
             kind.isBatch()
                 ? SimulatedRun.submitFile(
                     client, path, version.text(), "--batch=payroll", "--unchanged=" + isUnchanged)
-                : SimulatedRun.submitFile(client, path, version.text());
+                : SimulatedRun.submitFile(client, path, version.text(), listDecisions(version));
       } catch (CommandFailure _) {
         unfinishedVersions.add(version);
         return;
@@ -196,14 +207,23 @@ class PaymentFileModelTest {
       }
     }
 
+    /**
+     * Declares the rows as new that a run left pending, and that the earlier release did not pay.
+     */
+    private String[] listDecisions(ModelFile.Version version) {
+      return runs.values().stream()
+          .filter(run -> kind.isLegacyMessage() && run.version.equals(version))
+          .flatMap(
+              run ->
+                  IntStream.range(0, version.rows().size())
+                      .filter(row -> !legacyPayments.contains(version.rows().get(row).payment()))
+                      .mapToObj(run.result.rows()::get))
+          .filter(row -> row.status().equals("pending"))
+          .map(row -> "--new-payment=" + row.transferId())
+          .toArray(String[]::new);
+    }
+
     private void checkResults() {
-      assertThat(
-              runs.entrySet().stream()
-                  .filter(entry -> kind.isMessage() && !faultyClients.contains(entry.getKey()))
-                  .flatMap(entry -> entry.getValue().result.rows().stream())
-                  .filter(row -> row.status().equals("settled")))
-          .as("transactions that runs without a fault report as settled")
-          .doesNotHaveDuplicates();
       Map<Integer, Payment> payments = new HashMap<>();
       for (TransferReceipt entry : ledger.listPayments()) {
         Run run = runs.get(ledger.getSender(entry));
@@ -255,24 +275,28 @@ class PaymentFileModelTest {
 
     private boolean isTrueResult(
         Run run, ModelFile.Row row, SimulatedRun.Row result, Payment payment) {
-      if (kind == ModelFile.Kind.SHARED_TXIDS && result.status().equals("conflict")) {
-        return payment == null
-            || ledger.listPayments().indexOf(payment.entry) >= run.earlierPaymentCount;
+      if (result.status().equals("settled")
+          && payment != null
+          && ledger.listPayments().indexOf(payment.entry) < run.earlierPaymentCount) {
+        return false;
+      }
+      // A batch is immutable, so a row of another form is rejected. No run may pay it then.
+      if (kind.isBatch() && result.status().equals("conflict") && payment == null) {
+        return true;
       }
       return switch (result.status()) {
         case "pending" -> true;
         // Only a run that had recorded nothing yet may pay this very row.
         case "conflict" ->
             versions.getLast().mayConflict()
-                && (payment == null
-                    ? kind.isBatch()
-                    : payment.row.isRewritten() != row.isRewritten()
-                        || payment.row.amount() != row.amount()
-                        || (kind.isBatch()
-                            && payment.run.version.hasLostZeros()
-                            && !run.version.hasLostZeros())
-                        || (kind.isBatch()
-                            && !run.earlierSenders.contains(ledger.getSender(payment.entry))));
+                && payment != null
+                && (payment.row.isRewritten() != row.isRewritten()
+                    || payment.row.amount() != row.amount()
+                    || (kind.isBatch()
+                        && payment.run.version.hasLostZeros()
+                        && !run.version.hasLostZeros())
+                    || (kind.isBatch()
+                        && !run.earlierSenders.contains(ledger.getSender(payment.entry))));
         default ->
             payment != null
                 && payment.entry.getTransfer().id().equals(result.transferId())

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** What happens to transfers that get no final outcome. */
 class PendingResultTest {
   private static final Outcome UNKNOWN = new Outcome.Unknown("timeout");
+  private static final RowDetails NO_DETAILS = RowDetails.createForCsv(List.of(), List.of());
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
 
   @Test
@@ -28,6 +29,7 @@ class PendingResultTest {
       SubmissionWindow window =
           new SubmissionWindow(
               spool,
+              EarlierPayments.NONE::planRows,
               instruction -> {
                 sent.add(instruction);
                 return CompletableFuture.completedFuture(UNKNOWN);
@@ -37,7 +39,8 @@ class PendingResultTest {
 
       for (int line = 1; line <= SubmissionWindow.MAX_OPEN_COUNT; line++) {
         assertThat(window.awaitNextAnswer())
-            .isEqualTo(new SubmissionWindow.Answer(createInstruction(line), UNKNOWN));
+            .isEqualTo(
+                new SubmissionWindow.Answer(new RowPlan.Send(createInstruction(line)), UNKNOWN));
       }
       assertThat(window.awaitNextAnswer().outcome()).isNull();
       assertThat(sent).hasSize(SubmissionWindow.MAX_OPEN_COUNT);
@@ -51,6 +54,7 @@ class PendingResultTest {
       SubmissionWindow window =
           new SubmissionWindow(
               spool,
+              EarlierPayments.NONE::planRows,
               instruction -> {
                 sent.add(instruction);
                 return CompletableFuture.completedFuture(UNKNOWN);
@@ -74,6 +78,7 @@ class PendingResultTest {
       SubmissionWindow window =
           new SubmissionWindow(
               spool,
+              EarlierPayments.NONE::planRows,
               _ -> CompletableFuture.completedFuture(outcomes.remove()),
               RETRY_TIMEOUT,
               new WindowLimit(() -> 0));
@@ -94,8 +99,11 @@ class PendingResultTest {
   @Test
   void keepsReplicasTextFromBecomingFormula() throws IOException {
     StringWriter text = new StringWriter();
+    Instruction row =
+        new Instruction(
+            1, createInstruction(1).transfer(), new Identifiers.CsvRow("I1"), NO_DETAILS, 0);
     new CsvResultWriter(text, ",")
-        .writeResult(createResult(new Outcome.Unknown("size=1;=A1, @B2")));
+        .writeResult(InstructionResult.createPending(row, new Outcome.Unknown("size=1;=A1, @B2")));
 
     assertThat(text.toString()).contains("pending,\"unknown: size=1;'=A1,' @B2\"");
   }
@@ -118,6 +126,8 @@ class PendingResultTest {
     return new Instruction(
         line,
         new Transfer(new UUID(0, line), 1, 2, 1, "EUR", new byte[0]),
-        List.of("I1", "E1", "", ""));
+        new Identifiers.Transaction("I1", "E1", "", ""),
+        NO_DETAILS,
+        0);
   }
 }

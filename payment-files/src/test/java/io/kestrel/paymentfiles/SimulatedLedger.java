@@ -1,13 +1,15 @@
 package io.kestrel.paymentfiles;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.client.BankClient;
 import io.kestrel.client.EntryReceipt;
-import io.kestrel.client.Freshness;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.Verified;
+import io.kestrel.paymentfiles.migration.FeedIndexer;
+import io.kestrel.paymentfiles.migration.LegacyPayments;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.ResultCode;
@@ -20,35 +22,44 @@ import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.Receipt;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * One bank's entries in memory. Each call completes at once, so a test decides all interleaving.
+ * One bank's entries in memory. Each call completes at once, so a test decides all interleaving. A
+ * bank that has entries of an earlier release migrates when the first run reads its status.
  */
 final class SimulatedLedger {
-  /** A payment to this account fails. */
+  /** A payment to this account, or a higher one, fails. */
   static final long UNKNOWN_ACCOUNT = 9;
 
   private record Request(Transfer transfer, Client sender) {}
 
-  private final Map<UUID, TransferReceipt> entries = new LinkedHashMap<>();
-  private final Map<UUID, Client> senders = new HashMap<>();
+  private final UUID ledgerId = UUID.randomUUID();
+  private final List<TransferReceipt> entries = new ArrayList<>();
+  private final Map<UUID, TransferReceipt> entriesByKey = new HashMap<>();
+  private final List<Client> senders = new ArrayList<>();
   private final List<Request> delayedRequests = new ArrayList<>();
+  private OptionalLong migrationPosition = OptionalLong.empty();
 
+  KeyPolicy keyPolicy;
   Instant chainTime = Instant.parse("2027-01-08T00:00:00Z");
 
   /** The result of each payment to a known account. */
@@ -67,12 +78,28 @@ final class SimulatedLedger {
     /** Makes submissions end as unknown, and holds them for {@link #deliverDelayedRequest}. */
     boolean delaysRequests;
 
-    int feedReadCount;
-    final List<UUID> lookedUpIds = new ArrayList<>();
+    /** Whether this run's machine has not run {@code kestrel bank migrate}. */
+    boolean lacksIndex;
 
     @Override
     public Duration getTimeout() {
       return Duration.ZERO;
+    }
+
+    @Override
+    public BankStatus readStatus() {
+      if (migrationPosition.isEmpty()) {
+        migrationPosition = OptionalLong.of(entries.size());
+      }
+      startRead();
+      return new BankStatus(
+          entries.size(), isStale ? "it is stale" : null, migrationPosition, keyPolicy);
+    }
+
+    @Override
+    public void chooseKeyPolicy(KeyPolicy policy) {
+      startRead();
+      keyPolicy = requireNonNullElse(keyPolicy, policy);
     }
 
     @Override
@@ -85,43 +112,48 @@ final class SimulatedLedger {
         delayedRequests.add(new Request(transfer, this));
         return CompletableFuture.completedFuture(new Outcome.Unknown("timeout"));
       }
-      TransferReceipt receipt = recordTransfer(transfer, this);
+      recordTransfer(transfer, this);
       return CompletableFuture.completedFuture(
-          receipt.getTransfer().equals(transfer)
-              ? new Outcome.Saved(receipt)
-              : new Outcome.Conflict(receipt));
+          requireNonNull(
+              PaymentResolver.resolveTransfer(transfer, entriesByKey::get).findOutcome()));
+    }
+
+    /** Submits {@code transfer} in the format of the earlier releases, which a migration ends. */
+    void submitLegacyTransfer(Transfer transfer) {
+      if (migrationPosition.isEmpty()) {
+        recordTransfer(transfer, this);
+      }
     }
 
     @Override
-    public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findTransfers(List<UUID> ids) {
-      assertThat(ids).hasSizeBetween(1, BankClient.MAX_LOOKUP_COUNT);
-      lookedUpIds.addAll(ids);
-      return readValue(
-          () ->
-              ids.stream()
-                  .distinct()
-                  .filter(entries::containsKey)
-                  .collect(Collectors.toMap(id -> id, entries::get)));
+    public Map<UUID, TransferReceipt> findEntries(List<UUID> keys) {
+      if (!keys.isEmpty()) {
+        startRead();
+      }
+      return keys.stream()
+          .distinct()
+          .filter(entriesByKey::containsKey)
+          .collect(Collectors.toMap(key -> key, entriesByKey::get));
     }
 
-    @Override
-    public CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead() {
-      return readValue(SimulatedLedger.this::createCheckpoint);
-    }
-
-    @Override
-    public void readTransfers(Consumer<TransferReceipt> consumer) {
-      feedReadCount++;
-      readValue(() -> List.copyOf(entries.values())).join().value().forEach(consumer);
-    }
-
-    private <T> CompletableFuture<Verified<T>> readValue(Supplier<T> reader) {
+    private void startRead() {
       callListener.accept(null);
-      return isDisconnected
-          ? CompletableFuture.failedFuture(new IOException("disconnected"))
-          : CompletableFuture.completedFuture(
-              new Verified<>(
-                  reader.get(), createCheckpoint(), new Freshness(isStale, Duration.ZERO)));
+      if (isDisconnected) {
+        throw new CompletionException(new IOException("disconnected"));
+      }
+    }
+
+    /** Builds the bank's index in {@code directory}, unless it is there. */
+    EarlierPayments openPayments(Path directory, long position, FileOptions options) {
+      Path indexDirectory = directory.resolve(lacksIndex ? "missing" : ledgerId.toString());
+      try {
+        if (!lacksIndex) {
+          FeedIndexer.buildIndex(indexDirectory, position, SimulatedLedger.this::readFeed);
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+      return new LegacyPayments(this, position, indexDirectory, options);
     }
   }
 
@@ -129,17 +161,30 @@ final class SimulatedLedger {
     return new Client();
   }
 
-  /** Returns the entries that are no claims. */
-  List<TransferReceipt> listPayments() {
-    return entries.values().stream().filter(entry -> entry.getTransfer().amount() > 0).toList();
+  String getIndexName() {
+    return ledgerId.toString();
   }
 
+  void readFeed(long firstPosition, long endPosition, Consumer<List<TransferReceipt>> consumer) {
+    consumer.accept(entries.subList((int) firstPosition, (int) endPosition));
+  }
+
+  /** Returns the settled and the failed payments. */
+  List<TransferReceipt> listPayments() {
+    return entries.stream()
+        .filter(
+            entry ->
+                entry.getTransfer().amount() > 0 && entry.getEntry().findDuplicateKey() == null)
+        .toList();
+  }
+
+  /** Returns the sender of each entry. */
   List<Client> listSenders() {
-    return List.copyOf(senders.values());
+    return List.copyOf(senders);
   }
 
   Client getSender(TransferReceipt entry) {
-    return senders.get(entry.getTransfer().id());
+    return senders.get((int) entry.getPosition());
   }
 
   /** Returns false if no request is delayed. */
@@ -152,32 +197,50 @@ final class SimulatedLedger {
     return true;
   }
 
-  private TransferReceipt recordTransfer(Transfer transfer, Client sender) {
-    senders.putIfAbsent(transfer.id(), sender);
-    return entries.computeIfAbsent(transfer.id(), _ -> createReceipt(transfer));
+  private void recordTransfer(Transfer transfer, Client sender) {
+    List<UUID> keys = new PaymentKeys(transfer.id(), transfer.alternateId()).toList();
+    if (entriesByKey.keySet().containsAll(keys)) {
+      return;
+    }
+    TransferReceipt receipt = createReceipt(transfer);
+    keys.forEach(key -> entriesByKey.putIfAbsent(key, receipt));
+    entries.add(receipt);
+    senders.add(sender);
+  }
+
+  private ResultCode selectResult(Transfer transfer) {
+    if (entriesByKey.containsKey(transfer.id())) {
+      return ResultCode.DUPLICATE_ID;
+    }
+    if (entriesByKey.containsKey(transfer.alternateId())) {
+      return ResultCode.DUPLICATE_ALTERNATE_ID;
+    }
+    if (transfer.getKind() == TransferKind.CANCELLATION) {
+      return ResultCode.CANCELLED;
+    }
+    if (transfer.amount() == 0) {
+      return ResultCode.UNKNOWN_PAYER_ACCOUNT;
+    }
+    return transfer.payeeAccount() >= UNKNOWN_ACCOUNT
+        ? ResultCode.UNKNOWN_PAYEE_ACCOUNT
+        : paymentResult;
   }
 
   private TransferReceipt createReceipt(Transfer transfer) {
-    ResultCode result =
-        transfer.payeeAccount() == UNKNOWN_ACCOUNT
-            ? ResultCode.UNKNOWN_PAYEE_ACCOUNT
-            : paymentResult;
     TransferEntry entry =
         new TransferEntry(
             new EntryOrigin(0, 0, chainTime.toEpochMilli()),
             1,
             transfer,
-            transfer.amount() == 0 ? ResultCode.UNKNOWN_PAYER_ACCOUNT : result,
+            selectResult(transfer),
             new TransferLinks(0, 0, 1, 0, 1),
             null);
+    Checkpoint checkpoint =
+        new Checkpoint(0, 0, entries.size(), MerkleHashes.hashLeaf(new byte[0]));
     Receipt receipt =
         new Receipt(
-            new Certified<>(createCheckpoint(), new SignatureSet(List.of())),
+            new Certified<>(checkpoint, new SignatureSet(List.of())),
             new ProvenRange(entries.size(), List.of(entry.toBytes()), new MerkleProof(List.of())));
     return (TransferReceipt) EntryReceipt.listEntries(receipt).getFirst();
-  }
-
-  private Checkpoint createCheckpoint() {
-    return new Checkpoint(0, 0, entries.size(), MerkleHashes.hashLeaf(new byte[0]));
   }
 }

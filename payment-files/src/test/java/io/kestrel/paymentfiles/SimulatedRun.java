@@ -2,6 +2,7 @@ package io.kestrel.paymentfiles;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.support.Json;
 import java.io.IOException;
@@ -37,12 +38,13 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
     @Mixin OutputOptions output;
   }
 
-  static SimulatedRun submitFile(LedgerClient client, Path file, String text, String... arguments) {
+  static SimulatedRun submitFile(
+      SimulatedLedger.Client client, Path file, String text, String... arguments) {
     return submitFile(client, file, text.getBytes(UTF_8), arguments);
   }
 
   static SimulatedRun submitFile(
-      LedgerClient client, Path file, byte[] content, String... arguments) {
+      SimulatedLedger.Client client, Path file, byte[] content, String... arguments) {
     Options options = new Options();
     StringWriter output = new StringWriter();
     new CommandLine(options)
@@ -56,7 +58,12 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
         Files.write(file, content);
       }
       try (PaymentFile paymentFile = PaymentFile.read(options.file)) {
-        boolean isPaid = paymentFile.submit(client, null, options.output);
+        boolean isPaid =
+            paymentFile.submit(
+                client,
+                (_, position, _) -> client.openPayments(file.getParent(), position, options.file),
+                null,
+                options.output);
         Path resultFile =
             Path.of(Json.parseLeniently(output.toString()).path("result_file").stringValue());
         return new SimulatedRun(
@@ -78,7 +85,7 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
         CSVFormat.RFC4180.builder().setDelimiter(text.charAt("line".length())).setHeader().get();
     try (CSVParser parser = CSVParser.parse(text, format)) {
       return parser.stream()
-          .map(row -> new Row(row.get("status"), UUID.fromString(row.get("transfer_id"))))
+          .map(row -> new Row(row.get("status"), PaymentKeys.findUuid(row.get("transfer_id"))))
           .toList();
     }
   }
@@ -88,7 +95,8 @@ record SimulatedRun(int exitCode, Path resultFile, List<Row> rows) {
     if (text.contains(">ACSC<")) {
       status = text.contains(">already_settled<") ? "already_settled" : "settled";
     } else if (text.contains(">RJCT<")) {
-      status = text.contains(">AM05<") ? "conflict" : "failed";
+      status =
+          text.contains(">AM05<") ? "conflict" : text.contains(">DS02<") ? "cancelled" : "failed";
     }
     MatchResult id = STATUS_ID.matcher(text).results().findFirst().orElseThrow();
     return new Row(

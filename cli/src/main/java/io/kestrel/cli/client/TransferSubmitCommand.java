@@ -15,6 +15,7 @@ import io.kestrel.command.view.OutcomeView;
 import io.kestrel.command.view.TransferView;
 import io.kestrel.paymentfiles.FileOptions;
 import io.kestrel.paymentfiles.PaymentFile;
+import io.kestrel.paymentfiles.migration.BankMigrateCommand;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
@@ -114,6 +115,7 @@ final class TransferSubmitCommand implements Callable<Integer> {
                 connection.getBank(),
                 connection.getNetworkId(),
                 connection.getProfile().stateFile(),
+                BankMigrateCommand.createPaymentsFactory(connection),
                 receiptFile.isSelfContained(),
                 output)
             ? ExitCode.OK

@@ -2,6 +2,7 @@ package io.kestrel.cli.operator;
 
 import io.kestrel.command.Amounts;
 import io.kestrel.command.PublicKeyConverter;
+import io.kestrel.paymentfiles.migration.BankMigrateCommand;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
@@ -23,7 +24,8 @@ import picocli.CommandLine.Option;
       BankCommand.AddKey.class,
       BankCommand.RevokeKey.class,
       OpenAccountsCommand.class,
-      CreditLimitCommand.class
+      CreditLimitCommand.class,
+      BankMigrateCommand.class
     })
 public final class BankCommand {
   @Command(

@@ -1,0 +1,58 @@
+# Payment files without claims, and the migration of a bank
+
+## Problem
+
+Up to 0.3.0 a transfer had one key. Payment files built more from claims, failed transfers of 0 XXX, of which there were twelve kinds, and from four searches of the feed.
+The other interfaces knew neither, so a look-up showed a claim as a failed payment. Seven known issues remained, and each submission cost time in proportion to the feed.
+
+## A row is one transfer
+
+| field | value |
+| --- | --- |
+| `id`, `alternateId` | the row's ID; or the UETR and the key of the `TxId` |
+| `detailsHash` | the details, and for pacs.008 the `EndToEndId`. The salt is the accounts and the amount: an ID as the salt, as in 0.2.0, cannot be recomputed by a resend that keeps only the other ID. |
+| `fileHash` | 64 bits of the file's rows, and 64 of the row's trailing zeros. It decides only the exit code and a batch's name, so no comparison of payments uses it. |
+
+A `TxId` now names one payment. That removes the case behind most claims, a `TxId` that is unique only when it has no UETR. A bank that reuses them says so once, and its `TxId`s are no keys.
+
+### A batch is immutable
+
+| option | result |
+| --- | --- |
+| A claim for the name, as before | A second entry for a one-row file, and a transfer that is no payment. |
+| IDs from the name and the row's number | Changes the derivation, and an inserted row shifts every later one onto another row's ID. |
+| The name's key as the first row's only ID | The row's documented ID would be unrecorded, so a look-up would certify its absence. |
+| **The name's key as the alternate ID of the row with the lowest ID** | One more round trip, and no entry. |
+
+The first row must not depend on the file's order: a second run that sent another row with the name's key would use up that row's ID.
+For the same reason, the loser of a race between two different files can use up one ID of the winner. That row is then a `conflict`, which is true, and is paid under a new name.
+
+A row of another file is a `conflict` only once the first file is finished. Otherwise its next step, a new name, would pay a row that the first file pays later. The last row therefore waits for all others, and carries an end key.
+
+## The migration
+
+Once the ledger refuses a bank's old format, its earlier payments are a fixed set. One scan indexes it.
+
+| where the index is | result |
+| --- | --- |
+| In the ledger, as further keys | Those are claims again, one or more for each old payment. A salted `EndToEndId` cannot become a key at all. |
+| Built by the first submission that needs it | A machine without a persistent disk scans the feed for each file. |
+| **A local RocksDB directory, built by `kestrel bank migrate`** | Each machine runs the command once. Without the index, rows that need it are `pending`. |
+
+### One rule for pacs.008
+
+0.3.0 had a table of four cases for when a new ID may belong to an old payment, and each known issue was a history outside it. For example, 0.2.0 answered a resend that added a UETR and recorded nothing, and one `TxId` in 64 hashes to a valid UETR.
+The ledger has the same bytes for such a resend and for next month's payment, so no rule is exact. The new one fails closed: equal accounts, amount and `EndToEndId` hold the row, unless both sides are known to have a UETR.
+
+A limit on the age of the old payment was rejected, since a resend may have any date. The cost is a decision for each recurring amount with a fixed `EndToEndId`.
+A transaction still costs one hash for each old payment with its accounts and amount, because of the salt.
+
+### What cannot be indexed
+
+0.1.0 left no trace of a batch name except in its IDs, which are hashes of the name, the content and an occurrence number. A new name has to be tried against the index.
+An interrupted run may have paid any of the first 16,384 occurrences alone, and trying them for every content is what made a one-row batch of 0.3.0 take minutes.
+
+Most of those entries are single transfers. Their IDs are counters or generated UUIDs, and only 5 hashes in 64 look generated. Such a content gets its first occurrence, and the n-th of them 16,384/n.
+An edited batch of 0.1.0 is missed only if all of these hold: its run was interrupted, no recorded row is the first with its content, every recorded ID looks generated, and the edit changed all those rows. The index has at least two such contents then, too.
+
+Leaving generated IDs out altogether would make the cost constant, but would miss 5 in 64 edited one-row batches.

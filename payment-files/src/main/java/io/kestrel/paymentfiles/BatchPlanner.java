@@ -1,0 +1,228 @@
+package io.kestrel.paymentfiles;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a {@code --batch} name to its rows. A row's ID depends on its content, so an edited row
+ * would otherwise be paid in both versions.
+ *
+ * <p>The row with the lowest ID is sent first, with the name's start key as its alternate ID. The
+ * ledger records that key once, beside the hash of one file's rows, and only that file sends
+ * further rows. Its last row carries the end key, which shows that it has nothing left to pay.
+ */
+final class BatchPlanner {
+  /** Marks the rows hash of a file that sends only one row, and thus no end key. */
+  private static final long SINGLE_ROW_BIT = 1;
+
+  private final LedgerClient bank;
+  private final NamedBatch batch;
+  private final InstructionSpool spool;
+  private final EarlierPayments.BatchHistory history;
+  private final OccurrenceAssignment assignment;
+  private final EarlierPayments earlierPayments;
+  private final UUID startKey;
+  private final UUID endKey;
+  private final long rowsHash;
+
+  BatchPlanner(
+      LedgerClient bank, NamedBatch batch, InstructionSpool spool, EarlierPayments earlierPayments)
+      throws IOException {
+    this.bank = bank;
+    this.batch = batch;
+    this.spool = spool;
+    this.earlierPayments = earlierPayments;
+    history = earlierPayments.readBatch(batch, spool);
+    assignment = history.assignment();
+    startKey = PaymentKeys.deriveKey("batch-start", batch.getName());
+    endKey = PaymentKeys.deriveKey("batch-end", batch.getName());
+    // A sorted copy may match other rows with payments from before the migration. It is another
+    // file.
+    rowsHash =
+        (assignment.hashRows() & ~SINGLE_ROW_BIT) | (countNewRows() == 1 ? SINGLE_ROW_BIT : 0);
+  }
+
+  long getRowsHash() {
+    return rowsHash;
+  }
+
+  private int countNewRows() {
+    return spool.getInstructionCount() - assignment.getMatchedCount();
+  }
+
+  /**
+   * Binds the name unless a file has it, and returns the function that plans each row of the spool
+   * in order. With a {@code stopReason} it sends nothing.
+   */
+  Function<Instruction, RowPlan> bindName(@Nullable String stopReason)
+      throws IOException, InterruptedException {
+    if (!assignment.hasUnmatchedRow()) {
+      return row -> new RowPlan.Send(assignment.applyId(row));
+    }
+    Map<UUID, TransferReceipt> entries = bank.findEntries(List.of(startKey, endKey));
+    TransferReceipt start = entries.get(startKey);
+    if (start != null && !isBoundByThisFile(start)) {
+      return planOtherFile(history, start, entries.containsKey(endKey));
+    }
+    String holdReason = start == null ? history.holdReason().get() : null;
+    if (holdReason != null) {
+      return planMatches(history.certainAssignment(), row -> RowPlan.createHold(row, holdReason));
+    }
+    assignment.assignFreeIds();
+    if (start != null) {
+      return planOwnFile(null, entries.containsKey(endKey));
+    }
+    return stopReason == null ? sendFirstRow() : planUnboundFile(stopReason);
+  }
+
+  private Function<Instruction, RowPlan> sendFirstRow() throws IOException, InterruptedException {
+    Instruction first = findFirstRow();
+    Transfer transfer =
+        FileTag.createForRow(first, rowsHash)
+            .attachTo(first.withKeys(first.transfer().id(), startKey).transfer());
+    Outcome outcome =
+        Retries.repeatWhile(
+            () -> bank.submit(transfer).join(),
+            SubmissionWindow::isTransientRefusal,
+            bank.getTimeout());
+    if (outcome instanceof Outcome.Saved(TransferReceipt receipt)
+        && receipt.getTransfer().equals(transfer)) {
+      return planOwnFile(new RowPlan.Sent(first, outcome), /* hasEndKey= */ false);
+    }
+    if (!SubmissionWindow.isFinal(outcome)) {
+      return planUnboundFile(InstructionResult.describePending(outcome));
+    }
+    Map<UUID, TransferReceipt> entries = bank.findEntries(List.of(startKey, endKey));
+    TransferReceipt start = entries.get(startKey);
+    if (start == null) {
+      return planUnboundFile("not sent: the --batch name could not be recorded");
+    }
+    return isBoundByThisFile(start)
+        ? planOwnFile(null, entries.containsKey(endKey))
+        : planOtherFile(
+            earlierPayments.readBatch(batch, spool), start, entries.containsKey(endKey));
+  }
+
+  private Instruction findFirstRow() throws IOException {
+    Instruction first = null;
+    spool.startReading();
+    while (spool.hasUnreadInstructions()) {
+      Instruction row = assignment.applyId(spool.readInstruction());
+      UUID id = row.transfer().id();
+      if (!assignment.isMatched(id) && (first == null || id.compareTo(first.transfer().id()) < 0)) {
+        first = row;
+      }
+    }
+    return requireNonNull(first);
+  }
+
+  private boolean isBoundByThisFile(TransferReceipt start) {
+    FileTag tag = FileTag.findTag(start.getTransfer());
+    return tag != null && tag.rowsHash() == rowsHash;
+  }
+
+  private Function<Instruction, RowPlan> planUnboundFile(String detail) {
+    return row ->
+        new RowPlan.Withhold(assignment.applyId(row), InstructionResult.Status.PENDING, detail);
+  }
+
+  private Function<Instruction, RowPlan> planOwnFile(RowPlan.@Nullable Sent sent, boolean hasEndKey)
+      throws IOException {
+    UUID firstId = (sent == null ? findFirstRow() : sent.row()).transfer().id();
+    AtomicInteger remainingCount = new AtomicInteger(countNewRows() - 1);
+    return spooledRow -> {
+      Instruction row = assignment.applyId(spooledRow);
+      UUID id = row.transfer().id();
+      if (id.equals(firstId)) {
+        return sent == null ? new RowPlan.Send(row) : sent;
+      }
+      return !hasEndKey && !assignment.isMatched(id) && remainingCount.decrementAndGet() == 0
+          ? new RowPlan.SendLast(row, endKey)
+          : new RowPlan.Send(row);
+    };
+  }
+
+  private Function<Instruction, RowPlan> planOtherFile(
+      EarlierPayments.BatchHistory earlierMatches, TransferReceipt start, boolean hasEndKey)
+      throws IOException {
+    OccurrenceAssignment matches = earlierMatches.certainAssignment();
+    boolean hasUncertainRow =
+        matches.getMatchedCount() < earlierMatches.assignment().getMatchedCount();
+    matches.readPayments(this::readLabels);
+    matches.matchRows(
+        row -> listLabels(row.transfer(), FileTag.createForRow(row, 0)).subList(0, 1));
+    // A spreadsheet drops trailing zeros and adds none, so a file with some may state other
+    // details.
+    TransferIdMap undecidedRows = new TransferIdMap();
+    matches.matchRows(
+        row -> {
+          if (batch.hasTrailingZeros()) {
+            undecidedRows.putValue(row.transfer().id(), row.line());
+          }
+          return listLabels(row.transfer(), FileTag.createForRow(row, 0));
+        });
+    FileTag tag = FileTag.findTag(start.getTransfer());
+    boolean isFinished = hasEndKey || tag == null || (tag.rowsHash() & SINGLE_ROW_BIT) != 0;
+    String reason =
+        "the --batch name belongs to %s with other rows, which recorded id=%s at position=%d; %ssubmit only the payments that it lacks under a new name, and no edited copy of its rows"
+            .formatted(
+                isFinished ? "a file" : "an unfinished file",
+                start.getTransfer().id(),
+                start.getPosition(),
+                isFinished ? "" : "run that file again; ");
+    Function<Instruction, RowPlan> planner =
+        planMatches(
+            matches,
+            row ->
+                isFinished && !hasUncertainRow
+                    ? new RowPlan.Withhold(
+                        row, InstructionResult.Status.CONFLICT, "not sent: " + reason)
+                    : RowPlan.createHold(row, reason));
+    return row ->
+        matches.isAssigned(row)
+                && undecidedRows.getValue(row.transfer().id()) != TransferIdMap.ABSENT
+            ? RowPlan.createHold(row.withKeys(TransferIds.NO_ID, null), reason)
+            : planner.apply(row);
+  }
+
+  /** Sending a matched row records nothing. The ID of any other may be that of another payment. */
+  private static Function<Instruction, RowPlan> planMatches(
+      OccurrenceAssignment matches, Function<Instruction, RowPlan> unmatchedPlanner) {
+    return row ->
+        matches.isAssigned(row)
+            ? new RowPlan.Send(matches.applyId(row))
+            : unmatchedPlanner.apply(row.withKeys(TransferIds.NO_ID, null));
+  }
+
+  private Map<UUID, List<String>> readLabels(List<UUID> ids) {
+    Map<UUID, List<String>> labels = new HashMap<>();
+    bank.findEntries(ids)
+        .forEach(
+            (id, entry) ->
+                labels.put(
+                    id, listLabels(entry.getTransfer(), FileTag.findTag(entry.getTransfer()))));
+    return labels;
+  }
+
+  /** Returns a row's label with its trailing zeros, and that without them. */
+  private static List<String> listLabels(Transfer transfer, @Nullable FileTag tag) {
+    if (tag == null) {
+      return List.of();
+    }
+    String label = tag.detailsHash() + ";" + new String(transfer.reference(), US_ASCII);
+    return List.of(tag.fractionsHash() + ";" + label, ";" + label);
+  }
+}

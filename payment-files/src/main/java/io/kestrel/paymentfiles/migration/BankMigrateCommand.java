@@ -1,0 +1,143 @@
+package io.kestrel.paymentfiles.migration;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.BankIdentity;
+import io.kestrel.client.Feed;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
+import io.kestrel.command.profile.ConnectionOptions;
+import io.kestrel.command.profile.ProfileConnection;
+import io.kestrel.paymentfiles.EarlierPayments;
+import io.kestrel.paymentfiles.TransferIds;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code kestrel bank migrate}. */
+@Command(
+    name = "migrate",
+    description = {
+      "As a bank, refuse its programs from before 0.4.0, and index what they paid.",
+      "This cannot be undone. Repeat it after an interruption, and on each machine that submits"
+          + " files."
+    },
+    footer = "%nExample:%n  kestrel bank migrate --profile bank.toml")
+public final class BankMigrateCommand implements Callable<Integer> {
+  /** {@code indexDirectory} is null for a bank that started migrated. */
+  record Result(
+      int bankId, long migrationPosition, String keyPolicy, @Nullable Path indexDirectory) {}
+
+  @Option(
+      names = "--uetr-only",
+      description =
+          "The bank reuses its TxIds, so only the UETR identifies a transaction. A bank chooses"
+              + " this once, at its migration or before its first pacs.008 message.")
+  private boolean isUetrOnly;
+
+  @Mixin private ConnectionOptions connectionOptions;
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    try (ProfileConnection connection = connectionOptions.openConnection()) {
+      BankClient bank = connection.getBank();
+      BankIdentity identity = connection.await(bank.getIdentity()).value();
+      // A bank that started migrated keeps its choice of a policy open.
+      if (!identity.isMigrated() || (isUetrOnly && identity.keyPolicy() == null)) {
+        identity =
+            connection
+                .await(
+                    bank.migrateBank(isUetrOnly ? KeyPolicy.UETR_ONLY : KeyPolicy.UETR_AND_TX_ID))
+                .value();
+      }
+      KeyPolicy policy = requireNonNullElse(identity.keyPolicy(), KeyPolicy.UETR_AND_TX_ID);
+      if (isUetrOnly && policy != KeyPolicy.UETR_ONLY) {
+        throw new CommandFailure(
+            "bank_id=%d has key_policy=%s, and a change could pay a resend again; omit a reused TxId from transactions that have a UETR"
+                .formatted(bank.getBankId(), policy.getName()));
+      }
+      long position = identity.migrationPosition();
+      Path directory = position == 0 ? null : buildIndex(connection, position);
+      output.print(
+          new Result(bank.getBankId(), position, policy.getName(), directory),
+          directory == null
+              ? "Bank %d started migrated, and has key_policy=%s."
+                  .formatted(bank.getBankId(), policy.getName())
+              : "Bank %d is migrated since position %d, with key_policy=%s. Its earlier payments are indexed in %s"
+                  .formatted(bank.getBankId(), position, policy.getName(), directory));
+      return ExitCode.OK;
+    }
+  }
+
+  /**
+   * Returns the earlier payments of the connection's bank, with the index that this command builds.
+   */
+  public static EarlierPayments.Factory createPaymentsFactory(ProfileConnection connection) {
+    return (bank, position, options) ->
+        new LegacyPayments(bank, position, deriveDirectory(connection, position), options);
+  }
+
+  /**
+   * The name identifies the migration, since profiles of several banks or networks may share a
+   * directory.
+   */
+  private static Path deriveDirectory(ProfileConnection connection, long position) {
+    String migration =
+        connection.getNetworkId() + "," + connection.getBank().getBankId() + "," + position;
+    return connection
+        .getProfile()
+        .stateFile()
+        .resolveSibling(
+            "migration-v1-%016x".formatted(TransferIds.computeHash("index", migration)));
+  }
+
+  private Path buildIndex(ProfileConnection connection, long position) throws IOException {
+    Path directory = deriveDirectory(connection, position);
+    FeedIndexer.buildIndex(
+        directory, position, (first, end, consumer) -> readPages(connection, first, end, consumer));
+    return directory;
+  }
+
+  private void readPages(
+      ProfileConnection connection,
+      long firstPosition,
+      long endPosition,
+      Consumer<List<TransferReceipt>> consumer) {
+    BankClient bank = connection.getBank();
+    output.printProgress(
+        "Indexing the bank's feed from position %d to %d.".formatted(firstPosition, endPosition));
+    try (Feed feed = bank.openFeed(firstPosition);
+        ProgressBar progress = output.startProgressBar("Indexing")) {
+      // The entry of the migration is in the feed, so only that entry ends the scan.
+      long lastPosition = firstPosition - 1;
+      while (lastPosition < endPosition) {
+        List<TransferReceipt> entries = feed.readAcrossGaps().join().value();
+        if (entries.isEmpty()) {
+          throw new CommandFailure(
+              "the feed ends at position=%d, expected the migration at position=%d; run the command again"
+                  .formatted(lastPosition, endPosition));
+        }
+        consumer.accept(
+            entries.stream()
+                .filter(
+                    entry ->
+                        entry.getBankId() == bank.getBankId() && entry.getPosition() < endPosition)
+                .toList());
+        lastPosition = entries.getLast().getPosition();
+        progress.update(Math.min(lastPosition, endPosition), endPosition);
+      }
+    }
+  }
+}

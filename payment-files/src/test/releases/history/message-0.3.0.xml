@@ -1,0 +1,24 @@
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+<GrpHdr><MsgId>M1</MsgId><CreDtTm>2025-01-07T09:30:00Z</CreDtTm><NbOfTxs>4</NbOfTxs>
+<IntrBkSttlmDt>2025-01-07</IntrBkSttlmDt><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+<CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>TX-321</TxId><UETR>3f2b8c1e-5d4a-4b6f-9a7c-000000000321</UETR></PmtId>
+<IntrBkSttlmAmt Ccy="EUR">3.21</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Anna</Nm></Dbtr>
+<DbtrAgt><FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId></DbtrAgt><DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct>
+<CdtrAgt><FinInstnId><BICFI>BBBBDEF0</BICFI></FinInstnId></CdtrAgt><CdtrAgtAcct><Id><Othr><Id>3</Id></Othr></Id></CdtrAgtAcct>
+<Cdtr><Nm>Chidi</Nm></Cdtr><RmtInf><Ustrd>rent</Ustrd></RmtInf></CdtTrfTxInf>
+<CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>TX-322</TxId></PmtId>
+<IntrBkSttlmAmt Ccy="EUR">3.22</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Anna</Nm></Dbtr>
+<DbtrAgt><FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId></DbtrAgt><DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct>
+<CdtrAgt><FinInstnId><BICFI>BBBBDEF0</BICFI></FinInstnId></CdtrAgt><CdtrAgtAcct><Id><Othr><Id>3</Id></Othr></Id></CdtrAgtAcct>
+<Cdtr><Nm>Chidi</Nm></Cdtr><RmtInf><Ustrd>rent</Ustrd></RmtInf></CdtTrfTxInf>
+<CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId><UETR>3f2b8c1e-5d4a-4b6f-9a7c-000000000323</UETR></PmtId>
+<IntrBkSttlmAmt Ccy="EUR">3.23</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Anna</Nm></Dbtr>
+<DbtrAgt><FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId></DbtrAgt><DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct>
+<CdtrAgt><FinInstnId><BICFI>BBBBDEF0</BICFI></FinInstnId></CdtrAgt><CdtrAgtAcct><Id><Othr><Id>3</Id></Othr></Id></CdtrAgtAcct>
+<Cdtr><Nm>Chidi</Nm></Cdtr><RmtInf><Ustrd>rent</Ustrd></RmtInf></CdtTrfTxInf>
+<CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>TX-324</TxId><UETR>3f2b8c1e-5d4a-4b6f-9a7c-000000000324</UETR></PmtId>
+<IntrBkSttlmAmt Ccy="EUR">3.24</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Anna</Nm></Dbtr>
+<DbtrAgt><FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId></DbtrAgt><DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct>
+<CdtrAgt><FinInstnId><BICFI>BBBBDEF0</BICFI></FinInstnId></CdtrAgt><CdtrAgtAcct><Id><Othr><Id>3</Id></Othr></Id></CdtrAgtAcct>
+<Cdtr><Nm>Chidi</Nm></Cdtr><RmtInf><Ustrd>2027.10</Ustrd></RmtInf></CdtTrfTxInf>
+</FIToFICstmrCdtTrf></Document>

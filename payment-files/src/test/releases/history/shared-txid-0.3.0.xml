@@ -1,0 +1,9 @@
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+<GrpHdr><MsgId>M1</MsgId><CreDtTm>2025-01-07T09:30:00Z</CreDtTm><NbOfTxs>1</NbOfTxs>
+<IntrBkSttlmDt>2025-01-07</IntrBkSttlmDt><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+<CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>TX-321</TxId><UETR>3f2b8c1e-5d4a-4b6f-9a7c-000000000403</UETR></PmtId>
+<IntrBkSttlmAmt Ccy="EUR">4.03</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Anna</Nm></Dbtr>
+<DbtrAgt><FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId></DbtrAgt><DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct>
+<CdtrAgt><FinInstnId><BICFI>BBBBDEF0</BICFI></FinInstnId></CdtrAgt><CdtrAgtAcct><Id><Othr><Id>3</Id></Othr></Id></CdtrAgtAcct>
+<Cdtr><Nm>Chidi</Nm></Cdtr><RmtInf><Ustrd>fee</Ustrd></RmtInf></CdtTrfTxInf>
+</FIToFICstmrCdtTrf></Document>
