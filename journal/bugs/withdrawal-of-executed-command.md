@@ -12,7 +12,7 @@ That first fix still accepted the hash of an older command, or of one in a gap o
 `Administrator.checkWithdrawal` sends one with the number of `--sequence`, or else 0. Searching the ledger was rejected, since command entries have no links.
 So was a new field in the membership, on which voters of two versions would not agree.
 
-A further independent test found that voters of 0.2.0 acknowledge the dry run without that check. An acknowledgement now says whether the check was made.
+A further independent test found that voters of 0.2.0 acknowledge the dry run without that check. In 0.3.0 an acknowledgement therefore said whether the check was made. Version 0.4.0 runs with no such voter, and dropped that field.
 Without it, the withdrawal passes only if no command has executed from its sequence number on.
 
 **Cost.** Withdrawing a proposal that is void and that old exits with 1. After that many commands, a hash needs `--sequence`.

@@ -8,7 +8,6 @@ import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.command.TimeoutOption;
 import io.kestrel.command.profile.ClientProfile;
-import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.RegistryOperation;
@@ -92,26 +91,18 @@ class WithdrawalAfterUpgradeTest {
   }
 
   @Test
-  void withdrawalOfAHashFailsIfTheVotersMakeNoCheck(@TempDir Path directory) throws IOException {
+  void withdrawalOfAHashFailsOnlyIfItHasExecuted(@TempDir Path directory) throws IOException {
     try (EmbeddedNetwork network = new EmbeddedNetwork(directory)) {
       startWithRulesVersion1(network);
       Path executed = createProposal(network, "executed");
       runCommand(network.addProfile("proposal", "submit", executed));
       network.runApprovedCommand("rules", "activate", 2);
-      restartWithEditedReplies(
-          network,
-          frame -> {
-            if (frame.hasAcknowledgement()
-                || frame.getFailure().getMessage().contains("already_executed")) {
-              frame.setAcknowledgement(Acknowledgement.getDefaultInstance());
-            }
-          });
       String approval = "--sign-with=" + network.getFile("cosigner.key");
       Hash hash = CommandProposal.read(executed).getCommand().computeHash();
 
       assertFailure(
           1,
-          "may have executed",
+          "already_executed",
           network.addProfile("proposal", "withdraw", hash, "--of-network", approval));
 
       Command pending = CommandProposal.read(createProposal(network, "pending")).getCommand();
