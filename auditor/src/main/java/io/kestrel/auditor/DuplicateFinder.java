@@ -3,8 +3,7 @@ package io.kestrel.auditor;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.entry.EntryKind;
-import io.kestrel.protocol.entry.EntryLayout;
+import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,12 +19,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the first transfer ID that a bank has recorded twice. The IDs of years do not fit in
- * memory, so they are partitioned by hash into temporary files, each of which does. Not
- * thread-safe.
+ * Finds the first key that is recorded twice, or that an entry requires and no earlier one records.
+ * The IDs of years do not fit in memory, so they are partitioned by hash into temporary files, each
+ * of which does. Not thread-safe.
  */
 final class DuplicateFinder implements AutoCloseable {
-  /** A record is the bank ID and the transfer ID, which form its key, then the position. */
+  /**
+   * A record is the bank ID and the transfer ID, which form its key, then the position. A record
+   * that requires its key has the complement of the position.
+   */
   private static final int KEY_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
   private static final int RECORD_BYTES = KEY_BYTES + Long.BYTES;
@@ -50,20 +52,28 @@ final class DuplicateFinder implements AutoCloseable {
     Arrays.setAll(buffers, _ -> new ByteWriter());
   }
 
-  /** Adds the transfers among consecutive entries. Positions must ascend across calls. */
+  /** Adds the keys of consecutive entries. Positions must ascend across calls. */
   void addEntries(long firstPosition, List<byte[]> entries) throws IOException {
     long position = firstPosition;
     for (byte[] entry : entries) {
-      if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
-        TransferKey key = EntryLayout.getTransferKey(entry);
-        BigEndian.putInt(record, 0, key.bankId());
-        BigEndian.putLong(record, Integer.BYTES, key.idHigh());
-        BigEndian.putLong(record, Integer.BYTES + Long.BYTES, key.idLow());
-        BigEndian.putLong(record, KEY_BYTES, position);
-        addRecord();
+      for (TransferKey key : EntryKeys.listKeys(entry)) {
+        addKey(key, position);
       }
       position++;
     }
+  }
+
+  void addKey(TransferKey key, long position) throws IOException {
+    BigEndian.putInt(record, 0, key.bankId());
+    BigEndian.putLong(record, Integer.BYTES, key.idHigh());
+    BigEndian.putLong(record, Integer.BYTES + Long.BYTES, key.idLow());
+    BigEndian.putLong(record, KEY_BYTES, position);
+    addRecord();
+  }
+
+  /** Requires that an entry before {@code position}, which has been added, records {@code key}. */
+  void requireKey(TransferKey key, long position) throws IOException {
+    addKey(key, ~position);
   }
 
   @Nullable Finding findFirstDuplicate() {
@@ -132,22 +142,42 @@ final class DuplicateFinder implements AutoCloseable {
   private @Nullable Finding searchRecords(byte[] records) {
     int[] slots = new int[4 * Integer.highestOneBit(records.length / RECORD_BYTES + 1)];
     int mask = slots.length - 1;
+    Finding first = null;
     for (int offset = 0; offset < records.length; offset += RECORD_BYTES) {
       int slot =
           (int) ((hashKey(records, offset) << PARTITION_BITS) >>> Long.numberOfLeadingZeros(mask));
-      for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-        int earlier = slots[slot] - RECORD_BYTES;
-        if (Arrays.equals(
-            records, offset, offset + KEY_BYTES, records, earlier, earlier + KEY_BYTES)) {
-          return new Finding(
-              BigEndian.getLong(records, offset + KEY_BYTES),
-              "the bank's transfer ID is also at position="
-                  + BigEndian.getLong(records, earlier + KEY_BYTES));
-        }
+      while (slots[slot] != 0 && !hasSameKey(records, offset, slots[slot] - RECORD_BYTES)) {
+        slot = (slot + 1) & mask;
       }
-      slots[slot] = offset + RECORD_BYTES;
+      long position = BigEndian.getLong(records, offset + KEY_BYTES);
+      long recordedPosition =
+          slots[slot] == 0 ? Long.MAX_VALUE : BigEndian.getLong(records, slots[slot] - Long.BYTES);
+      if (position < 0) {
+        if (recordedPosition >= ~position) {
+          first =
+              Finding.selectEarlier(
+                  first,
+                  new Finding(
+                      ~position,
+                      "no earlier entry records the key or the returned total that this entry"
+                          + " names"));
+        }
+      } else if (slots[slot] == 0) {
+        slots[slot] = offset + RECORD_BYTES;
+      } else {
+        first =
+            Finding.selectEarlier(
+                first,
+                new Finding(
+                    position, "the bank's transfer ID is also at position=" + recordedPosition));
+      }
     }
-    return null;
+    return first;
+  }
+
+  private static boolean hasSameKey(byte[] records, int offset, int otherOffset) {
+    return Arrays.equals(
+        records, offset, offset + KEY_BYTES, records, otherOffset, otherOffset + KEY_BYTES);
   }
 
   /** Multiply-shift hashing over 32-bit words: the high bits are universal. */

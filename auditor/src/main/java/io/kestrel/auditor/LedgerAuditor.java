@@ -18,6 +18,7 @@ import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Audits entries from position 0. The calling thread replays them, which cannot be parallelized,
- * and hands them on in chunks: to one thread for the Merkle root, one for transfer IDs, and a pool
- * for bank signatures.
+ * and hands them on in chunks: to one thread for the Merkle root, one for keys and returns, and a
+ * pool for bank signatures.
  */
 final class LedgerAuditor implements AutoCloseable {
   private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
@@ -51,6 +52,7 @@ final class LedgerAuditor implements AutoCloseable {
   private final EntryReplayer replayer;
   private final RootChecker rootChecker;
   private final DuplicateFinder duplicateFinder;
+  private final ReturnChecker returnChecker;
   private final int checkpointCount;
   private final ExecutorService rootThread = Executors.newSingleThreadExecutor();
   private final ExecutorService idThread = Executors.newSingleThreadExecutor();
@@ -59,6 +61,7 @@ final class LedgerAuditor implements AutoCloseable {
   private final Deque<CompletableFuture<Optional<Finding>>> queuedChunks = new ArrayDeque<>();
   private final long[] entryCounts = new long[EntryKind.values().length];
   private List<byte[]> chunkEntries = new ArrayList<>();
+  private List<Entry> decodedChunkEntries = new ArrayList<>();
   private List<RecordedRequest> chunkRequests = new ArrayList<>();
   private long size;
   private long requestCount;
@@ -71,6 +74,7 @@ final class LedgerAuditor implements AutoCloseable {
     this.rootChecker = new RootChecker(checkpoints);
     this.checkpointCount = checkpoints.size();
     this.duplicateFinder = new DuplicateFinder(temporaryDirectory, BUFFERED_IDS_PER_PARTITION);
+    this.returnChecker = new ReturnChecker(temporaryDirectory, duplicateFinder);
   }
 
   /**
@@ -88,11 +92,14 @@ final class LedgerAuditor implements AutoCloseable {
     } catch (DecodeException | VerificationException exception) {
       throw createFailure(String.valueOf(exception.getMessage()));
     }
-    if (entry instanceof TransferEntry transfer) {
+    if (entry instanceof TransferEntry transfer
+        && transfer.transfer().getKind().isSubmitted()
+        && !transfer.isCreditCopy()) {
       addToRequest(transfer.request(), bytes);
     }
     entryCounts[entry.getKind().ordinal()]++;
     chunkEntries.add(bytes);
+    decodedChunkEntries.add(entry);
     size++;
     if (!replayer.isInsideRequest()
         && (chunkEntries.size() >= MAX_CHUNK_ENTRY_COUNT
@@ -139,7 +146,8 @@ final class LedgerAuditor implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (duplicateFinder) {
+    try (duplicateFinder;
+        returnChecker) {
       List.of(rootThread, idThread, signatureThreads).forEach(ExecutorService::close);
     }
   }
@@ -157,21 +165,33 @@ final class LedgerAuditor implements AutoCloseable {
   private void submitChunk() {
     List<byte[]> entries = chunkEntries;
     List<RecordedRequest> requests = chunkRequests;
+    List<Entry> decodedEntries = decodedChunkEntries;
     long firstPosition = size - entries.size();
+    decodedChunkEntries = new ArrayList<>();
     chunkEntries = new ArrayList<>();
     chunkRequests = new ArrayList<>();
     queuedChunks.add(
         CompletableFuture.allOf(
                 CompletableFuture.runAsync(() -> rootChecker.addEntries(entries), rootThread),
-                CompletableFuture.runAsync(() -> addIds(firstPosition, entries), idThread))
+                CompletableFuture.runAsync(
+                    () -> addIds(firstPosition, entries, decodedEntries), idThread))
             .thenCombine(
                 CompletableFuture.supplyAsync(() -> verifySignatures(requests), signatureThreads),
                 (_, finding) -> finding));
   }
 
-  private void addIds(long firstPosition, List<byte[]> entries) {
+  private void addIds(long firstPosition, List<byte[]> entries, List<Entry> decodedEntries) {
     try {
       duplicateFinder.addEntries(firstPosition, entries);
+      long position = firstPosition;
+      for (Entry entry : decodedEntries) {
+        TransferKey duplicateKey =
+            entry instanceof TransferEntry transfer ? transfer.findDuplicateKey() : null;
+        if (duplicateKey != null) {
+          duplicateFinder.requireKey(duplicateKey, position);
+        }
+        returnChecker.addEntry(position++, entry);
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -192,6 +212,7 @@ final class LedgerAuditor implements AutoCloseable {
     while (!queuedChunks.isEmpty()) {
       earliest = Finding.selectEarlier(earliest, awaitChunk(queuedChunks.remove()));
     }
+    earliest = Finding.selectEarlier(earliest, returnChecker.findFirstMismatch());
     return Finding.selectEarlier(earliest, duplicateFinder.findFirstDuplicate());
   }
 
@@ -201,7 +222,7 @@ final class LedgerAuditor implements AutoCloseable {
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof UncheckedIOException cause) {
         throw new CommandFailure(
-            "cannot write the temporary files, which take 28 bytes per transfer: %s; choose another --temporary-directory"
+            "cannot write the temporary files, which take 36 bytes per transfer: %s; choose another --temporary-directory"
                 .formatted(cause.getMessage()),
             exception);
       }

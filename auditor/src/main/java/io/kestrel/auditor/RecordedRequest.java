@@ -20,7 +20,11 @@ record RecordedRequest(
       hashes.add(TransferLayout.computeHash(entry, EntryLayout.getTransferOffset(entry)));
     }
     if (bankKey != null && signature.isValid(signing, bankKey, hashes)) {
-      return null;
+      byte[] first = entries.getFirst();
+      return TransferLayout.hasValidCoSignatures(
+              signing, first, EntryLayout.getTransferOffset(first), signature.header().bankId())
+          ? null
+          : new Finding(position, "a co-signature of the group is invalid");
     }
     RequestHeader header = signature.header();
     return new Finding(

@@ -108,7 +108,7 @@ final class AccountTable {
         <= Long.MAX_VALUE - amount;
   }
 
-  /** The only change of any balance or hold, so each currency's balances sum to zero. */
+  /** Each debit has an equal credit, so each currency's balances sum to zero. */
   void applyChanges(int payerRow, int payeeRow, BalanceChanges changes) {
     long amount = changes.movedAmount();
     if (amount != 0) {
@@ -119,6 +119,19 @@ final class AccountTable {
       changeHold(payerRow, HELD_AMOUNT, changes.heldChange());
       changeHold(payeeRow, INCOMING_AMOUNT, changes.heldChange());
     }
+  }
+
+  /**
+   * Debits the payer, and keeps room for {@link #finishMove}, which must follow in the same batch.
+   */
+  void beginMove(int payerRow, int payeeRow, long amount) {
+    rows.setValue(payerRow, BALANCE, Math.subtractExact(getBalance(payerRow), amount));
+    changeHold(payeeRow, INCOMING_AMOUNT, amount);
+  }
+
+  void finishMove(int payeeRow, long amount) {
+    changeHold(payeeRow, INCOMING_AMOUNT, -amount);
+    rows.setValue(payeeRow, BALANCE, Math.addExact(getBalance(payeeRow), amount));
   }
 
   long getLastPosition(int row) {

@@ -14,7 +14,6 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.Rules;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +63,7 @@ final class CommandAuthenticator {
   }
 
   private static void requireExpiry(Governance governance, Command command) {
-    if (governance.getRulesVersion() >= Rules.V2 && command.expiryMillis() == Command.NO_EXPIRY) {
+    if (governance.getRules().hasPendingCommands() && command.expiryMillis() == Command.NO_EXPIRY) {
       throw new CommandRejection(
           ResultCode.COMMAND_EXPIRED,
           "the command has no expiry, expected one under rulesVersion=%d; propose it again with the"
@@ -90,7 +89,7 @@ final class CommandAuthenticator {
     Set<PublicKey> newKeys = new LinkedHashSet<>();
     for (Operation operation : command.operations()) {
       if (operation instanceof SetOperators(Scope target, OperatorSet operators)
-          && governance.getRulesVersion() >= Rules.V2) {
+          && governance.getRules().requiresNewKeySignatures()) {
         OperatorState current = governance.findOperatorState(target);
         if (current != null) {
           operators.keys().stream()

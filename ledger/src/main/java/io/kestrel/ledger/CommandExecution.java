@@ -17,7 +17,6 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.OperatorSet;
-import io.kestrel.protocol.genesis.Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,7 +60,7 @@ final class CommandExecution {
   /** Applies the operations until one fails, and returns its error. Null means that all applied. */
   @Nullable CommandError applyOperations() {
     boolean checksConflicts =
-        governance.getRulesVersion() >= Rules.V3
+        governance.getRules().checksCommandConflicts()
             && !(command.scope() instanceof Scope.ReplicaScope);
     CommandError sharedKey =
         checksConflicts ? SharedKeys.findError(governance, registry, command.operations()) : null;

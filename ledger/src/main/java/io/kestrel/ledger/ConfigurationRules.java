@@ -27,7 +27,7 @@ final class ConfigurationRules {
     if (cluster.status != ClusterStatus.ACTIVE) {
       return;
     }
-    if (rulesVersion == Rules.V1) {
+    if (!new Rules(rulesVersion).hasAlternativeDecisions()) {
       Version1ConfigurationRules.decideNext(cluster);
       return;
     }

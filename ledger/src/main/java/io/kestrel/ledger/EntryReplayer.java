@@ -32,8 +32,8 @@ public final class EntryReplayer {
   private final Map<Integer, Long> timestampByClusterId = new HashMap<>();
 
   /**
-   * What execution has appended and the replay has not reached: the current entry, or a group's
-   * legs.
+   * What execution has appended and the replay has not reached: the current entry, a credit copy,
+   * or a group's legs.
    */
   private final Deque<byte[]> executed = new ArrayDeque<>();
 
@@ -56,9 +56,16 @@ public final class EntryReplayer {
     return ledger;
   }
 
-  /** Returns whether the entries so far end inside a request, which no cut does. */
+  /**
+   * Returns whether the entries so far end inside a request or before its credit copies, which no
+   * cut does.
+   */
   public boolean isInsideRequest() {
-    return remainingRequestEntryCount > 0 || !executed.isEmpty();
+    return hasOpenRequest() || !executed.isEmpty() || ledger.hasPendingCredit();
+  }
+
+  private boolean hasOpenRequest() {
+    return remainingRequestEntryCount > 0;
   }
 
   /**
@@ -81,8 +88,20 @@ public final class EntryReplayer {
     return entry;
   }
 
+  /** Returns whether {@code entry} can begin a further request of the last request's batch. */
+  private boolean continuesBatch(Entry entry) {
+    return entry instanceof TransferEntry transfer
+        && transfer.request() != null
+        && requestStart != null
+        && transfer.origin().equals(requestStart.origin());
+  }
+
   private void executeEntry(Entry entry) {
-    if (isInsideRequest()) {
+    if (ledger.hasPendingCredit() && !hasOpenRequest() && !continuesBatch(entry)) {
+      ledger.appendCreditCopies();
+      return;
+    }
+    if (hasOpenRequest()) {
       continueRequest(entry);
     } else if (!(entry instanceof TopologyEntry)) {
       // A topology entry repeats the origin of an earlier command, whose epoch may have ended.
@@ -134,13 +153,13 @@ public final class EntryReplayer {
       }
       networkTimeMillis = entry.networkTimeMillis();
     }
-    if (kind == TransferKind.EXPIRY && !isInsideRequest()) {
+    if (kind == TransferKind.EXPIRY && !hasOpenRequest()) {
       require(
           ledger.expireReservation(entry.origin(), networkTimeMillis),
           "no open reservation is past its deadline");
       return;
     }
-    if (!isInsideRequest()) {
+    if (!hasOpenRequest()) {
       beginRequest(entry);
     }
     RequestHeader header = Objects.requireNonNull(requestHeader);

@@ -181,7 +181,7 @@ final class Governance {
    */
   void admitLearner(SignatureScheme scheme, ClusterState cluster, Member member, long position) {
     CommandRejection.requireValidKey(scheme, member.identityKey());
-    if (getRulesVersion() > Rules.V1) {
+    if (getRules().validatesAddresses()) {
       CommandRejection.requireValidAddresses(member);
     }
     if (cluster.findMemberByName(member.name()) != null) {

@@ -70,8 +70,8 @@ public final class Ledger {
   /**
    * Executes a certified batch: its transfers, its commands, then its change of epoch.
    *
-   * @return the position of its first entry, after any expiries; transfers that are not duplicates
-   *     follow consecutively
+   * @return the position of its first entry, after any expiries; the entries of its requests follow
+   *     consecutively
    */
   public long executeBatch(BatchHeader header, Payload payload) {
     return executeBatch(header, payload, 0);
@@ -103,7 +103,7 @@ public final class Ledger {
       // Voters reject a withdrawal beside the end of its epoch, but execution does not rely on
       // that.
       if (nextConfiguration == null
-          || getRulesVersion() == Rules.V1
+          || !getRules().hasAlternativeDecisions()
           || Withdrawals.findClusterId(command) != origin.clusterId()) {
         executeCommand(origin, command, networkTimeMillis);
       }
@@ -197,7 +197,7 @@ public final class Ledger {
     }
     ClusterState after = execution.getDraftCluster(clusterId);
     CommandError error = PendingRemovals.findNewConflict(before, after);
-    return error == null && getRulesVersion() == Rules.V1
+    return error == null && !getRules().hasAlternativeDecisions()
         ? Version1ConfigurationRules.findKeyShortage(before, after)
         : error;
   }
@@ -435,6 +435,15 @@ public final class Ledger {
             header,
             recorded.transfer().getKind());
     size = transfers.replayTransfer(request, recorded, size);
+  }
+
+  /** Returns whether a replayed payment waits for its credit copy. */
+  boolean hasPendingCredit() {
+    return transfers.hasPendingCredit();
+  }
+
+  void appendCreditCopies() {
+    size = transfers.appendCreditCopies(size);
   }
 
   /**

@@ -95,7 +95,7 @@ public record OperatorState(
   }
 
   OperatorState withCommand(RecentCommand command, int rulesVersion) {
-    boolean hasHashes = rulesVersion >= Rules.V2;
+    boolean hasHashes = new Rules(rulesVersion).hasPendingCommands();
     List<RecentCommand> commands = new ArrayList<>(recentCommands);
     commands.add(hasHashes ? command : new RecentCommand(command.position()));
     if (commands.size() > (hasHashes ? Command.MAX_SEQUENCE_COUNT : RULES_1_RECENT_COUNT)) {

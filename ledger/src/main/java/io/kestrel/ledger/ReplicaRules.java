@@ -73,7 +73,8 @@ final class ReplicaRules {
   private void registerKeys(List<PublicKey> keys) {
     // A decision that was made while it had no key leads to a renewal, even if it needs none yet.
     if (member.epochKeys.isEmpty()
-        && (rulesVersion > Rules.V1 || ConfigurationRules.needsKey(cluster, member))) {
+        && (new Rules(rulesVersion).hasAlternativeDecisions()
+            || ConfigurationRules.needsKey(cluster, member))) {
       spendRekeyBudget();
     }
     appendKeys(keys);

@@ -8,6 +8,7 @@ import io.kestrel.protocol.genesis.Rules;
  * What the transfers of one request share.
  *
  * @param bankRow {@link RowTable#NO_ROW} if the bank does not exist
+ * @param isLegacy whether the request has version 1
  * @param result {@link ResultCode#OK}, or why all of the transfers fail
  */
 record RequestContext(
@@ -16,6 +17,7 @@ record RequestContext(
     long networkTimeMillis,
     int bankId,
     int bankRow,
+    boolean isLegacy,
     ResultCode result) {
   /**
    * Returns the time against which deadlines are checked. The network time stops the batches of a
@@ -26,6 +28,7 @@ record RequestContext(
   }
 
   RequestContext withBank(int newBankId, int newBankRow) {
-    return new RequestContext(rules, origin, networkTimeMillis, newBankId, newBankRow, result);
+    return new RequestContext(
+        rules, origin, networkTimeMillis, newBankId, newBankRow, isLegacy, result);
   }
 }

@@ -111,7 +111,13 @@ final class ReservationRules {
             .withAction(new Action.Expiry(reservation.getRef()));
     return transferRules.recordOutcome(
         new RequestContext(
-            rules, origin, networkTimeMillis, bankId, banks.rows.findRow(bankId), ResultCode.OK),
+            rules,
+            origin,
+            networkTimeMillis,
+            bankId,
+            banks.rows.findRow(bankId),
+            /* isLegacy= */ false,
+            ResultCode.OK),
         expiry,
         ResultCode.EXPIRED,
         TransferEntry.NO_LEG,

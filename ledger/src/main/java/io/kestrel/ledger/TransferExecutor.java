@@ -39,6 +39,7 @@ final class TransferExecutor {
   private final TransferRules transferRules;
   private final ReservationRules reservationRules;
   private final ActionExecutor actions;
+  private final CreditCopies creditCopies;
 
   // The current chunk: the payer and the payee of each entry, and the encoded entries.
   private final long[] accountNumbers = new long[ACCOUNTS_PER_TRANSFER * MAX_CHUNK_SIZE];
@@ -58,6 +59,7 @@ final class TransferExecutor {
     this.banks = registry.banks;
     this.accounts = registry.accounts;
     this.transferRules = new TransferRules(registry);
+    this.creditCopies = new CreditCopies(registry);
     this.reservationRules = new ReservationRules(registry, transferRules);
     this.actions = new ActionExecutor(registry, transferRules, reservationRules);
   }
@@ -91,6 +93,21 @@ final class TransferExecutor {
       }
       appendEntries();
     }
+    return appendCreditCopies(position);
+  }
+
+  boolean hasPendingCredit() {
+    return creditCopies.hasPendingCredit();
+  }
+
+  /** Ends a batch's requests at {@code firstPosition}, and returns the next free position. */
+  long appendCreditCopies(long firstPosition) {
+    position = firstPosition;
+    while (creditCopies.hasPendingCredit()) {
+      creditCopies.creditNextPayee(position).encodeOutcome(writer);
+      finishEntry(null);
+    }
+    appendEntries();
     return position;
   }
 
@@ -108,11 +125,11 @@ final class TransferExecutor {
             ? ResultCode.UNKNOWN_BANK
             : checkBank(banks.getBank(bankRow), origin, header.keyId());
     if (result == ResultCode.OK
-        && !header.isLegacy()
         && !banks.getBank(bankRow).acceptsFormat(header, firstKind, rules)) {
       result = ResultCode.OUTDATED_REQUEST;
     }
-    return new RequestContext(rules, origin, networkTimeMillis, header.bankId(), bankRow, result);
+    return new RequestContext(
+        rules, origin, networkTimeMillis, header.bankId(), bankRow, header.isLegacy(), result);
   }
 
   /**
@@ -200,9 +217,7 @@ final class TransferExecutor {
             ? request.result()
             : ResultCode.getDuplicateResult(kind, duplicateKeyIndex);
     if (kind == TransferKind.PAYMENT) {
-      executePayment(
-          request, buffer, offset, accountRows[rowIndex], accountRows[rowIndex + 1], result);
-      finishEntry(signature);
+      executePayment(request, buffer, offset, rowIndex, result, signature);
       return;
     }
     long firstPosition = position;
@@ -214,14 +229,15 @@ final class TransferExecutor {
     }
   }
 
-  /** Changes the state, and writes the entry up to and including its links. */
   private void executePayment(
       RequestContext request,
       byte[] buffer,
       int offset,
-      int payerRow,
-      int payeeRow,
-      ResultCode priorResult) {
+      int rowIndex,
+      ResultCode priorResult,
+      @Nullable Encodable signature) {
+    int payerRow = accountRows[rowIndex];
+    int payeeRow = accountRows[rowIndex + 1];
     long amount = TransferLayout.getAmount(buffer, offset);
     ResultCode result = priorResult;
     if (result == ResultCode.OK) {
@@ -236,13 +252,37 @@ final class TransferExecutor {
     if (result == ResultCode.OK) {
       result = transferRules.admitAmount(request, payerRow, payeeRow, amount);
     }
-    accounts.applyChanges(payerRow, payeeRow, BalanceChanges.compute(buffer, offset, result));
+    if (result != ResultCode.OK && request.isLegacy()) {
+      result = convertToLegacy(result);
+    }
+
     writer.writeRaw(entryPrefix.getBuffer(), 0, entryPrefix.getSize());
     writer.writeRaw(buffer, offset, TransferLayout.getSize(buffer, offset));
     result.encode(writer);
-    transferRules
-        .linkEntry(request.bankId(), request.bankRow(), payerRow, payeeRow, result, position)
-        .encode(writer);
+    if (result == ResultCode.OK
+        && !request.isLegacy()
+        && (signature != null || !TransferLayout.isPlain(buffer, offset))
+        && !banks.getBank(accounts.getBankRow(payeeRow)).isMigrated()) {
+      creditCopies
+          .debitPayer(
+              request, TransferLayout.readTransfer(buffer, offset), payerRow, payeeRow, position)
+          .encode(writer);
+    } else {
+      accounts.applyChanges(payerRow, payeeRow, BalanceChanges.compute(buffer, offset, result));
+      transferRules
+          .linkEntry(request.bankId(), request.bankRow(), payerRow, payeeRow, result, position)
+          .encode(writer);
+    }
+    finishEntry(signature);
+  }
+
+  /** Returns the closest result that the programs of a bank that has not migrated can decode. */
+  private static ResultCode convertToLegacy(ResultCode result) {
+    return switch (result) {
+      case PAYER_ACCOUNT_FROZEN, PAYER_ACCOUNT_CLOSED -> ResultCode.UNKNOWN_PAYER_ACCOUNT;
+      case PAYEE_ACCOUNT_FROZEN, PAYEE_ACCOUNT_CLOSED -> ResultCode.UNKNOWN_PAYEE_ACCOUNT;
+      default -> result;
+    };
   }
 
   private void finishEntry(@Nullable Encodable signature) {
@@ -260,7 +300,9 @@ final class TransferExecutor {
   }
 
   private void appendEntries() {
-    entries.appendAll(writer.getBuffer(), entryOffsets, entryCount);
+    if (entryCount > 0) {
+      entries.appendAll(writer.getBuffer(), entryOffsets, entryCount);
+    }
     writer.reset();
     entryCount = 0;
   }

@@ -8,7 +8,6 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
-import io.kestrel.protocol.genesis.Rules;
 
 /**
  * Identifies the commands that can remove a {@link Decision}: a cancellation, a change of
@@ -32,7 +31,7 @@ public final class Withdrawals {
   /** Returns whether execution drops {@code command} from the chain of {@code originClusterId}. */
   static boolean isInForeignChain(Governance governance, Command command, int originClusterId) {
     ClusterState cluster = governance.findCluster(findClusterId(command));
-    return governance.getRulesVersion() > Rules.V1
+    return governance.getRules().hasAlternativeDecisions()
         && cluster != null
         && cluster.status != ClusterStatus.PENDING
         && cluster.getClusterId() != originClusterId;

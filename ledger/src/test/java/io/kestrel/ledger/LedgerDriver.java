@@ -36,6 +36,7 @@ import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.transfer.Generations;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
@@ -214,8 +215,17 @@ final class LedgerDriver {
 
   Request signRequest(int clusterId, int bankId, int keyId, List<Transfer> transfers) {
     PrivateKey key = getPrivateKey("bank-" + bankId);
+    Bank bank = ledger.findBank(bankId);
+    boolean isLegacy =
+        (bank == null || !bank.isMigrated()) && transfers.stream().allMatch(Transfer::isPlain);
     return Request.create(
-        new RequestHeader(clusterId, bankId, keyId, timestampMillis + 1000, transfers.size()),
+        new RequestHeader(
+            clusterId,
+            bankId,
+            keyId,
+            timestampMillis + 1000,
+            transfers.size(),
+            isLegacy ? null : Generations.INITIAL),
         transfers,
         message -> signing.sign(key, Domain.REQUEST, message));
   }

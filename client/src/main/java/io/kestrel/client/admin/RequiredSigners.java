@@ -27,7 +27,8 @@ public record RequiredSigners(
   public static RequiredSigners create(Membership membership, Command command) {
     Set<PublicKey> newKeys = new LinkedHashSet<>();
     for (Operation operation : command.operations()) {
-      if (operation instanceof SetOperators rotation && membership.getRulesVersion() >= Rules.V2) {
+      if (operation instanceof SetOperators rotation
+          && new Rules(membership.getRulesVersion()).requiresNewKeySignatures()) {
         List<PublicKey> currentKeys =
             MembershipViews.decodeKeys(MembershipViews.getOperators(membership, rotation.target()));
         rotation.operators().keys().stream()

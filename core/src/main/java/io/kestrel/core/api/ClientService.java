@@ -220,9 +220,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
         pushConfigurationProof(header.epoch());
       }
     }
-    if (!payload.requests().isEmpty()) {
-      router.feeds().onEntriesExecuted(firstPosition);
-    }
+    router.feeds().onEntriesExecuted(firstPosition);
     if (!payload.commands().isEmpty()) {
       dropRevokedAccess();
     }

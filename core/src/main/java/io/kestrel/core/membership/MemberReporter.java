@@ -18,7 +18,6 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.GenesisVoter;
-import io.kestrel.protocol.genesis.Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -150,7 +149,7 @@ final class MemberReporter {
    */
   private boolean lacksDecidedKey(MemberState member) {
     return member.getRole() == MemberRole.LEARNER
-        && ledger.getRulesVersion() > Rules.V1
+        && ledger.getRules().hasAlternativeDecisions()
         && getCluster().getDecisions().stream()
             .flatMap(
                 decision ->
@@ -174,7 +173,7 @@ final class MemberReporter {
     return member.getRole() == MemberRole.LEARNER
         && member.isComplete()
         && history.missingEntryCount() + history.unindexedEntryCount() > 0
-        && ledger.getRulesVersion() > Rules.V1;
+        && ledger.getRules().hasAlternativeDecisions();
   }
 
   private void generateKeys(long sequence, int keyCount, Runnable onStored) {

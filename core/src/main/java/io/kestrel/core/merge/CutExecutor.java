@@ -17,7 +17,6 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
@@ -111,7 +110,7 @@ public final class CutExecutor implements ChainListener {
    * under rules version 1 the list starts with the first batch that asks for it.
    */
   public boolean hasTermHistory() {
-    return !termHistory.isEmpty() || ledger.getRulesVersion() >= Rules.V2;
+    return !termHistory.isEmpty() || ledger.getRules().hasTermHistory();
   }
 
   public long getExecutedHeight(int clusterId) {
@@ -264,7 +263,7 @@ public final class CutExecutor implements ChainListener {
     if (!cut.id().hasSameTerm(executedCut) && hasTermHistory()) {
       recordTermEnd();
     }
-    if (ledger.getRulesVersion() >= Rules.V3) {
+    if (ledger.getRules().hasNetworkTime()) {
       advanceNetworkTime(cut);
     }
     long firstPosition = ledger.getSize();
@@ -279,7 +278,7 @@ public final class CutExecutor implements ChainListener {
       }
       chains.archiveLinks(chain, executed.getValue());
     }
-    if (ledger.getRulesVersion() >= Rules.V2) {
+    if (ledger.getRules().closesDays()) {
       dayHistory = dayHistory.appendCut(firstPosition, listExecutedTimesMillis());
     }
     executedCut = cut.id();

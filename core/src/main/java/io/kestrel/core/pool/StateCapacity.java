@@ -9,7 +9,6 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -105,7 +104,7 @@ public final class StateCapacity {
   private boolean hasEnded(Hash commandHash, Reservation reservation) {
     OperatorState operators = ledger.findOperatorState(reservation.scope());
     return operators == null
-        || ledger.getRulesVersion() == Rules.V1
+        || !ledger.getRules().hasPendingCommands()
         || scheduler.getMonotonicNanos() > reservation.endNanos()
         || operators.findCommandPosition(commandHash) != Entry.NO_POSITION;
   }

@@ -11,12 +11,16 @@ import io.kestrel.protocol.transfer.TransferLayout;
  */
 public record BalanceChanges(
     long payerAccount, long payeeAccount, long movedAmount, long heldChange) {
+  /** The side of a payment that another entry books: see {@link TransferEntry#isCreditCopy}. */
+  public static final long NO_ACCOUNT = -1;
+
   public static final BalanceChanges NONE = new BalanceChanges(0, 0, 0, 0);
 
   /** Returns the changes of an entry of any kind. */
   public static BalanceChanges compute(byte[] entry) {
     return EntryLayout.getKind(entry) == EntryKind.TRANSFER
         ? compute(entry, EntryLayout.getTransferOffset(entry), EntryLayout.getResult(entry, 0))
+            .restrictTo(EntryLayout.decodeLinks(entry))
         : NONE;
   }
 
@@ -34,6 +38,17 @@ public record BalanceChanges(
         TransferLayout.getPayeeAccount(buffer, offset),
         result == ResultCode.OK ? amount : 0,
         heldChange);
+  }
+
+  /** A balance changes only in the entries of its account's statement. */
+  BalanceChanges restrictTo(TransferLinks links) {
+    return movedAmount == 0
+        ? this
+        : new BalanceChanges(
+            links.payerAccountDistance() == TransferLinks.UNLINKED ? NO_ACCOUNT : payerAccount,
+            links.payeeAccountDistance() == TransferLinks.UNLINKED ? NO_ACCOUNT : payeeAccount,
+            movedAmount,
+            heldChange);
   }
 
   public long getBalanceChange(long account) {

@@ -29,6 +29,9 @@ public final class EntryKeys {
     int offset = EntryLayout.getTransferOffset(buffer, entryOffset);
     int bankId = BigEndian.getInt(buffer, offset - Integer.BYTES);
     if (TransferLayout.isPlain(buffer, offset)) {
+      if (EntryLayout.isCreditCopy(buffer, offset)) {
+        return 0;
+      }
       visitor.visitKey(
           bankId,
           TransferLayout.getIdHigh(buffer, offset),

@@ -70,6 +70,24 @@ public final class EntryLayout {
     return decodeLinks(entry).payeeBankId();
   }
 
+  /** Returns {@link TransferEntry#isInFeed} of an entry of any kind. */
+  public static boolean isInFeed(byte[] entry, int bankId) {
+    return getKind(entry) == EntryKind.TRANSFER
+        && (getBankId(entry) == bankId
+            ? !isCreditCopy(entry, getTransferOffset(entry))
+            : getPayeeBankId(entry) == bankId);
+  }
+
+  /**
+   * Returns {@link TransferEntry#isCreditCopy} of the entry whose transfer is at {@code
+   * transferOffset}.
+   */
+  static boolean isCreditCopy(byte[] buffer, int transferOffset) {
+    int resultOffset = transferOffset + TransferLayout.getSize(buffer, transferOffset);
+    return buffer[resultOffset] == ResultCode.OK.getNumber()
+        && buffer[resultOffset + 1] == TransferLinks.UNLINKED;
+  }
+
   /** Returns the links of a transfer entry. */
   public static TransferLinks decodeLinks(byte[] entry) {
     int transferOffset = getTransferOffset(entry);

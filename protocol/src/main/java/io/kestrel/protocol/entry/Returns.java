@@ -18,6 +18,7 @@ public final class Returns {
   public static boolean isReturnable(TransferEntry original, int bankId) {
     return original.result() == ResultCode.OK
         && original.transfer().getKind() != TransferKind.RETURN
+        && !original.hasCreditCopy()
         && original.getPayeeBankId() == bankId;
   }
 

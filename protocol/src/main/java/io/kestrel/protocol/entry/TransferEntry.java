@@ -70,8 +70,22 @@ public record TransferEntry(
     return keyIndex == Transfer.NO_KEY ? null : transfer.listKeys(bankId).get(keyIndex);
   }
 
+  /**
+   * Returns whether this entry repeats a payment of its batch in the format of Kestrel 0.3.0, for a
+   * payee's bank that has not migrated. It is only in the payee's statement and feed, and records
+   * no key.
+   */
+  public boolean isCreditCopy() {
+    return result == ResultCode.OK && links.payerAccountDistance() == TransferLinks.UNLINKED;
+  }
+
+  /** Returns whether the payee gets this payment by a later {@link #isCreditCopy credit copy}. */
+  public boolean hasCreditCopy() {
+    return result == ResultCode.OK && links.payeeAccountDistance() == TransferLinks.UNLINKED;
+  }
+
   public BalanceChanges getBalanceChanges() {
-    return BalanceChanges.compute(transfer.toBytes(), 0, result);
+    return BalanceChanges.compute(transfer.toBytes(), 0, result).restrictTo(links);
   }
 
   /** Returns the owner of the payer account if the entry took effect, otherwise {@link #bankId}. */
@@ -79,7 +93,10 @@ public record TransferEntry(
     return transfer.getKind().isSubmittedByPayee() ? links.payeeBankId() : bankId;
   }
 
-  /** Returns the owner of the payee account if the entry took effect, otherwise {@link #bankId}. */
+  /**
+   * Returns the owner of the payee account if the entry took effect and has no credit copy,
+   * otherwise {@link #bankId}.
+   */
   public int getPayeeBankId() {
     return transfer.getKind().isSubmittedByPayee() ? bankId : links.payeeBankId();
   }

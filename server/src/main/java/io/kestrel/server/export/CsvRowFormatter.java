@@ -9,6 +9,7 @@ import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -53,7 +54,7 @@ final class CsvRowFormatter {
 
   private void appendRow(long position, Entry entry) {
     EntryOrigin origin = entry.origin();
-    rows.append(position).append(',').append(entry.getKind().getName()).append(',');
+    rows.append(position).append(',').append(getKindName(entry)).append(',');
     rows.append(getRegionName(origin.clusterId())).append(',').append(origin.epoch()).append(',');
     rows.append(origin.timestampMillis()).append(',');
     switch (entry) {
@@ -79,6 +80,16 @@ final class CsvRowFormatter {
     rows.append(transfer.payeeAccount()).append(',').append(transfer.amount()).append(',');
     rows.append(transfer.currency()).append(',');
     HexFormat.of().formatHex(rows, transfer.reference()).append(',');
+    TransferDetail.appendCell(rows, entry);
+  }
+
+  /** The two kinds that repeat an earlier row's bank and ID are not exported as transfers. */
+  private static String getKindName(Entry entry) {
+    return switch (entry) {
+      case TransferEntry copy when copy.isCreditCopy() -> "credit_copy";
+      case TransferEntry expiry when expiry.transfer().getKind() == TransferKind.EXPIRY -> "expiry";
+      default -> entry.getKind().getName();
+    };
   }
 
   private void appendOther(ResultCode result, String detail) {

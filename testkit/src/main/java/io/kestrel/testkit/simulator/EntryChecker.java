@@ -12,6 +12,8 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.protocol.transfer.TransferKind;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +29,7 @@ final class EntryChecker {
   private final Set<Transfer> signedTransfers = new HashSet<>();
   private final Set<RegistryOperation.RevokeBankKey> revocations = new HashSet<>();
   private final Set<Integer> migratedBankIds = new HashSet<>();
+  private final Deque<Transfer> expectedCreditCopies = new ArrayDeque<>();
   private List<Integer> activeClusterIds;
 
   /** The key of the current request, which only its first entry names. */
@@ -60,6 +63,7 @@ final class EntryChecker {
         entry.origin(),
         epoch);
     switch (entry) {
+      case TransferEntry copy when copy.isCreditCopy() -> checkCreditCopy(position, copy);
       case TransferEntry transfer -> checkTransfer(position, transfer);
       case MembershipEntry _ -> epochByClusterId.put(clusterId, epoch + 1);
       case TopologyEntry change -> activeClusterIds = change.topology().clusterIds();
@@ -115,8 +119,30 @@ final class EntryChecker {
         payable);
     if (payable) {
       balanceByAccount.merge(transfer.payerAccount(), -transfer.amount(), Long::sum);
-      balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Long::sum);
+      if (entry.hasCreditCopy()) {
+        expectedCreditCopies.add(
+            new Transfer(
+                transfer.id(),
+                transfer.payerAccount(),
+                transfer.payeeAccount(),
+                transfer.amount(),
+                transfer.currency(),
+                transfer.reference()));
+      } else {
+        balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Long::sum);
+      }
     }
+  }
+
+  private void checkCreditCopy(long position, TransferEntry copy) {
+    Transfer transfer = copy.transfer();
+    SimulationFailure.check(
+        transfer.equals(expectedCreditCopies.poll()),
+        "P7",
+        "position=%d credits %s, which is not the next debited payment",
+        position,
+        transfer);
+    balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Long::sum);
   }
 
   /** Checks that the result names exactly the key that is recorded, and returns whether one is. */

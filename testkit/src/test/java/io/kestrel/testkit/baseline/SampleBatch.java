@@ -139,7 +139,11 @@ record SampleBatch(
         long distance = random.nextInt(1, 4000);
         new TransferLinks(distance, distance, distance, distance, random.nextInt(BANK_COUNT))
             .encode(entry);
-        entry.writeOptional(index > 0 ? null : writer -> RequestSignature.encode(writer, marked));
+        if (index > 0) {
+          entry.writeByte(RequestSignature.ABSENT);
+        } else {
+          RequestSignature.encode(entry, marked);
+        }
         entries.add(entry.toByteArray());
       }
     }

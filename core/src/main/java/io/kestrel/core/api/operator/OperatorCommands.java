@@ -34,7 +34,6 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Member;
 import java.time.Instant;
 import java.util.List;
@@ -155,7 +154,7 @@ public final class OperatorCommands {
    * and would get its receipt. So a dry run first executes all that had committed before the call.
    */
   private void awaitSequenceCheck(Call call, Command command, Hash hash, Runnable step) {
-    if (ledger.getRulesVersion() > Rules.V1) {
+    if (ledger.getRules().hasPendingCommands()) {
       step.run();
       return;
     }

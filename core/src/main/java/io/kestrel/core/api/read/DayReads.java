@@ -10,7 +10,6 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetClosedDay;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.receipt.ClosedDay;
 import java.time.LocalDate;
 
@@ -38,7 +37,7 @@ public record DayReads(
 
   private ClosedDay requireClosedDay(LocalDate date, long size) {
     DayHistory days = executor.getDayHistory();
-    if (ledger.getRulesVersion() < Rules.V2 || days.isUnrecorded(date.toEpochDay())) {
+    if (!ledger.getRules().closesDays() || days.isUnrecorded(date.toEpochDay())) {
       throw new CallException(
           ErrorCode.NOT_FOUND,
           "date=%s is not recorded, expected a day that began after rules version 2 was activated; read by position instead"

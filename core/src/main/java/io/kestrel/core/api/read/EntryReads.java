@@ -14,7 +14,6 @@ import io.kestrel.protocol.api.GetEntries;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.ScanFeed;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.TopologyEntry;
@@ -125,10 +124,7 @@ public final class EntryReads {
                 call.getFrame().getCallId(),
                 start,
                 count,
-                entry ->
-                    EntryLayout.getKind(entry) == EntryKind.TRANSFER
-                        && (EntryLayout.getBankId(entry) == bankId
-                            || EntryLayout.getPayeeBankId(entry) == bankId)));
+                entry -> EntryLayout.isInFeed(entry, bankId)));
   }
 
   private void admitFeedRead(int bankId, Permissions permissions) {

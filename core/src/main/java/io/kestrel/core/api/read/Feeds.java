@@ -76,7 +76,10 @@ public final class Feeds {
       }
       for (byte[] entry : entries) {
         if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
-          pushToBank(EntryLayout.getBankId(entry), position);
+          int bankId = EntryLayout.getBankId(entry);
+          if (EntryLayout.isInFeed(entry, bankId)) {
+            pushToBank(bankId, position);
+          }
           pushToBank(EntryLayout.getPayeeBankId(entry), position);
         }
         position++;
