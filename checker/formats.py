@@ -8,16 +8,37 @@ SIGNATURE_BYTES = 64
 HASH_BYTES = 32
 TRANSFER_FIELDS = struct.Struct(">I16sqqq3sB")
 KIND_NAMES = {1: "transfer", 2: "command", 3: "membership", 4: "topology"}
-TRANSFER_RESULTS = (
-    "ok unknown_bank wrong_region unknown_key key_revoked bank_suspended unknown_payer_account"
+RESULT_NAMES_BY_FIRST_NUMBER = {
+    0: "ok unknown_bank wrong_region unknown_key key_revoked bank_suspended unknown_payer_account"
     " payer_account_not_owned invalid_amount same_account unknown_payee_account currency_mismatch"
-    " transfer_limit_exceeded daily_limit_exceeded insufficient_funds balance_overflow"
-).split()
+    " transfer_limit_exceeded daily_limit_exceeded insufficient_funds balance_overflow",
+    24: "duplicate_id duplicate_alternate_id return_conflict",
+    163: "reserved rejected expired group_settled",
+    177: "deadline_passed deadline_too_late too_many_reservations reservation_not_open"
+    " reservation_mismatch amount_exceeds_reservation return_exceeds_original group_failed"
+    " missing_signature",
+}
+TRANSFER_RESULTS = {
+    number: name
+    for first_number, names in RESULT_NAMES_BY_FIRST_NUMBER.items()
+    for number, name in enumerate(names.split(), first_number)
+}
+EXTENSION_MARKER = 255
+TIMED_KINDS = {"reservation", "commit", "rejection", "expiry", "group"}
 
 Entry = namedtuple("Entry", "kind cluster_id epoch timestamp_ms body")
-# `distances`: payer account, payee account, bank, payee bank. `expiry_ms`: None after the first
-# entry of a request.
-Transfer = namedtuple("Transfer", "bank id payer payee amount currency result distances expiry_ms")
+# `distances`: payer account, payee account, bank, other bank. `expiry_ms`: None after the first
+# entry of a request. `action`: the fields that only `kind` has.
+Transfer = namedtuple(
+    "Transfer",
+    "bank id payer payee amount currency result distances expiry_ms kind action network_time_ms",
+    defaults=["payment", None, 0],
+)
+Reservation = namedtuple("Reservation", "deadline_ms")
+ReservationEnd = namedtuple("ReservationEnd", "position id amount")
+Return = namedtuple("Return", "position original_amount index returned_amount")
+Group = namedtuple("Group", "expiry_ms legs signers")
+Leg = namedtuple("Leg", "payer payee amount currency")
 Command = namedtuple(
     "Command", "scope sequence sequence_count expiry_ms lead_ms operations data succeeded"
 )
@@ -47,6 +68,9 @@ class Reader:
 
     def read_integer(self, length, signed=False):
         return int.from_bytes(self.read_bytes(length), "big", signed=signed)
+
+    def read_struct(self, layout):
+        return struct.unpack(layout, self.read_bytes(struct.calcsize(layout)))
 
     def read_u8(self):
         return self.read_integer(1)
@@ -187,18 +211,65 @@ def read_operation(reader):
     return (name, *(read_field(reader) for read_field in field_readers))
 
 
+def read_leg(reader):
+    *fields, reference_length = reader.read_struct(">qqq3sB")
+    reader.read_bytes(reference_length)
+    return Leg(*fields)
+
+
+def read_signer(reader):
+    bank = reader.read_u31()
+    reader.read_bytes(KEY_BYTES + SIGNATURE_BYTES)
+    return bank
+
+
+def read_group(reader):
+    _, expiry_ms = reader.read_struct(">Iq")
+    return Group(expiry_ms, reader.read_list(read_leg), reader.read_list(read_signer))
+
+
+def read_reservation_end(reader):
+    return ReservationEnd(*reader.read_struct(">q16sq"))
+
+
+# Workloads send no cancellation, migration or optional field, so those are unreadable too.
+ACTIONS = {
+    3: ("reservation", lambda reader: Reservation(*reader.read_struct(">q"))),
+    4: ("commit", read_reservation_end),
+    5: ("rejection", read_reservation_end),
+    6: ("expiry", read_reservation_end),
+    7: ("return", lambda reader: Return(*reader.read_struct(">qqIq"))),
+    8: ("group", read_group),
+    9: ("leg", lambda reader: reader.read_struct(">I16sHH")),
+}
+
+
 def read_transfer(reader):
     *fields, reference_length = TRANSFER_FIELDS.unpack_from(reader.data, reader.offset)
-    reader.offset += TRANSFER_FIELDS.size + reference_length + 1
-    result = TRANSFER_RESULTS[reader.data[reader.offset - 1]]
+    reader.offset += TRANSFER_FIELDS.size
+    kind, action = "payment", None
+    if reference_length == EXTENSION_MARKER:
+        tag, flags, reference_length = reader.read_struct("BBB")
+        if flags:
+            raise FormatError(f"transfer {flags=}, expected 0")
+        reader.offset += reference_length
+        kind, read_action = ACTIONS[tag]
+        action = read_action(reader)
+    else:
+        reader.offset += reference_length
+    result = TRANSFER_RESULTS[reader.data[reader.offset]]
+    reader.offset += 1
     distances = reader.read_varints(4)
     if distances[3]:
         reader.offset += 4  # payeeBankId
+    network_time_ms = reader.read_varints(1)[0] if kind in TIMED_KINDS else 0
+    if kind == "group":
+        reader.offset += 2  # failedLegIndex
     expiry_ms = None
-    if reader.read_u8():
-        _, expiry_ms, _, duplicate_count = reader.read_varints(4)
+    if request_version := reader.read_u8():
+        _, expiry_ms, *_, duplicate_count = reader.read_varints({1: 4, 2: 6}[request_version])
         reader.offset += SIGNATURE_BYTES + duplicate_count * (2 + HASH_BYTES)
-    return Transfer(*fields, result, distances, expiry_ms)
+    return Transfer(*fields, result, distances, expiry_ms, kind, action, network_time_ms)
 
 
 def read_command(reader):

@@ -8,11 +8,14 @@ from checker.clusters import Clusters
 from checker.formats import FormatError, decode_entry, decode_genesis
 from checker.merkle import MerkleTree
 from checker.record import RecordError, create_transfer_key
+from checker.settlement import Settlement
 from checker.violations import Promise
 
 EXPORT_COLUMNS = (
     "position kind region epoch bank transfer_id payer_account payee_account amount currency result"
 )
+# The other kinds follow from an entry of these, and have no row in history.csv.
+PLANNED_KINDS = {"payment", "reservation", "group"}
 
 
 class Ledger:
@@ -27,6 +30,7 @@ class Ledger:
         self.balances_by_size_and_account = {}
         self.exported_size = 0
         self.accounts = Accounts(violations)
+        self.settlement = Settlement(self.accounts, violations)
         self.tree = MerkleTree()
         values = record.read_ledger_values()
         try:
@@ -73,6 +77,8 @@ class Ledger:
         # A topology entry repeats the origin of an earlier command.
         if entry.kind != "topology":
             self.clusters.check_origin(position, entry)
+        is_leg = entry.kind == "transfer" and entry.body.kind == "leg"
+        self.settlement.check_leg_order(position, is_leg)
         if entry.kind == "transfer":
             return cells + self.apply_transfer(position, entry)
         self.amounts.append(0)
@@ -100,7 +106,8 @@ class Ledger:
         transfer = entry.body
         transfer_id = format_uuid(transfer.id)
         key = create_transfer_key(transfer.bank, transfer_id)
-        first_position = self.positions_by_key.setdefault(key, position)
+        has_key = transfer.kind not in ("expiry", "leg") and transfer.result != "duplicate_id"
+        first_position = self.positions_by_key.setdefault(key, position) if has_key else position
         if first_position != position:
             self.violations.add_violation(
                 Promise.AT_MOST_ONCE, f"transfer={key} is at {first_position} and {position}"
@@ -111,9 +118,13 @@ class Ledger:
                 f"position={position}: expiry_ms={transfer.expiry_ms},"
                 f" expected at least {entry.timestamp_ms}",
             )
-        self.amounts.append(transfer.amount)
-        self.results.append(transfer.result)
-        self.accounts.apply_transfer(position, entry.cluster_id, transfer)
+        movement = transfer.action.legs[0] if transfer.kind == "group" else transfer
+        self.amounts.append(movement.amount)
+        self.results.append(transfer.result if transfer.kind in PLANNED_KINDS else None)
+        if transfer.kind == "payment":
+            self.accounts.apply_transfer(position, entry.cluster_id, transfer)
+        else:
+            self.settlement.apply_transfer(position, entry)
         return (
             str(transfer.bank),
             transfer_id,

@@ -9,6 +9,7 @@ from uuid import UUID
 from checker.formats import TRANSFER_RESULTS
 from checker.record import MICROS_PER_SECOND, PROBE_COLUMNS, READ_COLUMNS, SUBMISSION_COLUMNS
 
+RESULT_NUMBERS = {name: number for number, name in TRANSFER_RESULTS.items()}
 REGIONS = ("frankfurt", "lagos", "sydney")
 DURATION_S = 40
 CREDIT_LIMIT = 1000
@@ -114,7 +115,7 @@ def encode_entry(entry):
         *(entry[name] for name in ("payer_account", "payee_account", "amount")),
         entry["currency"].encode(),
         0,
-        TRANSFER_RESULTS.index(entry["result"]),
+        RESULT_NUMBERS[entry["result"]],
     )
     signature = b"\x01" + encode_varints(0, entry["expiry_ms"], 1, 0) + bytes(64)
     return header + transfer + encode_varints(*entry["distances"]) + signature

@@ -5,7 +5,10 @@ import io.kestrel.auditor.LedgerCommand;
 import io.kestrel.cli.bootstrap.BootstrapCommand;
 import io.kestrel.cli.client.AccountCommand;
 import io.kestrel.cli.client.FeedCommand;
+import io.kestrel.cli.client.GroupCommand;
 import io.kestrel.cli.client.ReceiptCommand;
+import io.kestrel.cli.client.ReservationCommand;
+import io.kestrel.cli.client.ReturnCommand;
 import io.kestrel.cli.client.TransferCommand;
 import io.kestrel.cli.dashboard.DashboardCommand;
 import io.kestrel.cli.genesis.GenesisCommand;
@@ -72,6 +75,9 @@ public final class Main {
           ProposalCommand.class,
           EvidenceCommand.class,
           TransferCommand.class,
+          ReservationCommand.class,
+          GroupCommand.class,
+          ReturnCommand.class,
           AccountCommand.class,
           FeedCommand.class,
           ReceiptCommand.class,
@@ -90,6 +96,8 @@ public final class Main {
           "auditor",
           "operator",
           "transfer",
+          "reservation",
+          "return",
           "account",
           "feed");
 

@@ -100,4 +100,13 @@ final class GatewayProcess implements AutoCloseable {
     process.destroyForcibly().onExit().join();
     ports.close();
   }
+
+  Reply sendFile(String path, Path file) throws IOException {
+    return sendRequest(createRequest(path).POST(BodyPublishers.ofFile(file)));
+  }
+
+  Path downloadPostReply(String path, byte[] body, Path file) throws IOException {
+    HttpRequest request = createRequest(path).POST(BodyPublishers.ofByteArray(body)).build();
+    return client.sendAsync(request, BodyHandlers.ofFile(file)).join().body();
+  }
 }

@@ -1,11 +1,13 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ClosedDay;
 import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.SettlementQuery;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -51,7 +53,8 @@ public abstract sealed class AccountReader extends PrincipalClient
   /**
    * Reads an account's last {@code maxCount} entries before {@code endPosition}, and its balances
    * around them. With {@code maxCount} 0 that is the balance at a position. The cost does not
-   * depend on the length of the history.
+   * depend on the length of the history. A group is never divided: its further legs exceed {@code
+   * maxCount}, and it counts whole if its first entry is before {@code endPosition}.
    *
    * @param endPosition {@code Long.MAX_VALUE} for the current end of the ledger
    */
@@ -111,6 +114,59 @@ public abstract sealed class AccountReader extends PrincipalClient
             reader
                 .readDay(date)
                 .thenCompose(day -> reader.readStatement(day, accountId, firstPosition, maxCount)));
+  }
+
+  /**
+   * Reads the state of the reservation whose entry is at {@code position}. Fails with {@code
+   * NOT_FOUND} if that entry's result is not {@code RESERVED}.
+   */
+  public final CompletableFuture<Verified<ReservationStatus>> getReservationStatus(long position) {
+    requirePosition("position", position);
+    return runSettlementRead(reader -> reader.readReservation(position));
+  }
+
+  /**
+   * Reads only a reservation's own entry, which is faster, and fails like {@link
+   * #getReservationStatus}.
+   */
+  public final CompletableFuture<TransferReceipt> getReservation(long position) {
+    return getEntry(position)
+        .thenCompose(
+            entry ->
+                entry.value() instanceof TransferReceipt receipt
+                        && receipt.getResult() == ResultCode.RESERVED
+                    ? CompletableFuture.completedFuture(receipt)
+                    : getReservationStatus(position)
+                        .thenApply(status -> status.value().reservation()));
+  }
+
+  /**
+   * Reads how much of the transfer at {@code position} has been returned. Fails with {@code
+   * NOT_FOUND} unless that is a settled payment, commit or leg.
+   */
+  public final CompletableFuture<Verified<ReturnStatus>> getReturnStatus(long position) {
+    requirePosition("position", position);
+    return runSettlementRead(reader -> reader.readReturns(position));
+  }
+
+  /** Reads the state of a group in the reader's own region, also if the submitter's is down. */
+  public final CompletableFuture<Verified<GroupStatus>> getGroupStatus(GroupProposal proposal) {
+    proposal.requireNetwork(core.getSigning().networkId());
+    SettlementQuery.GroupEntry query =
+        new SettlementQuery.GroupEntry(
+            proposal.submitterBankId(),
+            proposal.id(),
+            proposal.computeTermsHash(),
+            proposal.group().expiryMillis());
+    return runSettlementRead(reader -> reader.readGroup(query));
+  }
+
+  private <T> CompletableFuture<Verified<T>> runSettlementRead(
+      Function<SettlementReader, CompletableFuture<T>> read) {
+    return runRead(
+        (callContext, head) ->
+            read.apply(new SettlementReader(core, callContext, head))
+                .thenApply(value -> new Verified<>(value, head)));
   }
 
   private <T> CompletableFuture<Verified<T>> runDayRead(

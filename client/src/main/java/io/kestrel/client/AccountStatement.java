@@ -18,12 +18,35 @@ public record AccountStatement(
     long endPosition,
     long openingBalance,
     long closingBalance,
-    List<TransferReceipt> entries) {
+    List<TransferReceipt> entries,
+    long openingHeldAmount,
+    long closingHeldAmount) {
   /** A statement holds each entry's proof, about 1 KB, in memory. */
   public static final int MAX_ENTRY_COUNT = 100_000;
 
   public AccountStatement {
     entries = List.copyOf(entries);
+  }
+
+  /** Creates the statement of an account without open reservations. */
+  public AccountStatement(
+      long accountId,
+      String currency,
+      long previousPosition,
+      long endPosition,
+      long openingBalance,
+      long closingBalance,
+      List<TransferReceipt> entries) {
+    this(
+        accountId,
+        currency,
+        previousPosition,
+        endPosition,
+        openingBalance,
+        closingBalance,
+        entries,
+        0,
+        0);
   }
 
   public long getFirstPosition() {

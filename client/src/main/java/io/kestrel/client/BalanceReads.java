@@ -16,6 +16,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Group;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -229,7 +230,12 @@ final class BalanceReads {
     boolean addAnswer(List<BalanceStatement> balances) {
       Set<Long> omittedIds = new HashSet<>(accountIds);
       for (BalanceStatement balance : balances) {
-        if (!omittedIds.remove(balance.accountId()) || balance.ledgerSize() != ledgerSize) {
+        // A size inside a group is raised to include the account's last leg.
+        long addedCount = balance.ledgerSize() - ledgerSize;
+        if (!omittedIds.remove(balance.accountId())
+            || addedCount < 0
+            || addedCount > Group.MAX_LEG_COUNT
+            || (addedCount > 0 && balance.lastPosition() != balance.ledgerSize() - 1)) {
           throw new VerificationException(
               "balance has accountId=%d ledgerSize=%d, expected each requested account at most once, and ledgerSize=%d"
                   .formatted(balance.accountId(), balance.ledgerSize(), ledgerSize));

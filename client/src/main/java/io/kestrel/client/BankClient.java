@@ -2,18 +2,25 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Principal;
 import io.kestrel.client.session.Router;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -203,6 +210,90 @@ public final class BankClient extends AccountReader {
               return CompletableFuture.completedFuture(home);
             })
         .thenAccept(home -> {});
+  }
+
+  /**
+   * Holds the amount of {@code payment} until the payee's bank commits or rejects it, or until
+   * {@code deadline}. The result {@code RESERVED} means that it is held, and not yet paid.
+   */
+  public CompletableFuture<Outcome> createReservation(Transfer payment, Instant deadline) {
+    return submit(payment.withAction(new Action.Reservation(deadline.toEpochMilli())));
+  }
+
+  /**
+   * As the payee's bank, takes {@code amount} of a reservation and releases the rest.
+   *
+   * @param id a new ID of this bank, to be reused in retries
+   */
+  public CompletableFuture<Outcome> commitReservation(
+      UUID id, TransferReceipt reservation, long amount) {
+    return submit(reservation.getEntry().createCommit(reservation.getPosition(), id, amount));
+  }
+
+  /**
+   * As the payee's bank, releases a reservation. That succeeds with the result {@code REJECTED}.
+   */
+  public CompletableFuture<Outcome> rejectReservation(UUID id, TransferReceipt reservation) {
+    return submit(reservation.getEntry().createRejection(reservation.getPosition(), id));
+  }
+
+  /** Returns a group for the other debited banks to sign, and this one to submit. Sends nothing. */
+  public GroupProposal proposeGroup(UUID id, List<Group.Leg> legs, Instant expiry) {
+    return new GroupProposal(
+        core.getSigning().networkId(),
+        getBankId(),
+        id,
+        new Group(expiry.toEpochMilli(), legs, List.of()));
+  }
+
+  /**
+   * Authorizes the debits of this bank in {@code proposal}, irrevocably until its expiry. Sends
+   * nothing.
+   *
+   * @throws IllegalArgumentException as {@link GroupProposal#verifySignatures} does
+   */
+  public CompletableFuture<GroupProposal> signGroup(GroupProposal proposal) {
+    proposal.verifySignatures(core.getSigning());
+    Principal principal = getPrincipal();
+    PublicKey key = core.getSigner(principal).getPublicKey();
+    Hash termsHash = proposal.computeTermsHash();
+    return core.runCall(
+        new CallContext(this::getPrincipal),
+        getTimeout(),
+        callContext ->
+            CompletableFuture.completedFuture(
+                proposal.withSignature(
+                    getBankId(), key, principal.sign(core.getSigning(), Domain.GROUP, termsHash))),
+        Optional::empty);
+  }
+
+  /**
+   * Submits a group. With the result {@code GROUP_SETTLED} every leg moved its amount, and with any
+   * other none did.
+   *
+   * @throws IllegalArgumentException if the proposal names another submitter or network, or has an
+   *     invalid signature
+   */
+  public CompletableFuture<Outcome> submitGroup(GroupProposal proposal) {
+    if (proposal.submitterBankId() != getBankId()) {
+      throw new IllegalArgumentException(
+          "the group has submitterBankId=%d, expected this bank's ID %d"
+              .formatted(proposal.submitterBankId(), getBankId()));
+    }
+    proposal.verifySignatures(core.getSigning());
+    return submit(Transfer.createGroup(proposal.id(), proposal.group()));
+  }
+
+  /**
+   * Pays back {@code amount} of the settled transfer to this bank at {@code originalPosition}. It
+   * reads the earlier returns first. If that fails, so does the future, and this call sent nothing.
+   *
+   * @param id a new ID of this bank, to be reused in retries
+   */
+  public CompletableFuture<Outcome> returnTransfer(
+      UUID id, long originalPosition, long amount, byte[] reference) {
+    return core.getReturnSubmitter()
+        .submitReturn(this, new ReturnSubmitter.Order(id, originalPosition, amount, reference));
   }
 
   /** Opens the bank's feed at {@code firstPosition}. Use one feed per bank and connection. */

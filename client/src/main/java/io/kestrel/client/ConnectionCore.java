@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.CallFailedException;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,6 +53,8 @@ final class ConnectionCore {
   private final StoppableScheduler scheduler;
   private final StatisticsCollector statistics;
   private final SessionEnvironment environment;
+  private final ReturnSubmitter returnSubmitter = new ReturnSubmitter();
+  private final Map<Principal, Signer> signers = new ConcurrentHashMap<>();
   private final TrustedState trustedState;
   private final Router router;
   private final SentIdRecorder sentIdRecorder;
@@ -164,6 +169,14 @@ final class ConnectionCore {
     return submitter;
   }
 
+  SigningContext getSigning() {
+    return environment.signing();
+  }
+
+  ReturnSubmitter getReturnSubmitter() {
+    return returnSubmitter;
+  }
+
   TransferReads getTransferReads() {
     return transferReads;
   }
@@ -194,6 +207,10 @@ final class ConnectionCore {
         signer);
   }
 
+  Signer getSigner(Principal principal) {
+    return requireNonNull(signers.get(principal));
+  }
+
   Principal addKeyPrincipal(Role role, Signer signer) {
     ByteString publicKey = FrameBytes.encode(signer.getPublicKey());
     return addPrincipal(Authenticate.newBuilder().setRole(role).setPublicKey(publicKey), signer);
@@ -202,6 +219,7 @@ final class ConnectionCore {
   private Principal addPrincipal(Authenticate.Builder identity, Signer signer) {
     int spreadIndex = principalCount.getAndIncrement() % ReplicaSelector.PREFERRED_VOTER_COUNT;
     Principal principal = new Principal(identity.build(), signer::sign, spreadIndex);
+    signers.put(principal, signer);
     execute(() -> environment.principals().add(principal));
     return principal;
   }

@@ -128,7 +128,9 @@ record DayReader(
                               opening.balance(),
                               closing.balance(),
                               entries,
-                              scan.getNextPosition()));
+                              scan.getNextPosition(),
+                              opening.heldAmount(),
+                              closing.heldAmount()));
             });
   }
 

@@ -17,9 +17,23 @@ public record DayStatement(
     long openingBalance,
     long closingBalance,
     List<TransferReceipt> entries,
-    long nextPosition) {
+    long nextPosition,
+    long openingHeldAmount,
+    long closingHeldAmount) {
   public DayStatement {
     entries = List.copyOf(entries);
+  }
+
+  /** Creates the statement of an account without open reservations. */
+  public DayStatement(
+      ClosedDay day,
+      long accountId,
+      String currency,
+      long openingBalance,
+      long closingBalance,
+      List<TransferReceipt> entries,
+      long nextPosition) {
+    this(day, accountId, currency, openingBalance, closingBalance, entries, nextPosition, 0, 0);
   }
 
   public boolean hasLaterEntries() {

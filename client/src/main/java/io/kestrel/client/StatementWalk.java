@@ -1,7 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.protocol.entry.BalanceChanges;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -13,14 +15,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Builds an {@link AccountStatement} by following an account's links backward from a point at which
- * its balance is certain, and undoing each entry on the way.
+ * its balance is certain, and undoing each entry on the way. Neither end of a statement divides a
+ * group.
  */
 final class StatementWalk {
   private final LedgerReads reads;
   private final CallContext callContext;
   private final long accountId;
   private final String currency;
-  private final long endPosition;
   private final int maxCount;
   private final PageSizer pageSizer = new PageSizer();
 
@@ -31,8 +33,14 @@ final class StatementWalk {
   private long position;
 
   private long balance;
+  private long heldAmount;
+  private long endPosition;
   private long closingBalance;
+  private long closingHeldAmount;
   private long entryBytes;
+
+  /** Where the last undone entry took effect. An entry above that is a leg of the same group. */
+  private long undonePosition = Long.MAX_VALUE;
 
   /** Prepares a walk from the end of {@code start}, an empty statement, to {@code endPosition}. */
   StatementWalk(
@@ -50,6 +58,8 @@ final class StatementWalk {
     this.position = start.previousPosition();
     this.balance = start.openingBalance();
     this.closingBalance = balance;
+    this.heldAmount = start.openingHeldAmount();
+    this.closingHeldAmount = heldAmount;
   }
 
   /** Returns the empty statement that ends where {@code balance} was certified. */
@@ -61,7 +71,9 @@ final class StatementWalk {
         balance.ledgerSize(),
         balance.balance(),
         balance.balance(),
-        List.of());
+        List.of(),
+        balance.heldAmount(),
+        balance.heldAmount());
   }
 
   /** Walks to the end, under {@code checkpoint}, which covers the start. */
@@ -76,7 +88,10 @@ final class StatementWalk {
   private CompletableFuture<Optional<Verified<AccountStatement>>> readPage(
       Scheduler scheduler, Checkpoint checkpoint) {
     EntryList.Account list = new EntryList.Account(accountId);
-    int remainingCount = position >= endPosition ? Integer.MAX_VALUE : maxCount - entries.size();
+    int remainingCount =
+        position >= endPosition
+            ? Integer.MAX_VALUE
+            : (int) Math.max(maxCount - entries.size(), position - undonePosition);
     return pageSizer
         .readPage(
             scheduler,
@@ -89,7 +104,6 @@ final class StatementWalk {
               for (EntryReceipt entry : page.value().entries()) {
                 if (!isComplete()) {
                   undoEntry((TransferReceipt) entry);
-                  position = list.getPreviousPosition(entry);
                 }
               }
               RangeReceipt.detachSparseEntries(entries.subList(previousCount, entries.size()));
@@ -99,20 +113,33 @@ final class StatementWalk {
             });
   }
 
-  private void undoEntry(TransferReceipt entry) {
-    balance -= entry.getBalanceChange(accountId);
-    if (entry.getPosition() < endPosition) {
-      entries.add(entry);
-      entryBytes += entry.getEntryBytes().length;
+  private void undoEntry(TransferReceipt receipt) {
+    TransferEntry entry = receipt.getEntry();
+    long effectivePosition = entry.getEffectivePosition(position);
+    if (position >= endPosition && effectivePosition < endPosition) {
+      endPosition = position + 1;
+      if (isComplete()) {
+        return;
+      }
+    }
+    BalanceChanges changes = BalanceChanges.compute(receipt.getEntryBytes());
+    balance -= changes.getBalanceChange(accountId);
+    heldAmount -= changes.getHeldChange(accountId);
+    if (position < endPosition) {
+      entries.add(receipt);
+      entryBytes += receipt.getEntryBytes().length;
     } else {
       closingBalance = balance;
+      closingHeldAmount = heldAmount;
     }
+    undonePosition = effectivePosition;
+    position = entry.getPreviousInStatement(position, accountId);
   }
 
   private boolean isComplete() {
     return position == Entry.NO_POSITION
-        || (position < endPosition
-            && (entries.size() == maxCount
+        || (position < Math.min(endPosition, undonePosition)
+            && (entries.size() >= maxCount
                 || entryBytes >= AccountStatement.computeMaxPageBytes(maxCount)));
   }
 
@@ -120,6 +147,14 @@ final class StatementWalk {
     List<TransferReceipt> oldestFirst = new ArrayList<>(entries);
     Collections.reverse(oldestFirst);
     return new AccountStatement(
-        accountId, currency, position, endPosition, balance, closingBalance, oldestFirst);
+        accountId,
+        currency,
+        position,
+        endPosition,
+        balance,
+        closingBalance,
+        oldestFirst,
+        heldAmount,
+        closingHeldAmount);
   }
 }

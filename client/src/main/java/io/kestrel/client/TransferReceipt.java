@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.entry.BalanceChanges;
 import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.ResultCode;
@@ -41,14 +42,12 @@ public final class TransferReceipt extends EntryReceipt {
 
   /** Returns by how much the transfer changed the balance of {@code accountId}. */
   public long getBalanceChange(long accountId) {
-    Transfer transfer = getTransfer();
-    if (getResult() != ResultCode.OK) {
-      return 0;
-    }
-    if (transfer.payerAccount() == accountId) {
-      return -transfer.amount();
-    }
-    return transfer.payeeAccount() == accountId ? transfer.amount() : 0;
+    return BalanceChanges.compute(getEntryBytes()).getBalanceChange(accountId);
+  }
+
+  /** Returns by how much the transfer changed the held amount of {@code accountId}. */
+  public long getHeldChange(long accountId) {
+    return BalanceChanges.compute(getEntryBytes()).getHeldChange(accountId);
   }
 
   /** Returns the IDs of {@code bankId} that this entry was the first to record. */

@@ -3,6 +3,9 @@ package io.kestrel.command;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.transfer.CurrencyCodes;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -20,6 +23,15 @@ public final class FieldParser {
       throw createError(name, text, "a ledger account number in plain digits");
     }
     return Long.parseLong(text);
+  }
+
+  /** Parses an RFC 3339 time, to the millisecond. */
+  public static Instant parseTime(String name, String text) {
+    try {
+      return Instant.ofEpochMilli(OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw createError(name, text, "a time with its offset, such as 2027-01-31T17:00:00Z");
+    }
   }
 
   public static String parseCurrency(String name, String text) {

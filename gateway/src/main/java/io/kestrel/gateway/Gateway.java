@@ -44,8 +44,11 @@ final class Gateway implements AutoCloseable {
     this.readToken = readToken;
     this.bank = bank;
     BodyReader bodyReader = new BodyReader(bank.getTimeout());
-    routes.addAll(new SubmissionRoutes(bank, metrics, bodyReader, responseWriter).listRoutes());
-    routes.addAll(new ReadRoutes(bank).listRoutes());
+    SubmissionRoutes submissions = new SubmissionRoutes(bank, metrics, bodyReader, responseWriter);
+    ReadRoutes reads = new ReadRoutes(bank);
+    routes.addAll(submissions.listRoutes());
+    routes.addAll(reads.listRoutes());
+    routes.addAll(new SettlementRoutes(bank, bodyReader, submissions, reads).listRoutes());
     // A feed's call may wait for entries, for the lock and for the replicas, and then be read
     // slowly.
     Duration responseTimeout = bank.getTimeout().plus(REQUEST_TIMEOUT).multipliedBy(2);

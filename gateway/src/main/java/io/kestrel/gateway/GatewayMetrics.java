@@ -4,7 +4,6 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.client.Outcome;
-import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.runtime.LatencyHistogram;
 import io.kestrel.support.PrometheusText;
 import java.util.List;
@@ -44,7 +43,11 @@ final class GatewayMetrics {
   private static String getLabel(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Saved saved ->
-          saved.receipt().getResult() == ResultCode.OK ? "settled" : "failed";
+          switch (saved.receipt().getResult()) {
+            case OK, GROUP_SETTLED -> "settled";
+            case RESERVED, REJECTED -> saved.receipt().getResult().getName();
+            default -> "failed";
+          };
       case Outcome.Conflict _ -> "conflict";
       case Outcome.Refused _ -> "refused";
       case Outcome.Unknown _ -> "unknown";

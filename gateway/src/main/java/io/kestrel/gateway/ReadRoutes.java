@@ -80,7 +80,7 @@ final class ReadRoutes {
         createRoute("/v1/checkpoint", _ -> readCheckpoint()));
   }
 
-  private Route createRoute(String template, Route.Handler handler, String... queryNames) {
+  Route createRoute(String template, Route.Handler handler, String... queryNames) {
     return Route.create(
         "GET",
         template,
@@ -131,7 +131,7 @@ final class ReadRoutes {
     }
   }
 
-  private static Response createFileResponse(byte[] content) {
+  static Response createFileResponse(byte[] content) {
     return new Response(HTTP_OK, "application/octet-stream", content);
   }
 

@@ -13,9 +13,11 @@ import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.command.PaymentKeySelector;
 import io.kestrel.command.view.OutcomeView;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -85,16 +87,31 @@ final class SubmissionRoutes {
   }
 
   private List<Answer> submitPayments(List<TransferParser.Payment> payments) {
-    return submitAll(
-        payments.size(),
-        () ->
-            payments.stream()
-                .map(
-                    payment ->
-                        payment
-                            .transfer()
-                            .withAlternateId(keySelector.selectAlternateId(payment.identifier())))
-                .toList());
+    return submitAll(payments.size(), () -> payments.stream().map(this::applyKeyPolicy).toList());
+  }
+
+  Transfer applyKeyPolicy(TransferParser.Payment payment) {
+    return payment.transfer().withAlternateId(keySelector.selectAlternateId(payment.identifier()));
+  }
+
+  ConcurrencyLimit.Reservation reserveTransfers(int transferCount) {
+    return openTransfers.reserveUnits(transferCount);
+  }
+
+  /** Answers a call that succeeds with {@code expectedResult}. */
+  Response awaitOutcome(UUID id, CompletableFuture<Outcome> submission, ResultCode expectedResult) {
+    long startNanos = System.nanoTime();
+    metrics.startSubmission(1);
+    try {
+      Outcome outcome = HttpError.awaitAnswer(submission);
+      metrics.countOutcome(outcome);
+      boolean hasSucceeded =
+          outcome instanceof Outcome.Saved saved && saved.receipt().getResult() == expectedResult;
+      return Response.createJson(
+          hasSucceeded ? HTTP_OK : selectStatus(outcome), OutcomeView.create(id, outcome));
+    } finally {
+      metrics.finishSubmission(1, System.nanoTime() - startNanos);
+    }
   }
 
   /** The transfers count as open while {@code transfers} waits for the bank's key policy. */

@@ -36,6 +36,47 @@ class GuideTest {
   }
 
   @Test
+  void followsGuideForReservations() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("docs/reservations.md", directory, Map.of()))
+        .containsSubsequence(
+            "100.00 held, 999900.00 available",
+            "is committed: 80.00 of 100.00 EUR paid",
+            "is expired: 0.00 of 5.00 EUR paid",
+            "result reservation_not_open",
+            "nothing was paid");
+  }
+
+  @Test
+  void followsGuideForGroups() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("docs/groups.md", directory, Map.of()))
+        .containsSubsequence(
+            "result group_settled",
+            "is settled",
+            "Valid: 2 voters of sydney",
+            "1080.00",
+            "result group_settled",
+            "result insufficient_funds",
+            "failed at leg 1",
+            "nobody was paid");
+  }
+
+  @Test
+  void followsGuideForReturns() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("docs/returns.md", directory, Map.of()))
+        .containsSubsequence(
+            "60.00 EUR from account 11 to 1, result ok",
+            "result return_exceeds_original",
+            "nothing was paid",
+            "60.00 of 100.00 EUR returned, 40.00 returnable");
+  }
+
+  @Test
+  void followsGuideForAccountStates() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("docs/account-states.md", directory, Map.of()))
+        .containsSubsequence("result payer_account_frozen", "result ok", "closed");
+  }
+
+  @Test
   void followsGuideForOperators() throws IOException, InterruptedException {
     assertThat(runOnOwnAddress("docs/operations.md"))
         .contains(

@@ -52,6 +52,9 @@ final class AccountBalanceCommand implements Callable<Integer> {
                     result.balance(),
                     result.currency(),
                     result.endPosition())
+            + (result.available().equals(result.balance())
+                ? ""
+                : ": %s held, %s available".formatted(result.held(), result.available()))
             + Staleness.formatWarning(answer));
   }
 }

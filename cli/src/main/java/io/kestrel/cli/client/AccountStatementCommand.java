@@ -76,7 +76,7 @@ final class AccountStatementCommand implements Callable<Integer> {
                 result.currency(),
                 result.openingBalance(),
                 result.closingBalance(),
-                table.formatPage(answer.value().entries()),
+                table.formatPage(answer.value().entries(), /* hasLaterPage= */ false),
                 result.hasEarlierEntries()
                     ? "Earlier entries: --before " + result.firstPosition()
                     : "");
@@ -112,6 +112,6 @@ final class AccountStatementCommand implements Callable<Integer> {
             page.currency(),
             Amounts.format(page.openingBalance(), page.currency()),
             Amounts.format(page.closingBalance(), page.currency()),
-            table.formatPage(page.entries()).stripTrailing());
+            table.formatPage(page.entries(), page.hasLaterEntries()).stripTrailing());
   }
 }

@@ -2,6 +2,8 @@ package io.kestrel.cli.client;
 
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.support.InputException;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -38,6 +40,11 @@ final class PaymentIdOptions {
     }
   }
 
+  static byte[] encodeText(String optionName, String text) {
+    requireDecodedText(optionName, text);
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
   boolean isEmpty() {
     return id == null && transactionId == null && alternateId == null;
   }
@@ -49,5 +56,12 @@ final class PaymentIdOptions {
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }
+  }
+
+  /** Returns a random identifier if no option is set. */
+  PaymentIdentifier parseOrCreateIdentifier() {
+    return isEmpty()
+        ? PaymentIdentifier.parseAnyId(UUID.randomUUID().toString())
+        : parseIdentifier();
   }
 }

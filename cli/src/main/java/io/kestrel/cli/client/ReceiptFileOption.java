@@ -2,6 +2,8 @@ package io.kestrel.cli.client;
 
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.support.InputException;
@@ -53,6 +55,18 @@ final class ReceiptFileOption {
                       ? reader.exportReceipt(receipt)
                       : reader.exportCompactReceipt(receipt))
               .toBytes());
+    }
+  }
+
+  /** For a submission, whose outcome is final, so that an error must not change the exit code. */
+  void writeReceiptOrWarn(
+      ProfileConnection connection, TransferReceipt receipt, OutputOptions output) {
+    try {
+      writeReceipt(connection, receipt);
+    } catch (IOException | CommandFailure exception) {
+      output.printProgress(
+          "warning: the transfer is saved, but its receipt file is not: %s; export it with 'kestrel transfer get --id %s --receipt-file FILE'"
+              .formatted(exception.getMessage(), receipt.getTransfer().id()));
     }
   }
 }

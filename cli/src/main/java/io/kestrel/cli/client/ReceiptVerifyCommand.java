@@ -9,6 +9,7 @@ import io.kestrel.command.ProofFiles;
 import io.kestrel.command.TimeoutOption;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.command.profile.ProfileOptions;
+import io.kestrel.command.view.GroupView;
 import io.kestrel.command.view.TransferView;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
@@ -17,11 +18,14 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Issuer;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -48,7 +52,8 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
       int signatureCount,
       long ledgerSize,
       Hash ledgerRoot,
-      List<TransferView> transfers) {}
+      List<TransferView> transfers,
+      List<GroupView> groups) {}
 
   @Parameters(paramLabel = "FILE", description = "A file that --receipt-file wrote.")
   private Path file;
@@ -105,6 +110,7 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
                     result.ledgerRoot));
     text.append(ProofFiles.formatAdditionSigners(result.additionSigners));
     result.transfers.forEach(view -> text.append("\n  ").append(view.formatLine()));
+    result.groups.forEach(group -> text.append("\n").append(group.formatText()));
     output.print(result, text.toString());
     return result.isSettled ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -112,6 +118,10 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
   private static String describeVerdict(Result result) {
     if (result.isSettled) {
       return "Valid";
+    }
+    if (result.transfers.stream()
+        .anyMatch(view -> view.result().equals(ResultCode.RESERVED.getName()))) {
+      return "Reserved, which is not a payment; 'kestrel reservation get' gives its state";
     }
     return result.transfers.stream().allMatch(TransferView::statesOutcome)
         ? "Not paid, although the receipt is authentic"
@@ -128,7 +138,11 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
             .toList();
     return new Result(
         !transfers.isEmpty()
-            && transfers.stream().allMatch(transfer -> transfer.getResult() == ResultCode.OK),
+            && transfers.stream()
+                .allMatch(
+                    transfer ->
+                        transfer.getResult() == ResultCode.OK
+                            || transfer.getResult() == ResultCode.GROUP_SETTLED),
         receiptFile.networkId(),
         issuer.regionName(),
         issuer.listAdditionSigners(),
@@ -136,6 +150,14 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
         receipt.checkpoint().signatures().signatures().size(),
         checkpoint.size(),
         checkpoint.root(),
-        transfers.stream().map(TransferView::create).toList());
+        transfers.stream().map(TransferView::create).toList(),
+        transfers.stream().flatMap(ReceiptVerifyCommand::streamGroup).toList());
+  }
+
+  private static Stream<GroupView> streamGroup(TransferReceipt receipt) {
+    Transfer transfer = receipt.getTransfer();
+    return transfer.action() instanceof Group group
+        ? Stream.of(GroupView.create(receipt.getBankId(), transfer.id(), group))
+        : Stream.empty();
   }
 }

@@ -5,10 +5,14 @@ import io.kestrel.command.Amounts;
 import io.kestrel.command.Table;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.time.Instant;
 import java.util.List;
 
-/** Formats consecutive pages of an account's entries, with a running balance. */
+/**
+ * Formats consecutive pages of an account's entries, with a running balance, which the legs of a
+ * group show only after the last.
+ */
 final class StatementTable {
   private final long accountId;
   private final String currency;
@@ -20,23 +24,45 @@ final class StatementTable {
     this.balance = openingBalance;
   }
 
-  String formatPage(List<TransferReceipt> receipts) {
+  /** {@code hasLaterPage} means that the last group of {@code receipts} may have further legs. */
+  String formatPage(List<TransferReceipt> receipts, boolean hasLaterPage) {
     Table table =
-        new Table("POSITION", "TIME", "COUNTERPARTY", "CHANGE", "BALANCE", "RESULT", "ID");
-    for (TransferReceipt receipt : receipts) {
+        new Table(
+            "POSITION",
+            "TIME",
+            "COUNTERPARTY",
+            "CHANGE",
+            "BALANCE",
+            "RESULT",
+            "ID",
+            "KIND",
+            "HELD CHANGE");
+    for (int index = 0; index < receipts.size(); index++) {
+      TransferReceipt receipt = receipts.get(index);
       TransferEntry entry = receipt.getEntry();
       Transfer transfer = entry.transfer();
       long change = receipt.getBalanceChange(accountId);
+      long heldChange = receipt.getHeldChange(accountId);
       balance += change;
+      boolean isInsideGroup =
+          index + 1 < receipts.size()
+              ? getEffectivePosition(receipts.get(index + 1)) < receipt.getPosition()
+              : hasLaterPage && transfer.getKind() == TransferKind.LEG;
       table.addRow(
           receipt.getPosition(),
           Instant.ofEpochMilli(entry.origin().timestampMillis()),
           transfer.payerAccount() == accountId ? transfer.payeeAccount() : transfer.payerAccount(),
           Amounts.format(change, currency),
-          Amounts.format(balance, currency),
+          isInsideGroup ? "-" : Amounts.format(balance, currency),
           entry.result().getName(),
-          transfer.id());
+          transfer.id(),
+          transfer.getKind().getName(),
+          heldChange == 0 ? "" : Amounts.format(heldChange, currency));
     }
     return table.toString();
+  }
+
+  private static long getEffectivePosition(TransferReceipt receipt) {
+    return receipt.getEntry().getEffectivePosition(receipt.getPosition());
   }
 }

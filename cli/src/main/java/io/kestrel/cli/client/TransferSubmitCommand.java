@@ -4,7 +4,6 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
-import io.kestrel.command.CommandFailure;
 import io.kestrel.command.FieldParser;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.PaymentIdentifier;
@@ -12,11 +11,9 @@ import io.kestrel.command.PaymentKeySelector;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.command.view.OutcomeView;
-import io.kestrel.command.view.TransferView;
 import io.kestrel.paymentfiles.FileOptions;
 import io.kestrel.paymentfiles.PaymentFile;
 import io.kestrel.paymentfiles.migration.BankMigrateCommand;
-import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
@@ -134,10 +131,7 @@ final class TransferSubmitCommand implements Callable<Integer> {
       throw new InputException(
           "missing options %s; or pass --file to submit a payment file".formatted(missing));
     }
-    PaymentIdentifier identifier =
-        idOptions.isEmpty()
-            ? PaymentIdentifier.parseAnyId(UUID.randomUUID().toString())
-            : idOptions.parseIdentifier();
+    PaymentIdentifier identifier = idOptions.parseOrCreateIdentifier();
     Transfer transfer = createTransfer(identifier);
     receiptFile.checkWritable();
     try (ProfileConnection connection = connectionOptions.openConnection()) {
@@ -151,23 +145,14 @@ final class TransferSubmitCommand implements Callable<Integer> {
       // The submission has its own deadline. A second timer could end the command with no outcome.
       Outcome outcome = bank.submit(transfer.withAlternateId(alternateId)).join();
       OutcomeView view = OutcomeView.create(transfer.id(), outcome);
-      output.printOutcome(view, formatOutcome(outcome, view));
+      String idText = idOptions.isEmpty() ? "--id " + view.transferId() : "the same IDs";
+      output.printOutcome(
+          view, SubmissionCommand.formatOutcome(outcome, view, ResultCode.OK, idText));
       if (outcome instanceof Outcome.Saved(TransferReceipt receipt)) {
-        writeReceipt(connection, receipt);
+        receiptFile.writeReceiptOrWarn(connection, receipt, output);
         return receipt.getResult() == ResultCode.OK ? ExitCode.OK : ExitCode.SOFTWARE;
       }
       return ExitCode.SOFTWARE;
-    }
-  }
-
-  /** The outcome is final, so an error here must not change the exit code. */
-  private void writeReceipt(ProfileConnection connection, TransferReceipt receipt) {
-    try {
-      receiptFile.writeReceipt(connection, receipt);
-    } catch (IOException | CommandFailure exception) {
-      output.printProgress(
-          "warning: the transfer is saved, but its receipt file is not: %s; export it with 'kestrel transfer get --id %s --receipt-file FILE'"
-              .formatted(exception.getMessage(), receipt.getTransfer().id()));
     }
   }
 
@@ -186,26 +171,5 @@ final class TransferSubmitCommand implements Callable<Integer> {
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }
-  }
-
-  private String formatOutcome(Outcome outcome, OutcomeView view) {
-    String idText = idOptions.isEmpty() ? "--id " + view.transferId() : "the same IDs";
-    return switch (outcome) {
-      case Outcome.Saved(TransferReceipt receipt) ->
-          (receipt.getResult() == ResultCode.OK ? "Saved at " : "Saved, but no money moved, at ")
-              + TransferView.create(receipt).formatLine();
-      case Outcome.Conflict(TransferReceipt receipt) ->
-          "Conflict, at %s%n%s".formatted(TransferView.create(receipt).formatLine(), view.detail());
-      case Outcome.Refused(ErrorCode code, _) ->
-          "Refused (%s): %s%s"
-              .formatted(
-                  view.code(),
-                  view.detail(),
-                  code == ErrorCode.ID_UNUSABLE
-                      ? ""
-                      : "\nTo try again, repeat the command with " + idText);
-      case Outcome.Unknown(String detail) ->
-          "Unknown: %s%nRepeat the command with %s".formatted(detail, idText);
-    };
   }
 }

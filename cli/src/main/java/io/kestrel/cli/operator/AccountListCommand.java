@@ -12,14 +12,15 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /** {@code kestrel bank accounts}. */
 @Command(
     name = "accounts",
-    description = "List accounts with their currencies and credit limits.",
+    description = "List accounts with their currencies, credit limits and states.",
     footer = "%nExample:%n  kestrel bank accounts 7 --profile operator.toml")
 final class AccountListCommand extends RegistryListing {
   private record AccountRow(
       @JsonSerialize(using = AccountNumberSerializer.class) long account,
       int bankId,
       String currency,
-      String creditLimit) {}
+      String creditLimit,
+      String state) {}
 
   @Override
   void printListing(OperatorSession session, ListRegistry.Builder query, OutputOptions output) {
@@ -27,8 +28,9 @@ final class AccountListCommand extends RegistryListing {
         session.readRegistry(query.setAccounts(true)).getAccountsList().stream()
             .map(AccountListCommand::createRow)
             .toList();
-    Table table = new Table("ACCOUNT", "BANK", "CURRENCY", "CREDIT LIMIT");
-    rows.forEach(row -> table.addRow(row.account, row.bankId, row.currency, row.creditLimit));
+    Table table = new Table("ACCOUNT", "BANK", "CURRENCY", "CREDIT LIMIT", "STATE");
+    rows.forEach(
+        row -> table.addRow(row.account, row.bankId, row.currency, row.creditLimit, row.state));
     output.print(rows, table.toString());
   }
 
@@ -37,6 +39,7 @@ final class AccountListCommand extends RegistryListing {
         account.getAccountId(),
         account.getBankId(),
         account.getCurrency(),
-        Limits.formatLimit(account.getCreditLimit(), account.getCurrency()));
+        Limits.formatLimit(account.getCreditLimit(), account.getCurrency()),
+        account.getState());
   }
 }

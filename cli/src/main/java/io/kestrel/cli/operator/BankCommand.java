@@ -25,7 +25,10 @@ import picocli.CommandLine.Option;
       BankCommand.RevokeKey.class,
       OpenAccountsCommand.class,
       CreditLimitCommand.class,
-      BankMigrateCommand.class
+      BankMigrateCommand.class,
+      AccountStateCommand.Freeze.class,
+      AccountStateCommand.Unfreeze.class,
+      AccountStateCommand.Close.class
     })
 public final class BankCommand {
   @Command(

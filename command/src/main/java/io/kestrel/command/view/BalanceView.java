@@ -8,10 +8,12 @@ import io.kestrel.command.Amounts;
 import io.kestrel.protocol.crypto.Hash;
 import tools.jackson.databind.annotation.JsonSerialize;
 
-/** A certified balance as JSON shows it. */
+/** A certified balance as JSON shows it. It is the sum of {@code held} and {@code available}. */
 public record BalanceView(
     @JsonSerialize(using = AccountNumberSerializer.class) long accountId,
     String balance,
+    String held,
+    String available,
     String currency,
     long endPosition,
     long ledgerSize,
@@ -24,6 +26,7 @@ public record BalanceView(
         answer,
         statement.accountId(),
         statement.closingBalance(),
+        statement.closingHeldAmount(),
         statement.currency(),
         statement.endPosition());
   }
@@ -34,15 +37,23 @@ public record BalanceView(
         answer,
         statement.accountId(),
         statement.closingBalance(),
+        statement.closingHeldAmount(),
         statement.currency(),
         statement.day().endPosition());
   }
 
   private static BalanceView create(
-      Verified<?> answer, long accountId, long balance, String currency, long endPosition) {
+      Verified<?> answer,
+      long accountId,
+      long balance,
+      long heldAmount,
+      String currency,
+      long endPosition) {
     return new BalanceView(
         accountId,
         Amounts.format(balance, currency),
+        Amounts.format(heldAmount, currency),
+        Amounts.format(balance - heldAmount, currency),
         currency,
         endPosition,
         answer.checkpoint().size(),

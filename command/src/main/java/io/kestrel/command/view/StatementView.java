@@ -16,6 +16,8 @@ public record StatementView(
     boolean hasEarlierEntries,
     String openingBalance,
     String closingBalance,
+    String openingHeld,
+    String closingHeld,
     List<TransferView> entries,
     boolean stale,
     long ageMs) {
@@ -29,6 +31,8 @@ public record StatementView(
         statement.hasEarlierEntries(),
         Amounts.format(statement.openingBalance(), statement.currency()),
         Amounts.format(statement.closingBalance(), statement.currency()),
+        Amounts.format(statement.openingHeldAmount(), statement.currency()),
+        Amounts.format(statement.closingHeldAmount(), statement.currency()),
         statement.entries().stream().map(TransferView::create).toList(),
         answer.freshness().isStale(),
         answer.freshness().age().toMillis());

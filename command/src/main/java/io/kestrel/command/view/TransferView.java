@@ -41,7 +41,8 @@ public record TransferView(
     String kind,
     @Nullable UUID alternateId,
     @Nullable Hash detailsHash,
-    @Nullable UUID duplicateOf) {
+    @Nullable UUID duplicateOf,
+    @Nullable ActionView action) {
   private static final String CLAIM_KIND = "claim";
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
 
@@ -59,9 +60,7 @@ public record TransferView(
         transfer.payeeAccount(),
         Amounts.format(transfer.amount(), transfer.currency()),
         transfer.currency(),
-        UNPRINTABLE
-            .matcher(new String(transfer.reference(), StandardCharsets.UTF_8))
-            .replaceAll("?"),
+        formatReference(transfer.reference()),
         HexFormat.of().formatHex(transfer.reference()),
         isClaim ? "not_a_payment" : entry.result().getName(),
         isClaim ? CLAIM_KIND : transfer.getKind().getName(),
@@ -71,7 +70,12 @@ public record TransferView(
           case DUPLICATE_ID -> transfer.id();
           case DUPLICATE_ALTERNATE_ID -> transfer.alternateId();
           default -> null;
-        });
+        },
+        ActionView.create(receipt));
+  }
+
+  static String formatReference(byte[] reference) {
+    return UNPRINTABLE.matcher(new String(reference, StandardCharsets.UTF_8)).replaceAll("?");
   }
 
   /** Returns false if the entry only points to another, which has its payment's outcome. */
@@ -83,7 +87,7 @@ public record TransferView(
   public String formatLine() {
     boolean hasAccounts =
         payerAccount != 0 || payeeAccount != 0 || !currency.equals(Transfer.NO_CURRENCY);
-    return "position %d: %s, result %s, id %s%s%s%s"
+    return "position %d: %s, result %s, id %s%s%s%s%s"
         .formatted(
             position,
             hasAccounts
@@ -94,6 +98,7 @@ public record TransferView(
             transferId,
             alternateId == null ? "" : ", alternate id " + alternateId,
             duplicateOf == null ? "" : ", duplicate of " + duplicateOf,
+            action == null ? "" : ", " + action.formatClause(),
             reference.isEmpty() ? "" : ", reference " + reference);
   }
 }

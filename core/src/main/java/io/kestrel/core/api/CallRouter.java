@@ -15,6 +15,7 @@ import io.kestrel.core.api.read.IdentityReads;
 import io.kestrel.core.api.read.ProgressReads;
 import io.kestrel.core.api.read.ReadAdmission;
 import io.kestrel.core.api.read.ReadSteps;
+import io.kestrel.core.api.read.SettlementLookups;
 import io.kestrel.core.api.read.StatementReads;
 import io.kestrel.core.api.read.StatementScans;
 import io.kestrel.core.api.session.ClientSession;
@@ -43,6 +44,7 @@ record CallRouter(
     StatementScans statementScans,
     DayReads days,
     IdentityReads identities,
+    SettlementLookups settlements,
     TransferLookups transfers,
     ProgressReads progress,
     ConfigurationReads configurations,
@@ -101,6 +103,7 @@ record CallRouter(
       case SCAN_STATEMENT -> queueRead(session, call, statementScans::scanStatement);
       case GET_CLOSED_DAY -> queueRead(session, call, days::getClosedDay);
       case GET_IDENTITY -> queueRead(session, call, identities::getIdentity);
+      case FIND_SETTLEMENT -> queueRead(session, call, settlements::findSettlement);
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);
       case SUBMIT_COMMAND -> queueRead(session, call, commands::submitCommand);
       case MOVE_LEADER -> queueRead(session, call, roleMoves::moveLeader);

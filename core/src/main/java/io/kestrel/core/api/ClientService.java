@@ -16,6 +16,7 @@ import io.kestrel.core.api.read.IdentityReads;
 import io.kestrel.core.api.read.ProgressReads;
 import io.kestrel.core.api.read.ReadAdmission;
 import io.kestrel.core.api.read.ReadSteps;
+import io.kestrel.core.api.read.SettlementLookups;
 import io.kestrel.core.api.read.StatementReads;
 import io.kestrel.core.api.read.StatementScans;
 import io.kestrel.core.api.submission.Submissions;
@@ -121,6 +122,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new StatementScans(ledger, store, storage.balanceIndex(), steps),
             new DayReads(state, ledger, backend.executor(), statements, steps),
             new IdentityReads(state, ledger, statements),
+            new SettlementLookups(
+                state, ledger, store, storage.idIndex(), backend.coverage(), statements, steps),
             new TransferLookups(
                 state,
                 ledger,

@@ -17,6 +17,8 @@ public enum RefusalCode {
   UNKNOWN_KEY,
   KEY_REVOKED,
   INVALID_SIGNATURE,
+  /** A return misstates its original or the previous return. */
+  INVALID_RETURN,
   EXPIRED,
   EXPIRY_TOO_DISTANT,
   /** The request has version 1, and its bank has migrated. */

@@ -458,18 +458,23 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private void answerListeners(PendingRequest pending) {
     RequestHeader header = pending.request.getHeader();
     boolean valid = pending.getState() == RequestCheck.State.VALID;
+    String returnMismatch = pending.findReturnMismatch();
     if (!valid) {
-      diagnostics.recordRejection("invalid_request_signature", "%s", header);
+      diagnostics.recordRejection(
+          returnMismatch == null ? "invalid_request_signature" : "invalid_return", "%s", header);
     }
     while (!pending.listeners.isEmpty()) {
       SubmissionListener listener = pending.listeners.removeLast();
       if (valid) {
         listener.onAccepted(findCurrentPositions(pending));
+      } else if (returnMismatch != null) {
+        listener.onRefused(Refusal.create(RefusalCode.INVALID_RETURN, "%s", returnMismatch));
       } else {
         listener.onRefused(
             Refusal.create(
                 RefusalCode.INVALID_SIGNATURE,
-                "the signature is not by keyId=%d of bankId=%d for this networkId",
+                "the signature is not by keyId=%d of bankId=%d for this networkId, or a group's"
+                    + " co-signature is invalid",
                 header.keyId(),
                 header.bankId()));
       }

@@ -108,7 +108,7 @@ final class Ordering {
     attestations = new RequestAttestations(checkers, clusterCoverage, directory, environment);
     sharedVerification =
         new SharedVerification<>(
-            new RequestChecker<>(signing, storage.idIndex(), environment),
+            new RequestChecker<>(signing, storage.idIndex(), storage.entries(), environment),
             chains,
             directory,
             environment);

@@ -10,8 +10,8 @@ public interface BalanceIndex {
   /** An account has one sample per this many of its entries. */
   int SAMPLE_INTERVAL = 128;
 
-  /** An entry of an account, and the balance just after it. */
-  record Sample(long position, long balance) {}
+  /** An entry of an account, and the balance and the held amount just after it. */
+  record Sample(long position, long balance, long heldAmount) {}
 
   /** Returns how many of the ledger's first entries the samples cover. */
   long getIndexedSize();

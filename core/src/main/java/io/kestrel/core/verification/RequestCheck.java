@@ -32,6 +32,8 @@ public abstract class RequestCheck {
     UNATTESTED,
     /** A worker is verifying the signature and looking up the IDs. */
     VERIFYING,
+    /** Follows {@link #VERIFYING} for a validly signed request with returns. */
+    CHECKING_RETURNS,
     /** f + 1 voters have verified the signature, and a worker is looking up the IDs. */
     ATTESTED,
     VALID,
@@ -51,6 +53,8 @@ public abstract class RequestCheck {
   boolean verifiedLocally;
 
   long @Nullable [] positions;
+
+  @Nullable String returnMismatch;
 
   protected RequestCheck(Request request, PublicKey bankKey, PublicKey sender) {
     this.request = request;
@@ -75,6 +79,11 @@ public abstract class RequestCheck {
    */
   public final long[] getPositions() {
     return Objects.requireNonNull(positions);
+  }
+
+  /** Returns why an invalid request is invalid, or null if a signature is. */
+  public final @Nullable String findReturnMismatch() {
+    return returnMismatch;
   }
 
   public final int getBankId() {

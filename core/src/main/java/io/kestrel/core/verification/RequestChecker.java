@@ -2,6 +2,7 @@ package io.kestrel.core.verification;
 
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RequestCheck.State;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -47,6 +48,7 @@ public final class RequestChecker<T extends RequestCheck> {
 
   private final SigningContext signing;
   private final TransferIdIndex index;
+  private final ReturnChecker returnChecker;
   private final Scheduler scheduler;
   private final Workers workers;
   private final List<Consumer<List<T>>> listeners = new ArrayList<>();
@@ -63,7 +65,9 @@ public final class RequestChecker<T extends RequestCheck> {
 
   private record Result(BitSet validIndexes, long[] positions) {}
 
-  public RequestChecker(SigningContext signing, TransferIdIndex index, Environment environment) {
+  public RequestChecker(
+      SigningContext signing, TransferIdIndex index, EntryStore store, Environment environment) {
+    this.returnChecker = new ReturnChecker(store, index, environment);
     this.signing = signing;
     this.index = index;
     this.scheduler = environment.scheduler();
@@ -206,7 +210,28 @@ public final class RequestChecker<T extends RequestCheck> {
         () -> new Result(verifySignatures(group), findPositions(group)),
         result -> {
           onWorkerFree.run();
+          result.validIndexes().stream().mapToObj(group::get).forEach(this::checkReturns);
           applyResult(group, State.VERIFYING, result);
+        });
+  }
+
+  /** Takes a validly signed request out of its group if it has returns, and completes it later. */
+  private void checkReturns(T check) {
+    if (!ReturnChecker.hasReturns(check.request)) {
+      return;
+    }
+    check.state = State.CHECKING_RETURNS;
+    returnChecker.checkReturns(
+        check.request,
+        mismatch -> {
+          check.returnMismatch = mismatch.orElse(null);
+          BitSet validIndexes = new BitSet(1);
+          validIndexes.set(0, mismatch.isEmpty());
+          List<T> group = List.of(check);
+          workers.submit(
+              Workers.Pool.VERIFICATION,
+              () -> new Result(validIndexes, findPositions(group)),
+              result -> applyResult(group, State.CHECKING_RETURNS, result));
         });
   }
 

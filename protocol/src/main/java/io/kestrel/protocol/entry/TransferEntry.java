@@ -101,6 +101,14 @@ public record TransferEntry(
     return transfer.getKind().isSubmittedByPayee() ? bankId : links.payeeBankId();
   }
 
+  /**
+   * Returns where this entry, at {@code position}, takes effect: for a leg at its group's entry, so
+   * that no balance includes only some legs.
+   */
+  public long getEffectivePosition(long position) {
+    return transfer.action() instanceof Action.Leg leg ? position - leg.legIndex() - 1 : position;
+  }
+
   /** Returns a commit of {@code amount} of this reservation, whose entry is at {@code position}. */
   public Transfer createCommit(long position, UUID id, long amount) {
     return createAnswer(id, amount, new Action.Commit(createReservationRef(position)));

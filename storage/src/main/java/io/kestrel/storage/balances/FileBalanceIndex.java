@@ -5,6 +5,7 @@ import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.RowTable;
 import io.kestrel.ledger.TableImage;
+import io.kestrel.protocol.entry.BalanceChanges;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.TransferLinks;
@@ -32,6 +33,7 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
 
   private static final int COLUMN_COUNT = 3;
   private static final int BALANCE = 1;
+  private static final int HELD_AMOUNT = 1;
 
   /** The number of the last sample times {@link #SAMPLE_INTERVAL}, plus the entries since. */
   private static final int SAMPLE_AND_COUNT = 2;
@@ -41,6 +43,9 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   private final long[] prefetchedIds = new long[2 * PREFETCH_ENTRY_COUNT];
   private final int[] prefetchedRows = new int[prefetchedIds.length];
   private RowTable accounts = new RowTable(COLUMN_COUNT);
+
+  /** Has only the accounts that have had a reservation. */
+  private RowTable heldAmounts = new RowTable(IndexState.HELD_COLUMN_COUNT);
 
   /** Null until the first update, so that a replica's start does not wait for the index. */
   private @Nullable SampleFile samples;
@@ -113,10 +118,12 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   private synchronized SampleFile restoreState(@Nullable IndexState state, int revision) {
     close();
     accounts = new RowTable(COLUMN_COUNT);
+    heldAmounts = new RowTable(IndexState.HELD_COLUMN_COUNT);
     if (state == null) {
       IndexState.deleteFile(directory);
     } else {
       accounts.restore(state.accounts());
+      heldAmounts.restore(state.heldAmounts());
     }
     samples =
         new SampleFile(
@@ -142,7 +149,9 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     }
     file.sync();
     TableImage image = accounts.capture();
-    new IndexState(frontier, file.getSampleCount(), image).writeFile(directory);
+    TableImage heldImage = heldAmounts.capture();
+    new IndexState(frontier, file.getSampleCount(), image, heldImage).writeFile(directory);
+    heldAmounts.release(heldImage);
     accounts.release(image);
     savedSize = indexedSize;
   }
@@ -182,31 +191,40 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
 
   private void addTransfer(SampleFile file, long position, byte[] entry)
       throws SampleFile.DamagedSampleException {
-    int offset = EntryLayout.getTransferOffset(entry);
     TransferLinks links = EntryLayout.decodeLinks(entry);
-    boolean isSettled = links.payeeAccountDistance() != TransferLinks.UNLINKED;
-    long amount = isSettled ? TransferLayout.getAmount(entry, offset) : 0;
+    BalanceChanges changes = BalanceChanges.compute(entry);
     if (links.payerAccountDistance() != TransferLinks.UNLINKED) {
-      addChange(file, TransferLayout.getPayerAccount(entry, offset), position, -amount);
+      addChanges(file, changes.payerAccount(), position, changes);
     }
-    if (isSettled) {
-      addChange(file, TransferLayout.getPayeeAccount(entry, offset), position, amount);
+    if (links.payeeAccountDistance() != TransferLinks.UNLINKED) {
+      addChanges(file, changes.payeeAccount(), position, changes);
     }
   }
 
-  private void addChange(SampleFile file, long accountId, long position, long change)
+  private void addChanges(SampleFile file, long accountId, long position, BalanceChanges changes)
       throws SampleFile.DamagedSampleException {
-    int row = accounts.findRow(accountId);
-    if (row == RowTable.NO_ROW) {
-      row = accounts.addRow(accountId);
+    int row = findOrAddRow(accounts, accountId);
+    long heldChange = changes.getHeldChange(accountId);
+    if (heldChange != 0) {
+      int heldRow = findOrAddRow(heldAmounts, accountId);
+      heldAmounts.setValue(
+          heldRow, HELD_AMOUNT, heldAmounts.getValue(heldRow, HELD_AMOUNT) + heldChange);
     }
-    long balance = accounts.getValue(row, BALANCE) + change;
+    long balance = accounts.getValue(row, BALANCE) + changes.getBalanceChange(accountId);
     long previous = accounts.getValue(row, SAMPLE_AND_COUNT);
     long next = previous + 1;
     if (next % SAMPLE_INTERVAL == 0) {
-      next = SAMPLE_INTERVAL * file.appendSample(previous / SAMPLE_INTERVAL, position, balance);
+      int heldRow = heldAmounts.findRow(accountId);
+      long heldAmount = heldRow == RowTable.NO_ROW ? 0 : heldAmounts.getValue(heldRow, HELD_AMOUNT);
+      Sample sample = new Sample(position, balance, heldAmount);
+      next = SAMPLE_INTERVAL * file.appendSample(previous / SAMPLE_INTERVAL, sample);
     }
     accounts.setValue(row, BALANCE, balance);
     accounts.setValue(row, SAMPLE_AND_COUNT, next);
+  }
+
+  private static int findOrAddRow(RowTable table, long accountId) {
+    int row = table.findRow(accountId);
+    return row == RowTable.NO_ROW ? table.addRow(accountId) : row;
   }
 }

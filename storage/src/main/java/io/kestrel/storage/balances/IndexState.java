@@ -1,6 +1,7 @@
 package io.kestrel.storage.balances;
 
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.ledger.RowTable;
 import io.kestrel.ledger.TableImage;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param frontier identifies the indexed entries, which the repair of a divergence may replace
  */
-record IndexState(MerkleFrontier frontier, long sampleCount, TableImage accounts)
+record IndexState(
+    MerkleFrontier frontier, long sampleCount, TableImage accounts, TableImage heldAmounts)
     implements Encodable {
   /** A state of version 1 is discarded, because it may hold the sums of refuted entries. */
   private static final int VERSION = 2;
+
+  static final int HELD_COLUMN_COUNT = 2;
 
   private static final String FILE_NAME = "state";
   private static final String TEMPORARY_FILE_NAME = "state.tmp";
@@ -40,11 +44,22 @@ record IndexState(MerkleFrontier frontier, long sampleCount, TableImage accounts
     MerkleFrontier frontier = MerkleFrontier.decode(body);
     try {
       return MerkleFrontier.load(entries, frontier.getSize()).getRoot().equals(frontier.getRoot())
-          ? new IndexState(frontier, body.readLong(), TableImage.decode(body, columnCount))
+          ? new IndexState(
+              frontier,
+              body.readLong(),
+              TableImage.decode(body, columnCount),
+              decodeHeldAmounts(body))
           : null;
     } catch (MissingNodeException _) {
       return null;
     }
+  }
+
+  /** A state from before reservations ends without this table. */
+  private static TableImage decodeHeldAmounts(ByteReader body) {
+    return body.getRemaining() == 0
+        ? new RowTable(HELD_COLUMN_COUNT).capture()
+        : TableImage.decode(body, HELD_COLUMN_COUNT);
   }
 
   static void deleteFile(Directory directory) {
@@ -69,6 +84,11 @@ record IndexState(MerkleFrontier frontier, long sampleCount, TableImage accounts
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).write(frontier).writeLong(sampleCount).write(accounts);
+    writer
+        .writeByte(VERSION)
+        .write(frontier)
+        .writeLong(sampleCount)
+        .write(accounts)
+        .write(heldAmounts);
   }
 }

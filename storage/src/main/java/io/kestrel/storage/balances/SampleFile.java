@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The samples of all accounts, in frames of one size that are numbered from 1. An account's samples
  * form a backward list with skew-binary jump pointers (Myers, "An applicative random-access stack",
  * 1983), so an append reads two frames and a search a logarithmic number. Not thread-safe.
+ *
+ * <p>A sample with a held amount has it in a second frame, so the others need no space for it.
  */
 final class SampleFile implements AutoCloseable {
   /** A frame that fails its checksum. */
@@ -23,20 +25,29 @@ final class SampleFile implements AutoCloseable {
   }
 
   private record Node(
-      long position, long balance, long previousNumber, long jumpNumber, long jumpLength)
+      int version,
+      long position,
+      long balance,
+      long previousNumber,
+      long jumpNumber,
+      long jumpLength)
       implements Encodable {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(VERSION).writeLong(position).writeLong(balance);
+      writer.writeByte(version).writeLong(position).writeLong(balance);
       writer.writeLong(previousNumber).writeLong(jumpNumber).writeLong(jumpLength);
     }
   }
 
   private static final int VERSION = 1;
+
+  /** The next frame has the held amount as its balance. */
+  private static final int HELD_AMOUNT_VERSION = 2;
+
   private static final int FRAME_BYTES = Frames.HEADER_BYTES + 1 + 5 * Long.BYTES;
 
   /** Has number 0, precedes every list, and is not stored. */
-  private static final Node SENTINEL = new Node(Entry.NO_POSITION, 0, 0, 0, 0);
+  private static final Node SENTINEL = new Node(VERSION, Entry.NO_POSITION, 0, 0, 0, 0);
 
   private final DiskFile file;
   private long sampleCount;
@@ -53,14 +64,26 @@ final class SampleFile implements AutoCloseable {
   }
 
   /** Extends the list that ends at {@code lastNumber}, and returns the new sample's number. */
-  long appendSample(long lastNumber, long position, long balance) throws DamagedSampleException {
+  long appendSample(long lastNumber, BalanceIndex.Sample sample) throws DamagedSampleException {
     Node last = readNode(lastNumber);
     Node target = readNode(last.jumpNumber());
-    Node node =
-        last.jumpLength() == target.jumpLength()
-            ? new Node(
-                position, balance, lastNumber, target.jumpNumber(), 2 * last.jumpLength() + 1)
-            : new Node(position, balance, lastNumber, lastNumber, 1);
+    boolean mergesJumps = last.jumpLength() == target.jumpLength();
+    long number =
+        appendNode(
+            new Node(
+                sample.heldAmount() == 0 ? VERSION : HELD_AMOUNT_VERSION,
+                sample.position(),
+                sample.balance(),
+                lastNumber,
+                mergesJumps ? target.jumpNumber() : lastNumber,
+                mergesJumps ? 2 * last.jumpLength() + 1 : 1));
+    if (sample.heldAmount() != 0) {
+      appendNode(new Node(VERSION, sample.position(), sample.heldAmount(), 0, 0, 0));
+    }
+    return number;
+  }
+
+  private long appendNode(Node node) {
     long offset = sampleCount * FRAME_BYTES;
     file.write(offset, Frames.encode(offset, node));
     if (offset % DiskFile.WRITEBACK_BYTES < FRAME_BYTES) {
@@ -74,14 +97,23 @@ final class SampleFile implements AutoCloseable {
    */
   BalanceIndex.@Nullable Sample findSample(long lastNumber, long minPosition)
       throws DamagedSampleException {
-    BalanceIndex.Sample oldest = null;
-    Node node = readNode(lastNumber);
+    long oldestNumber = 0;
+    Node oldest = SENTINEL;
+    long number = lastNumber;
+    Node node = readNode(number);
     while (node.position() >= minPosition) {
-      oldest = new BalanceIndex.Sample(node.position(), node.balance());
+      oldestNumber = number;
+      oldest = node;
       Node target = readNode(node.jumpNumber());
-      node = target.position() >= minPosition ? target : readNode(node.previousNumber());
+      boolean followsJump = target.position() >= minPosition;
+      number = followsJump ? node.jumpNumber() : node.previousNumber();
+      node = followsJump ? target : readNode(number);
     }
-    return oldest;
+    if (oldestNumber == 0) {
+      return null;
+    }
+    long heldAmount = oldest.version() == VERSION ? 0 : readNode(oldestNumber + 1).balance();
+    return new BalanceIndex.Sample(oldest.position(), oldest.balance(), heldAmount);
   }
 
   void sync() {
@@ -99,10 +131,16 @@ final class SampleFile implements AutoCloseable {
     }
     long offset = (number - 1) * FRAME_BYTES;
     ByteReader body = Frames.decode(file.read(offset, FRAME_BYTES), 0, offset);
-    if (body == null || body.readByte() != VERSION) {
+    int version = body == null ? 0 : body.readByte();
+    if (body == null || (version != VERSION && version != HELD_AMOUNT_VERSION)) {
       throw new DamagedSampleException(number);
     }
     return new Node(
-        body.readLong(), body.readLong(), body.readLong(), body.readLong(), body.readLong());
+        version,
+        body.readLong(),
+        body.readLong(),
+        body.readLong(),
+        body.readLong(),
+        body.readLong());
   }
 }

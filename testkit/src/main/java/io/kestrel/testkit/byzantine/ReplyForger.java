@@ -35,6 +35,7 @@ import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.SettlementStatement;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
 import java.util.Arrays;
@@ -92,6 +93,8 @@ final class ReplyForger {
       forged.setConfigurationProofs(forgeProofs(frame.getConfigurationProofs()));
     } else if (frame.hasStatement() && read != null && read.hasConfirmProgress()) {
       forged.setStatement(forgeProgress(frame.getStatement()));
+    } else if (frame.hasStatement() && read != null && read.hasFindSettlement()) {
+      forged.setStatement(forgeSettlement(frame.getStatement()));
     } else if (frame.hasStatement() && read != null) {
       forged.setStatement(
           read.hasGetBalances()
@@ -252,6 +255,20 @@ final class ReplyForger {
             bytes, reader -> SignedStatement.decode(reader, BalanceStatement::decode));
     BalanceStatement honest = signed.statement();
     return signForgery(raiseBalance(honest), signed);
+  }
+
+  /** Conceals an entry, or claims that a pending group has expired. */
+  private ByteString forgeSettlement(ByteString bytes) {
+    SignedStatement<SettlementStatement> signed =
+        FrameBytes.decode(
+            bytes, reader -> SignedStatement.decode(reader, SettlementStatement::decode));
+    SettlementStatement honest = signed.statement();
+    long position =
+        honest.position() == Entry.NO_POSITION ? SettlementStatement.EXPIRED : Entry.NO_POSITION;
+    return signForgery(
+        new SettlementStatement(
+            honest.clusterId(), honest.epoch(), honest.ledgerSize(), honest.query(), position),
+        signed);
   }
 
   /** May repeat a false balance, as if several voters had stated it. */

@@ -11,7 +11,9 @@ public enum ScenarioKind {
   OUTAGES,
   ROTATION,
   HANDOVER,
-  IDENTITY;
+  IDENTITY,
+  /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
+  SETTLEMENT;
 
   Scenario createScenario(long seed) {
     return switch (this) {
@@ -19,6 +21,11 @@ public enum ScenarioKind {
           List.of(FAULTS, OUTAGES, FAULTS, OUTAGES, ROTATION)
               .get(Math.floorMod(seed, 5))
               .createScenario(seed);
+      case SETTLEMENT -> {
+        Scenario scenario = MIXED.createScenario(seed);
+        scenario.getSimulation().getBanks().enableSettlementTraffic();
+        yield scenario;
+      }
       case FAULTS -> new RandomScenario(seed);
       case OUTAGES -> new OutageScenario(seed);
       case ROTATION -> new RotationScenario(seed);

@@ -22,12 +22,14 @@ final class BalanceCheck {
   private final AccountRules accounts;
   private final ViolationList violations;
   private final long[] balances;
+  private final long[] heldAmounts;
 
   BalanceCheck(RunRecord run, ViolationList violations) {
     this.run = run;
     this.accounts = run.accounts();
     this.violations = violations;
     balances = new long[accounts.getAccountCount() + 1];
+    heldAmounts = new long[balances.length];
   }
 
   void replayLedger() {
@@ -59,9 +61,20 @@ final class BalanceCheck {
       return;
     }
     int payer = (int) transfer.payerAccount();
-    long availableAmount = balances[payer] + accounts.getCreditLimit(payer);
+    long availableAmount = balances[payer] - heldAmounts[payer] + accounts.getCreditLimit(payer);
+    boolean isCovered = transfer.amount() <= availableAmount;
     ResultCode expected =
-        transfer.amount() <= availableAmount ? ResultCode.OK : ResultCode.INSUFFICIENT_FUNDS;
+        switch (transfer.kind()) {
+          case PAYMENT -> isCovered ? ResultCode.OK : ResultCode.INSUFFICIENT_FUNDS;
+          case GROUP -> isCovered ? ResultCode.GROUP_SETTLED : ResultCode.INSUFFICIENT_FUNDS;
+          case RESERVATION ->
+              result == ResultCode.DEADLINE_PASSED
+                  ? result
+                  : isCovered ? ResultCode.RESERVED : ResultCode.INSUFFICIENT_FUNDS;
+          case RETURN ->
+              result == ResultCode.OK && !isCovered ? ResultCode.INSUFFICIENT_FUNDS : result;
+          default -> result; // SettlementCheck has these.
+        };
     if (result != expected) {
       violations.addViolation(
           Promise.P7,
@@ -72,6 +85,12 @@ final class BalanceCheck {
           transfer.amount(),
           payer,
           availableAmount);
+    }
+    if (result == ResultCode.RESERVED) {
+      heldAmounts[payer] += transfer.amount();
+    } else if (transfer.kind().endsReservation() && result.isSuccess()) {
+      heldAmounts[payer] -=
+          run.ledger().getTransfer(run.ledger().getRelatedPosition(position)).amount();
     }
     if (result == ResultCode.OK) {
       balances[payer] -= transfer.amount();

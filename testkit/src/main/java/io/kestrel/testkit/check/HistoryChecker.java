@@ -21,6 +21,7 @@ public final class HistoryChecker {
     ReadChecks.checkAnswers(run, index, violations);
     ReadChecks.checkMonotonicity(run, violations);
     ReadChecks.checkFreshness(run, violations);
+    new SettlementCheck(run.ledger(), violations).checkEntries();
     new BalanceCheck(run, violations).replayLedger();
     AvailabilityCheck.checkOutages(run, violations);
     return violations.toList();

@@ -27,7 +27,10 @@ final class LedgerChecks {
   static TransferIndex checkUniqueIds(LedgerTable ledger, ViolationList violations) {
     TransferIndex index = new TransferIndex(ledger);
     for (int row = 0; row < ledger.getRowCount(); row++) {
-      int earlierRow = ledger.isTransfer(row) ? index.addRow(row) : TransferIndex.ABSENT;
+      int earlierRow =
+          ledger.isTransfer(row) && ledger.getTransfer(row).kind().isSubmitted()
+              ? index.addRow(row)
+              : TransferIndex.ABSENT;
       if (earlierRow != TransferIndex.ABSENT) {
         violations.addViolation(
             Promise.P4,

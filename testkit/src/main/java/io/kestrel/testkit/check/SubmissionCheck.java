@@ -37,7 +37,7 @@ final class SubmissionCheck {
     for (int row = acceptedRows.nextClearBit((int) run.setupSize());
         row < ledger.getRowCount();
         row = acceptedRows.nextClearBit(row + 1)) {
-      if (ledger.isTransfer(row)) {
+      if (ledger.isTransfer(row) && !SettlementCheck.isDerived(ledger.getTransfer(row).kind())) {
         reportUnexplainedEntry(row);
       }
     }

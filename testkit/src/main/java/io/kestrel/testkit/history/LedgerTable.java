@@ -6,7 +6,7 @@ import io.kestrel.protocol.entry.ResultCode;
 /** The whole ledger of one replica, one row per stored entry. */
 public final class LedgerTable {
   /** An upper bound on the heap that one row takes, with the checker's index. */
-  public static final int BYTES_PER_ROW = 88;
+  public static final int BYTES_PER_ROW = 96;
 
   private static final EntryKind[] KINDS = EntryKind.values();
   private static final ResultCode[] RESULTS = ResultCode.values();
@@ -17,6 +17,7 @@ public final class LedgerTable {
   private final int[] clusterIds;
   private final long[] epochs;
   private final byte[] results;
+  private final int[] relatedPositions;
   private int rowCount;
 
   public LedgerTable(int capacity) {
@@ -26,6 +27,7 @@ public final class LedgerTable {
     clusterIds = new int[capacity];
     epochs = new long[capacity];
     results = new byte[capacity];
+    relatedPositions = new int[capacity];
   }
 
   public void addTransfer(
@@ -42,6 +44,15 @@ public final class LedgerTable {
     epochs[rowCount] = epoch;
     results[rowCount] = (byte) result.ordinal();
     rowCount++;
+  }
+
+  /** Records the reservation or the original that the last row names. */
+  public void setRelatedPosition(long position) {
+    relatedPositions[rowCount - 1] = Math.toIntExact(position);
+  }
+
+  public int getRelatedPosition(int row) {
+    return relatedPositions[row];
   }
 
   public int getRowCount() {

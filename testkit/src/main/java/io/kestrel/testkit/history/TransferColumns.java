@@ -1,10 +1,14 @@
 package io.kestrel.testkit.history;
 
+import io.kestrel.protocol.transfer.TransferKind;
+
 /**
  * A fixed number of {@link TransferFields} in primitive arrays, which cost the garbage collector
  * nothing however many rows there are.
  */
 final class TransferColumns {
+  private static final TransferKind[] KINDS = TransferKind.values();
+
   private final int[] bankIds;
   private final long[] idHighs;
   private final long[] idLows;
@@ -13,6 +17,7 @@ final class TransferColumns {
   private final long[] amounts;
   private final int[] currencyCodes;
   private final byte[] referenceLengths;
+  private final byte[] kinds;
 
   TransferColumns(int rowCount) {
     bankIds = new int[rowCount];
@@ -23,6 +28,7 @@ final class TransferColumns {
     amounts = new long[rowCount];
     currencyCodes = new int[rowCount];
     referenceLengths = new byte[rowCount];
+    kinds = new byte[rowCount];
   }
 
   void setRow(int row, TransferFields transfer) {
@@ -34,6 +40,7 @@ final class TransferColumns {
     amounts[row] = transfer.amount();
     currencyCodes[row] = transfer.currencyCode();
     referenceLengths[row] = (byte) transfer.referenceLength();
+    kinds[row] = (byte) transfer.kind().ordinal();
   }
 
   TransferFields getRow(int row) {
@@ -45,7 +52,8 @@ final class TransferColumns {
         payeeAccounts[row],
         amounts[row],
         currencyCodes[row],
-        Byte.toUnsignedInt(referenceLengths[row]));
+        Byte.toUnsignedInt(referenceLengths[row]),
+        KINDS[kinds[row]]);
   }
 
   boolean hasSameKey(int row, TransferFields transfer) {

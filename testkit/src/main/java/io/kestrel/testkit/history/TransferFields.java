@@ -1,7 +1,9 @@
 package io.kestrel.testkit.history;
 
 import io.kestrel.protocol.transfer.CurrencyCodes;
+import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -9,7 +11,7 @@ import java.util.UUID;
 
 /**
  * A transfer and its bank in fixed-width fields. The reference is represented by its length, since
- * the runner derives its bytes from the ID.
+ * the runner derives its bytes from the ID. A group is represented by its first leg.
  */
 public record TransferFields(
     int bankId,
@@ -19,22 +21,62 @@ public record TransferFields(
     long payeeAccount,
     long amount,
     int currencyCode,
-    int referenceLength) {
+    int referenceLength,
+    TransferKind kind) {
+  /** Creates a payment. */
+  public TransferFields(
+      int bankId,
+      long idHigh,
+      long idLow,
+      long payerAccount,
+      long payeeAccount,
+      long amount,
+      int currencyCode,
+      int referenceLength) {
+    this(
+        bankId,
+        idHigh,
+        idLow,
+        payerAccount,
+        payeeAccount,
+        amount,
+        currencyCode,
+        referenceLength,
+        TransferKind.PAYMENT);
+  }
 
   public static TransferFields create(int bankId, Transfer transfer) {
+    Transfer movement =
+        transfer.action() instanceof Group group
+            ? group.createLegTransfer(bankId, transfer.id(), 0)
+            : transfer;
     return new TransferFields(
         bankId,
         transfer.id().getMostSignificantBits(),
         transfer.id().getLeastSignificantBits(),
-        transfer.payerAccount(),
-        transfer.payeeAccount(),
-        transfer.amount(),
-        CurrencyCodes.parse(transfer.currency()),
-        transfer.reference().length);
+        movement.payerAccount(),
+        movement.payeeAccount(),
+        movement.amount(),
+        CurrencyCodes.parse(movement.currency()),
+        movement.reference().length,
+        transfer.getKind());
   }
 
   public UUID getId() {
     return new UUID(idHigh, idLow);
+  }
+
+  public TransferFields replaceKind(TransferKind newKind) {
+    return new TransferFields(
+        bankId,
+        idHigh,
+        idLow,
+        payerAccount,
+        payeeAccount,
+        amount,
+        currencyCode,
+        referenceLength,
+        newKind);
   }
 
   public TransferFields replaceAmount(long newAmount) {
@@ -46,9 +88,11 @@ public record TransferFields(
         payeeAccount,
         newAmount,
         currencyCode,
-        referenceLength);
+        referenceLength,
+        kind);
   }
 
+  /** Returns the payment with these fields, whatever {@link #kind} is. */
   public Transfer toTransfer() {
     // Temurin 25.0.3 miscompiles a loop that derives the bytes; see journal/divergence.md.
     String digits = HexFormat.of().toHexDigits(idHigh ^ idLow);

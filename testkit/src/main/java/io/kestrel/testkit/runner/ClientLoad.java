@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,6 +49,7 @@ final class ClientLoad implements AutoCloseable {
   private final List<ClientPool> pools = new CopyOnWriteArrayList<>();
 
   private final BankConnections bankConnections;
+  private final Map<Integer, BankClient> clientByBankId = new ConcurrentHashMap<>();
   private final Map<Integer, SubmissionTable> submissionsByRegion = new TreeMap<>();
   private final List<LoadGenerator> generators = new ArrayList<>();
   private final List<FeedFollower> followers = new ArrayList<>();
@@ -88,6 +90,9 @@ final class ClientLoad implements AutoCloseable {
   /** Opens every bank's client, and returns once each region has seen the whole set-up. */
   void connectBanks(long setupSize) throws InterruptedException {
     BankDirectory directory = plan.traffic().getBanks();
+    OperationSubmitter submitter =
+        new OperationSubmitter(
+            plan, bankId -> clientByBankId.computeIfAbsent(bankId, this::openRemoteBank));
     for (int region : submissionsByRegion.keySet()) {
       SubmissionTable table = getOrPlanSubmissions(region);
       boolean hasConnectionPerBank = plan.workload().traffic().connectionPerBank();
@@ -105,7 +110,8 @@ final class ClientLoad implements AutoCloseable {
                               .get(rank % connectionCount)
                               .openBank(table.getRegion(), firstBankId + rank))
                   .toList();
-      generators.add(new LoadGenerator(table, plan.traffic().planReads(region), banks));
+      banks.forEach(bank -> clientByBankId.put(bank.getBankId(), bank));
+      generators.add(new LoadGenerator(table, plan.traffic().planReads(region), banks, submitter));
       if (plan.workload().traffic().readsPerSecond() > 0) {
         probes.add(new FreshnessProbe(plan.network(), table.getRegion(), firstBankId));
       }
@@ -117,6 +123,12 @@ final class ClientLoad implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Opens a payee's bank whose own submissions are another machine's. */
+  private BankClient openRemoteBank(int bankId) {
+    int region = plan.traffic().getBanks().getHomeRegionIndex(bankId);
+    return pools.getFirst().openBank(plan.network().getRegions().get(region), bankId);
   }
 
   /** Returns how many connections the region's banks need at the peak rate. */

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.FormatMethod;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.GroupProposal;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.PortReservations;
@@ -32,14 +35,17 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A narrated tour on real processes. Every statement that it prints is checked first. */
 public final class Demo {
@@ -111,6 +117,7 @@ public final class Demo {
   private void runSteps() throws IOException, InterruptedException {
     startNetwork();
     settleTransfers();
+    exchangeCurrencies();
     replaceLeader();
     loseRegion();
     compareLedgers();
@@ -154,6 +161,41 @@ public final class Demo {
     print("   Its receipt verifies offline, with nothing but the genesis.");
   }
 
+  private void exchangeCurrencies() throws InterruptedException {
+    print("%n3. Exchange EUR for USD between frankfurt and singapore; both banks sign both legs");
+    Instant expiry = Instant.now().plus(TIMEOUT);
+    BankClient seller = banksByRegion.get(FRANKFURT);
+    BankClient buyer = banksByRegion.get(SINGAPORE);
+    for (long dollarCents : List.of(1_080_00L, 9_000_000_00L)) {
+      List<Group.Leg> legs =
+          List.of(createLeg(seller, buyer, 0, 1_000_00), createLeg(buyer, seller, 1, dollarCents));
+      GroupProposal group =
+          buyer.signGroup(seller.proposeGroup(UUID.randomUUID(), legs, expiry)).join();
+      long euroAccount = legs.getFirst().payerAccount();
+      long openingBalance = seller.getBalance(euroAccount).join().value().balance();
+      TransferReceipt receipt = awaitReceipt(() -> seller.submitGroup(group));
+      long paidAmount = openingBalance - seller.getBalance(euroAccount).join().value().balance();
+      boolean isSettled = receipt.getResult() == ResultCode.GROUP_SETTLED;
+      require(
+          paidAmount == (isSettled ? legs.getFirst().amount() : 0),
+          receipt + " moved amount=" + paidAmount);
+      print(
+          "   1000.00 EUR for %s USD: result %s, so %s",
+          BigDecimal.valueOf(dollarCents, 2),
+          receipt.getResult().getName(),
+          isSettled ? "both legs settled" : "the EUR did not move either");
+    }
+  }
+
+  private Group.Leg createLeg(BankClient payer, BankClient payee, int currencyIndex, long amount) {
+    return new Group.Leg(
+        banks.getAccountId(payer.getBankId(), currencyIndex, 0),
+        banks.getAccountId(payee.getBankId(), currencyIndex, 0),
+        amount,
+        banks.getPopulation().currencies().get(currencyIndex),
+        new byte[0]);
+  }
+
   private void replaceLeader() throws IOException, InterruptedException {
     List<ReplicaPlan> candidates = List.copyOf(voters.subList(0, REPLICAS_PER_REGION));
     String leaderName = LeaderLocator.findLocalLeaderName(network.findReplicas(candidates));
@@ -162,7 +204,7 @@ public final class Demo {
             .filter(voter -> voter.getName().equals(leaderName))
             .findAny()
             .orElseThrow();
-    print("%n3. Replace %s, the leader, with a new machine", leaderName);
+    print("%n4. Replace %s, the leader, with a new machine", leaderName);
     network.startReplicas(List.of(learner));
     Operators operators = new Operators(plan, clients, signer);
     Configuration configuration = operators.replaceMember(leader, learner);
@@ -178,7 +220,7 @@ public final class Demo {
     String region = REGIONS.get(LAGOS);
     List<ReplicaPlan> lost = plan.getReplicas(region).subList(0, 2);
     print(
-        "%n4. Kill %d of the %d replicas in %s, so that it has no quorum",
+        "%n5. Kill %d of the %d replicas in %s, so that it has no quorum",
         lost.size(), REPLICAS_PER_REGION, region);
     network.findReplicas(lost).forEach(LocalReplica::kill);
     settleTransfer(FRANKFURT, createTransfer(FRANKFURT));
@@ -186,7 +228,7 @@ public final class Demo {
     Transfer transfer = submitUntilRefused(LAGOS);
 
     print(
-        "%n5. Restart them; they catch up by themselves, and the bank sends the same transfer"
+        "%n6. Restart them; they catch up by themselves, and the bank sends the same transfer"
             + " again");
     network.startReplicas(lost);
     network.awaitReadiness(lost, TIMEOUT);
@@ -194,7 +236,7 @@ public final class Demo {
   }
 
   private void compareLedgers() throws InterruptedException {
-    print("%n6. Compare the ledgers");
+    print("%n7. Compare the ledgers");
     List<LocalReplica> replicas = network.findReplicas(voters);
     require(
         Polling.waitUntil(() -> haveSameRoot(replicas), TIMEOUT), "the replicas' ledgers differ");
@@ -227,22 +269,27 @@ public final class Demo {
         new byte[0]);
   }
 
-  /** Submits {@code transfer} until it has a receipt, as a bank would. */
   private void settleTransfer(int region, Transfer transfer) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    TransferReceipt receipt = awaitReceipt(() -> banksByRegion.get(region).submit(transfer));
+    receipts.add(receipt);
+    print(
+        "   %-9s -> %-9s %s %s: saved at position %d, result %s, in %d ms",
+        REGIONS.get(region),
+        REGIONS.get(banks.getHomeRegionIndex(banks.getOwnerBankId(transfer.payeeAccount()))),
+        BigDecimal.valueOf(transfer.amount(), 2),
+        transfer.currency(),
+        receipt.getPosition(),
+        receipt.getResult().getName(),
+        Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+  }
+
+  /** Repeats {@code submission} until it has a receipt, as a bank would. */
+  private static TransferReceipt awaitReceipt(Supplier<CompletableFuture<Outcome>> submission)
+      throws InterruptedException {
     while (true) {
-      long startNanos = System.nanoTime();
-      if (banksByRegion.get(region).submit(transfer).join() instanceof Outcome.Saved(var receipt)) {
-        receipts.add(receipt);
-        print(
-            "   %-9s -> %-9s %s %s: saved at position %d, result %s, in %d ms",
-            REGIONS.get(region),
-            REGIONS.get(banks.getHomeRegionIndex(banks.getOwnerBankId(transfer.payeeAccount()))),
-            BigDecimal.valueOf(transfer.amount(), 2),
-            transfer.currency(),
-            receipt.getPosition(),
-            receipt.getResult().getName(),
-            Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
-        return;
+      if (submission.get().join() instanceof Outcome.Saved(var receipt)) {
+        return receipt;
       }
       Thread.sleep(RETRY_DELAY);
     }

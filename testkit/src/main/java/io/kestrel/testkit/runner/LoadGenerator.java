@@ -40,6 +40,7 @@ final class LoadGenerator {
   private final List<ScheduledRead> reads;
   private final int firstBankId;
   private final List<BankClient> banks;
+  private final OperationSubmitter submitter;
 
   /** For each bank, 1 + the row of its latest receipt, which its next receipt read looks up. */
   private final AtomicIntegerArray latestReceiptRows;
@@ -53,7 +54,12 @@ final class LoadGenerator {
   private final Histogram lagMicros = Histograms.createEmpty();
 
   /** {@code banks} have consecutive IDs. */
-  LoadGenerator(SubmissionTable submissions, List<ScheduledRead> reads, List<BankClient> banks) {
+  LoadGenerator(
+      SubmissionTable submissions,
+      List<ScheduledRead> reads,
+      List<BankClient> banks,
+      OperationSubmitter submitter) {
+    this.submitter = submitter;
     this.submissions = submissions;
     this.reads = reads;
     this.banks = banks;
@@ -111,9 +117,8 @@ final class LoadGenerator {
     TransferFields transfer = submissions.getTransfer(row);
     int bankIndex = transfer.bankId() - firstBankId;
     var _ =
-        banks
-            .get(bankIndex)
-            .submit(transfer.toTransfer())
+        submitter
+            .submitTransfer(banks.get(bankIndex), transfer)
             .thenAccept(outcome -> recordOutcome(row, bankIndex, outcome, clock.getMicros()));
   }
 
@@ -122,6 +127,14 @@ final class LoadGenerator {
       case Outcome.Saved(TransferReceipt receipt) -> {
         recordReceipt(row, Status.SAVED, receipt, timeMicros);
         latestReceiptRows.setRelease(bankIndex, row + 1);
+        CompletableFuture<?> answer =
+            submissions.getKind(row) == SubmissionTable.Kind.NEW
+                ? submitter.answerAsPayee(receipt)
+                : null;
+        if (answer != null) {
+          openCount.incrementAndGet();
+          var _ = answer.whenComplete((_, _) -> openCount.decrementAndGet());
+        }
       }
       case Outcome.Conflict(TransferReceipt receipt) ->
           recordReceipt(row, Status.CONFLICT, receipt, timeMicros);

@@ -7,6 +7,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.server.export.LedgerCsvWriter;
 import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
 import io.kestrel.testkit.history.LedgerTable;
@@ -93,6 +94,11 @@ record StoredLedger(LedgerTable table, Map<Long, String> rootsBySize) {
     if (entry instanceof TransferEntry transfer) {
       TransferFields fields = TransferFields.create(transfer.bankId(), transfer.transfer());
       table.addTransfer(position, origin.clusterId(), origin.epoch(), transfer.result(), fields);
+      switch (transfer.transfer().action()) {
+        case Action.ReservationEnd end -> table.setRelatedPosition(end.reservation().position());
+        case Action.Return action -> table.setRelatedPosition(action.originalPosition());
+        default -> {}
+      }
     } else {
       ResultCode result = entry instanceof CommandEntry command ? command.result() : ResultCode.OK;
       table.addEntry(position, entry.getKind(), origin.clusterId(), origin.epoch(), result);

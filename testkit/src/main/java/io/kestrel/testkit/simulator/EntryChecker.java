@@ -30,6 +30,7 @@ final class EntryChecker {
   private final Set<RegistryOperation.RevokeBankKey> revocations = new HashSet<>();
   private final Set<Integer> migratedBankIds = new HashSet<>();
   private final Deque<Transfer> expectedCreditCopies = new ArrayDeque<>();
+  private final SettlementChecker settlement = new SettlementChecker();
   private List<Integer> activeClusterIds;
 
   /** The key of the current request, which only its first entry names. */
@@ -37,6 +38,10 @@ final class EntryChecker {
 
   EntryChecker(Genesis genesis) {
     activeClusterIds = genesis.getTopology().clusterIds();
+  }
+
+  SettlementChecker getSettlementChecker() {
+    return settlement;
   }
 
   void recordSigned(Transfer transfer) {
@@ -48,7 +53,9 @@ final class EntryChecker {
   }
 
   long getBalance(long account) {
-    return balanceByAccount.getOrDefault(account, 0L);
+    return SettlementTraffic.isOwnAccount(account)
+        ? settlement.getFunds(account, Long.MAX_VALUE).balance()
+        : balanceByAccount.getOrDefault(account, 0L);
   }
 
   void checkEntry(long position, Entry entry) {
@@ -62,8 +69,10 @@ final class EntryChecker {
         position,
         entry.origin(),
         epoch);
+    settlement.checkEntry(position, entry);
     switch (entry) {
       case TransferEntry copy when copy.isCreditCopy() -> checkCreditCopy(position, copy);
+      case TransferEntry transfer when SettlementChecker.isSettlementEntry(transfer) -> {}
       case TransferEntry transfer -> checkTransfer(position, transfer);
       case MembershipEntry _ -> epochByClusterId.put(clusterId, epoch + 1);
       case TopologyEntry change -> activeClusterIds = change.topology().clusterIds();

@@ -33,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The banks of a simulation, each a real SDK client with one account. It checks what they are told
@@ -62,6 +63,8 @@ public final class SimulatedBanks {
   private final Map<BankClient, Long> verifiedSizeByClient = new HashMap<>();
   private int openSubmissionCount;
   private int trafficGeneration;
+  private boolean mixesInSettlement;
+  private @Nullable SettlementTraffic settlement;
 
   /** One call of {@link BankClient#submit}. */
   public record Submission(
@@ -100,7 +103,7 @@ public final class SimulatedBanks {
   }
 
   public int getOpenSubmissionCount() {
-    return openSubmissionCount;
+    return openSubmissionCount + (settlement == null ? 0 : settlement.getOpenSubmissionCount());
   }
 
   /** Returns a new transfer from {@code bankId} to another bank. */
@@ -166,8 +169,17 @@ public final class SimulatedBanks {
         timeout);
   }
 
+  /** Adds a call of {@link SettlementTraffic} to each call of the traffic that starts later. */
+  public void enableSettlementTraffic() {
+    mixesInSettlement = true;
+  }
+
   /** Sends transfers, retries, conflicts and reads from random banks until {@link #stopTraffic}. */
   public void startTraffic(double callsPerSecond) {
+    if (mixesInSettlement && settlement == null) {
+      settlement = new SettlementTraffic(simulation, entryChecker.getSettlementChecker());
+      settlement.openAccounts();
+    }
     scheduleCall(++trafficGeneration, callsPerSecond);
   }
 
@@ -234,6 +246,9 @@ public final class SimulatedBanks {
   }
 
   void checkFinalState(List<SimulatedReplica> replicas) {
+    if (settlement != null) {
+      settlement.checkFinalState();
+    }
     Set<TransferKey> notRefused = new HashSet<>();
     for (Submission submission : submissions) {
       if (!(submission.outcome().join() instanceof Outcome.Refused)) {
@@ -273,6 +288,9 @@ public final class SimulatedBanks {
             () -> {
               if (generation == trafficGeneration) {
                 makeRandomCall();
+                if (settlement != null) {
+                  settlement.makeRandomCall();
+                }
                 scheduleCall(generation, callsPerSecond);
               }
             });

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.traffic;
 
+import io.kestrel.protocol.transfer.TransferKind;
 import io.kestrel.testkit.history.TransferFields;
 import io.kestrel.testkit.workload.Population;
 import io.kestrel.testkit.workload.Traffic;
@@ -39,7 +40,15 @@ final class TransferGenerator {
 
   TransferFields generateTransfer(int region, long serial, long timeMicros) {
     RandomGenerator random = Seeds.createRandom(seed, Seeds.Purpose.TRANSFER, region, serial);
-    return drawTransfer(region, drawPayerBankId(region, random), timeMicros, random);
+    TransferFields payment =
+        drawTransfer(region, drawPayerBankId(region, random), timeMicros, random);
+    double draw = random.nextDouble() - traffic.operations().reservationShare();
+    if (draw < 0) {
+      return payment.replaceKind(TransferKind.RESERVATION);
+    }
+    return draw < traffic.operations().groupShare()
+        ? payment.replaceKind(TransferKind.GROUP)
+        : payment;
   }
 
   /** Returns a preloaded transfer. Those with the same {@code requestIndex} share their bank. */

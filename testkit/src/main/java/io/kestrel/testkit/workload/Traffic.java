@@ -24,7 +24,8 @@ public record Traffic(
     double readsPerSecond,
     List<Double> readShares,
     double feedShare,
-    boolean connectionPerBank) {
+    boolean connectionPerBank,
+    OperationShares operations) {
 
   /** The layout of transfer IDs. */
   public enum IdKind {
@@ -33,6 +34,12 @@ public record Traffic(
     /** UUID version 7. */
     TIME
   }
+
+  /**
+   * The shares of the new transfers that are reservations and groups, and of the settled payments
+   * that are returned.
+   */
+  public record OperationShares(double reservationShare, double groupShare, double returnShare) {}
 
   /** A closed interval. */
   public record Range(double min, double max) {}
@@ -52,7 +59,8 @@ public record Traffic(
         readsPerSecond,
         readShares,
         feedShare,
-        connectionPerBank);
+        connectionPerBank,
+        operations);
   }
 
   /** Returns whether the bank of this rank in its region reads its feed. Rank 0 is the busiest. */

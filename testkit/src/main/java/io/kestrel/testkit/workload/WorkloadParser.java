@@ -5,6 +5,7 @@ import io.kestrel.support.InputException;
 import io.kestrel.support.TomlValue;
 import io.kestrel.testkit.workload.Traffic.IdKind;
 import io.kestrel.testkit.workload.Traffic.Range;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -189,11 +190,15 @@ public final class WorkloadParser {
             "retry_age_s",
             "conflict_share",
             "overdraft_share",
+            "reservation_share",
+            "group_share",
+            "return_share",
             "reads_per_s",
             "read_share",
             "feed_share",
             "connection_per_bank"));
     List<Double> regionShares = parseRegionShares(table.getChild("region_share"), topology);
+    double reservationShare = table.getChild("reservation_share").getNumber(0, 1, 0);
     return new Traffic(
         table
             .getChild("rate")
@@ -216,7 +221,16 @@ public final class WorkloadParser {
             .getChild("read_share")
             .readOrDefault(regionShares, shares -> parseRegionShares(shares, topology)),
         table.getChild("feed_share").getNumber(0, 1, 0),
-        table.getChild("connection_per_bank").readOrDefault(false, TomlValue::getBoolean));
+        table.getChild("connection_per_bank").readOrDefault(false, TomlValue::getBoolean),
+        new Traffic.OperationShares(
+            reservationShare,
+            table
+                .getChild("group_share")
+                .getNumber(
+                    0,
+                    BigDecimal.ONE.subtract(BigDecimal.valueOf(reservationShare)).doubleValue(),
+                    0),
+            table.getChild("return_share").getNumber(0, 1, 0)));
   }
 
   private static RateCurve parseRateCurve(TomlValue array) {

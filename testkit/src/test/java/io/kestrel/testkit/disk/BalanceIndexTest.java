@@ -10,6 +10,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.entry.TransferLinks;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.storage.balances.FileBalanceIndex;
 import io.kestrel.storage.disk.StorageThreads;
@@ -50,6 +51,20 @@ class BalanceIndexTest {
     assertSamples(buildIndex(createEntries(1_000, 5)), 1_000, 5);
   }
 
+  @Test
+  void samplesHeldAmountsAcrossARestart() {
+    EntryStore entries =
+        createEntries(2 * SAVED_ENTRY_COUNT, 3, new Action.Reservation(1), ResultCode.RESERVED);
+    buildIndex(entries);
+    BalanceIndex resumed = buildIndex(entries);
+    for (long position = 127; position < 2 * SAVED_ENTRY_COUNT; position += 128) {
+      long total = 3 * (position + 1) / 2;
+      assertThat(resumed.findSample(PAYER, position - 5))
+          .isEqualTo(new BalanceIndex.Sample(position, -total, total));
+    }
+    assertThat(resumed.findSample(PAYEE, 0)).isEqualTo(new BalanceIndex.Sample(255, 3 * 128, 0));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"samples", "state"})
   void rebuildsAfterDamage(String path) {
@@ -59,7 +74,7 @@ class BalanceIndexTest {
 
     BalanceIndex index = buildIndex(entries);
     assertThat(index.findSample(PAYER, 0))
-        .isEqualTo(path.equals("samples") ? null : new BalanceIndex.Sample(127, -3 * 64));
+        .isEqualTo(path.equals("samples") ? null : new BalanceIndex.Sample(127, -3 * 64, 0));
     assertSamples(completeIndex(index), SAVED_ENTRY_COUNT, 3);
   }
 
@@ -88,12 +103,12 @@ class BalanceIndexTest {
       assertThat(index.findSample(PAYER, position))
           .isEqualTo(
               payerPosition < entryCount
-                  ? new BalanceIndex.Sample(payerPosition, -amount * (payerPosition + 1) / 2)
+                  ? new BalanceIndex.Sample(payerPosition, -amount * (payerPosition + 1) / 2, 0)
                   : null);
       assertThat(index.findSample(PAYEE, position))
           .isEqualTo(
               payeePosition < entryCount
-                  ? new BalanceIndex.Sample(payeePosition, amount * (payeePosition + 1) / 2)
+                  ? new BalanceIndex.Sample(payeePosition, amount * (payeePosition + 1) / 2, 0)
                   : null);
     }
   }
@@ -112,6 +127,11 @@ class BalanceIndexTest {
 
   /** The transfers at even positions fail, and so are only in the payer's statement. */
   private static EntryStore createEntries(int entryCount, long amount) {
+    return createEntries(entryCount, amount, Action.PAYMENT, ResultCode.INSUFFICIENT_FUNDS);
+  }
+
+  private static EntryStore createEntries(
+      int entryCount, long amount, Action evenAction, ResultCode evenResult) {
     EntryStore entries =
         new SegmentStore(
             new SimulatedDisk().getRoot(),
@@ -125,8 +145,9 @@ class BalanceIndexTest {
           new TransferEntry(
                   new EntryOrigin(0, 0, 0),
                   0,
-                  new Transfer(new UUID(0, position), PAYER, PAYEE, amount, "EUR", new byte[0]),
-                  isSettled ? ResultCode.OK : ResultCode.INSUFFICIENT_FUNDS,
+                  new Transfer(new UUID(0, position), PAYER, PAYEE, amount, "EUR", new byte[0])
+                      .withAction(isSettled ? Action.PAYMENT : evenAction),
+                  isSettled ? ResultCode.OK : evenResult,
                   new TransferLinks(
                       1, isSettled ? 2 : TransferLinks.UNLINKED, 1, TransferLinks.UNLINKED, 0),
                   null)

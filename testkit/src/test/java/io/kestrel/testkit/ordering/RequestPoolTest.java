@@ -538,7 +538,8 @@ class RequestPoolTest {
     IndexCoverage coverage = new Coverage();
     verification =
         new SharedVerification<>(
-            new RequestChecker<>(signing, harness.storage.idIndex(), environment),
+            new RequestChecker<>(
+                signing, harness.storage.idIndex(), harness.storage.entries(), environment),
             harness.chains,
             directory,
             environment);

@@ -16,6 +16,7 @@ public final class Failures {
   public static Failure convertRefusal(Refusal refusal) {
     ErrorCode code =
         switch (refusal.code()) {
+          case INVALID_RETURN -> ErrorCode.MALFORMED;
           case NO_QUORUM -> ErrorCode.NO_QUORUM;
           case NOT_ORDERED -> ErrorCode.NOT_ORDERED;
           case NOT_READY -> ErrorCode.CATCHING_UP;

@@ -115,6 +115,7 @@ final class RegistryPages {
         .setBankId(account.bankId())
         .setCurrency(account.currency())
         .setCreditLimit(account.creditLimit())
+        .setState(account.state().getName())
         .build();
   }
 }

@@ -76,6 +76,8 @@ public final class ReadAdmission {
           frame.getGetEntries().hasBankId() ? frame.getGetEntries().getBankId() : -1;
       case GET_CLOSED_DAY ->
           frame.getGetClosedDay().hasBankId() ? frame.getGetClosedDay().getBankId() : -1;
+      case FIND_SETTLEMENT ->
+          frame.getFindSettlement().hasBankId() ? frame.getFindSettlement().getBankId() : -1;
       case SCAN_STATEMENT -> findOwnerId(frame.getScanStatement().getAccountId());
       case GET_BALANCE -> findOwnerId(frame.getGetBalance().getAccountId());
       case GET_LINKED_ENTRIES -> {

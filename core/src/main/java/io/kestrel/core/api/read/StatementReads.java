@@ -18,8 +18,8 @@ import io.kestrel.protocol.api.GetBalance;
 import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.entry.BalanceChanges;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
@@ -27,7 +27,7 @@ import io.kestrel.protocol.receipt.ConfigurationStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
-import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +36,7 @@ import java.util.function.Supplier;
 
 /** The reads that this replica answers with its own signature: balances and confirmations. */
 public final class StatementReads {
-  private record PastBalance(Account account, long balance, long lastPosition) {}
+  private record PastBalance(Account account, long balance, long heldAmount, long lastPosition) {}
 
   private final ExecutedState state;
   private final Ledger ledger;
@@ -151,16 +151,17 @@ public final class StatementReads {
     return new BalanceStatement(
         state.getClusterId(),
         state.getEpoch(),
-        size,
+        Math.max(size, past.lastPosition() + 1),
         past.account().number(),
         past.account().currency(),
         past.balance(),
-        past.lastPosition());
+        past.lastPosition(),
+        past.heldAmount());
   }
 
   /**
    * Follows the account's links back to {@code size}, from the next sample or else from its last
-   * entry, and reverses each settled transfer.
+   * entry, and reverses each entry's changes. A group that begins below {@code size} counts whole.
    */
   private Optional<PastBalance> undoEntries(Account account, long size, UndoBudget budget) {
     BalanceIndex.Sample sample =
@@ -168,20 +169,27 @@ public final class StatementReads {
             ? index.findSample(account.number(), size)
             : null;
     long balance = sample == null ? account.balance() : sample.balance();
+    long heldAmount = sample == null ? account.heldAmount() : sample.heldAmount();
     long position = sample == null ? account.lastPosition() : sample.position();
     while (position >= size) {
       if (!budget.tryCountEntry(position)) {
         return Optional.empty();
       }
       TransferEntry entry = (TransferEntry) Entry.fromBytes(ProofPage.readEntry(store, position));
-      if (entry.result() == ResultCode.OK) {
-        Transfer transfer = entry.transfer();
-        balance +=
-            transfer.payerAccount() == account.number() ? transfer.amount() : -transfer.amount();
+      if (entry.transfer().action() instanceof Action.Leg leg
+          && entry.getEffectivePosition(position) < size) {
+        if (sample != null && position == sample.position()) {
+          // The account may have further legs after the sample.
+          return undoEntries(account, position + leg.legCount() - leg.legIndex(), budget);
+        }
+        break;
       }
+      BalanceChanges changes = entry.getBalanceChanges();
+      balance -= changes.getBalanceChange(account.number());
+      heldAmount -= changes.getHeldChange(account.number());
       position = entry.getPreviousInStatement(position, account.number());
     }
-    return Optional.of(new PastBalance(account, balance, position));
+    return Optional.of(new PastBalance(account, balance, heldAmount, position));
   }
 
   void replySigned(Call call, Statement statement) {

@@ -6,8 +6,11 @@ import io.kestrel.core.store.BalanceIndex;
 final class UndoBudget {
   static final int MAX_UNDO_COUNT = 8_192;
 
-  /** An entry on disk costs a block read. A complete balance index makes this many suffice. */
-  private static final int MAX_DISK_UNDO_COUNT = BalanceIndex.SAMPLE_INTERVAL;
+  /**
+   * An entry on disk costs a block read. A complete balance index makes this many suffice, with one
+   * for a sample inside a group.
+   */
+  private static final int MAX_DISK_UNDO_COUNT = BalanceIndex.SAMPLE_INTERVAL + 1;
 
   /**
    * About this many ordinary entries are in memory. Large ones are not, but they count as recent,

@@ -5,6 +5,7 @@ import io.kestrel.core.api.call.CallException;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.transfer.Group;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,13 +81,17 @@ public record Permissions(
     }
   }
 
-  /** A bank sees what it submitted or was paid; an operator, every entry but transfers. */
+  /** A bank sees its feed and the groups that it signed; an operator, every entry but transfers. */
   public boolean mayReadEntry(byte[] entry) {
     if (auditor != null) {
       return true;
     }
     return Entry.fromBytes(entry) instanceof TransferEntry transfer
-        ? banks.containsKey(transfer.bankId()) || banks.containsKey(transfer.links().payeeBankId())
+        ? banks.containsKey(transfer.bankId())
+            || banks.containsKey(transfer.links().payeeBankId())
+            || (transfer.transfer().action() instanceof Group group
+                && group.coSignatures().stream()
+                    .anyMatch(signer -> banks.containsKey(signer.bankId())))
         : operator != null;
   }
 

@@ -1,0 +1,145 @@
+package io.kestrel.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.session.VoterPoll;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.FindSettlement;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.SettlementQuery;
+import io.kestrel.protocol.receipt.SettlementStatement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Reads the state of a reservation, a transfer's returns or a group at {@code head}. f + 1 voters
+ * state the deciding entry's position, and then one proves the entries. Runs on the connection's
+ * thread.
+ */
+record SettlementReader(ConnectionCore core, CallContext callContext, Checkpoint head) {
+  CompletableFuture<ReservationStatus> readReservation(long position) {
+    return readRelatedEntries(
+        new SettlementQuery.ReservationEnd(position), position, ReservationStatus::new);
+  }
+
+  CompletableFuture<ReturnStatus> readReturns(long position) {
+    return readRelatedEntries(
+        new SettlementQuery.LastReturn(position), position, ReturnStatus::new);
+  }
+
+  CompletableFuture<GroupStatus> readGroup(SettlementQuery.GroupEntry query) {
+    return findPosition(query)
+        .thenCompose(
+            position -> {
+              if (position >= 0) {
+                return proveEntries(query, List.of(position))
+                    .thenApply(receipts -> describeGroup(receipts.get(0)));
+              }
+              GroupStatus.State state =
+                  position == SettlementStatement.EXPIRED
+                      ? GroupStatus.State.EXPIRED
+                      : GroupStatus.State.PENDING;
+              return CompletableFuture.completedFuture(new GroupStatus(state, Optional.empty()));
+            });
+  }
+
+  private static GroupStatus describeGroup(TransferReceipt receipt) {
+    boolean isSettled = receipt.getResult() == ResultCode.GROUP_SETTLED;
+    return new GroupStatus(
+        isSettled ? GroupStatus.State.SETTLED : GroupStatus.State.FAILED, Optional.of(receipt));
+  }
+
+  private <T> CompletableFuture<T> readRelatedEntries(
+      SettlementQuery query,
+      long namedPosition,
+      BiFunction<TransferReceipt, Optional<TransferReceipt>, T> createStatus) {
+    return findPosition(query)
+        .thenCompose(
+            position ->
+                proveEntries(
+                    query,
+                    position < 0 ? List.of(namedPosition) : List.of(namedPosition, position)))
+        .thenApply(
+            receipts -> createStatus.apply(receipts.get(0), receipts.stream().skip(1).findFirst()));
+  }
+
+  private CompletableFuture<Long> findPosition(SettlementQuery query) {
+    return callContext.retryUntilPresent(core.getScheduler(), () -> pollPosition(query));
+  }
+
+  private CompletableFuture<Optional<Long>> pollPosition(SettlementQuery query) {
+    ClusterSession session = core.getRouter().findReadSession();
+    if (session == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    List<SettlementStatement> answers = new ArrayList<>();
+    VoterPoll.Counter counter =
+        (link, reply) -> {
+          SettlementStatement answer =
+              session.verifyStatement(link, reply.getStatement(), SettlementStatement::decode);
+          if (!answer.query().equals(query) || answer.ledgerSize() != head.size()) {
+            throw new VerificationException(
+                "%s, expected query=%s ledgerSize=%d".formatted(answer, query, head.size()));
+          }
+          answers.add(answer);
+          return Collections.frequency(answers, answer)
+              >= answer.getThreshold(session.getConfiguration());
+        };
+    Configuration configuration = session.getConfiguration();
+    ClientFrame.Builder call =
+        createCall(query, /* provesEntries= */ false)
+            .setMinSize(head.size())
+            .setMinEpoch(configuration.epoch());
+    return VoterPoll.start(
+            core.getScheduler(),
+            callContext,
+            session,
+            call,
+            configuration.getWeakQuorumSize(),
+            counter)
+        .thenApply(
+            isDecided ->
+                isDecided
+                    ? Optional.of(answers.get(answers.size() - 1).position())
+                    : Optional.empty());
+  }
+
+  private CompletableFuture<List<TransferReceipt>> proveEntries(
+      SettlementQuery query, List<Long> positions) {
+    return core.getReads()
+        .readUnderHead(
+            callContext,
+            head,
+            createCall(query, /* provesEntries= */ true),
+            entries -> {
+              List<Long> actual = entries.stream().map(EntryReceipt::getPosition).toList();
+              if (!actual.equals(positions)) {
+                throw new VerificationException(
+                    "the answer has entryCount=%d, expected the entries at positions=%s"
+                        .formatted(actual.size(), positions));
+              }
+              return entries.stream().map(TransferReceipt.class::cast).toList();
+            })
+        .thenApply(Verified::value);
+  }
+
+  private ClientFrame.Builder createCall(SettlementQuery query, boolean provesEntries) {
+    FindSettlement.Builder call =
+        FindSettlement.newBuilder()
+            .setQuery(FrameBytes.encode(query))
+            .setLedgerSize(head.size())
+            .setProveEntries(provesEntries);
+    requireNonNull(callContext.getPrincipal()).findBankId().ifPresent(call::setBankId);
+    return ClientFrame.newBuilder().setFindSettlement(call);
+  }
+}

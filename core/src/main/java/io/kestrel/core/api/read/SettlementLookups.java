@@ -1,0 +1,238 @@
+package io.kestrel.core.api.read;
+
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.proof.ProofPage;
+import io.kestrel.core.api.session.Permissions;
+import io.kestrel.core.pool.IndexCoverage;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.FindSettlement;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.Returns;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.receipt.SettlementQuery;
+import io.kestrel.protocol.receipt.SettlementStatement;
+import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/** Answers a {@link SettlementQuery} from the ID index, which has the keys of all regions. */
+public record SettlementLookups(
+    ExecutedState state,
+    Ledger ledger,
+    EntryStore store,
+    TransferIdIndex index,
+    IndexCoverage coverage,
+    StatementReads statements,
+    ReadSteps steps) {
+  public void findSettlement(Call call, Permissions permissions) {
+    FindSettlement read = call.getFrame().getFindSettlement();
+    SettlementQuery query = Call.decodeField("query", read.getQuery(), SettlementQuery::decode);
+    long size = Call.requireNonNegative("ledger_size", read.getLedgerSize());
+    steps.awaitExecution(call, size, 0, new Lookup(call, permissions, query, size)::start);
+  }
+
+  private final class Lookup {
+    private final Call call;
+    private final Permissions permissions;
+    private final SettlementQuery query;
+    private final long ledgerSize;
+    private long namedPosition = Entry.NO_POSITION;
+
+    Lookup(Call call, Permissions permissions, SettlementQuery query, long ledgerSize) {
+      this.call = call;
+      this.permissions = permissions;
+      this.query = query;
+      this.ledgerSize = ledgerSize;
+    }
+
+    void start() {
+      switch (query) {
+        case SettlementQuery.ReservationEnd(long position) ->
+            readNamedEntry(position, this::findReservationEnd);
+        case SettlementQuery.LastReturn(long position) ->
+            readNamedEntry(position, this::findLastReturn);
+        case SettlementQuery.GroupEntry group -> findGroup(group);
+      }
+    }
+
+    private void readNamedEntry(long position, Consumer<TransferEntry> onRead) {
+      if (position >= ledgerSize) {
+        throw new CallException(
+            ErrorCode.NOT_FOUND,
+            "position=%d, expected below ledgerSize=%d".formatted(position, ledgerSize));
+      }
+      namedPosition = position;
+      steps.runOnWorker(
+          call,
+          () -> {
+            byte[] bytes = ProofPage.readEntry(store, position);
+            if (permissions.mayReadEntry(bytes)
+                && Entry.fromBytes(bytes) instanceof TransferEntry entry) {
+              return entry;
+            }
+            throw new CallException(
+                ErrorCode.PERMISSION_DENIED,
+                "position=" + position + ", expected that of a transfer which concerns this bank");
+          },
+          onRead);
+    }
+
+    private void findReservationEnd(TransferEntry reservation) {
+      if (reservation.result() != ResultCode.RESERVED) {
+        throw createWrongEntry(reservation, "a reservation with result=reserved");
+      }
+      findPosition(
+          TransferKey.createReservationEndKey(namedPosition),
+          position -> reply(isInPrefix(position) ? position : Entry.NO_POSITION));
+    }
+
+    private void findLastReturn(TransferEntry original) {
+      int bankId = original.getPayeeBankId();
+      if (!Returns.isReturnable(original, bankId)) {
+        throw createWrongEntry(original, "a payment, commit or leg with result=ok");
+      }
+      searchReturns(bankId, 0, Integer.MAX_VALUE, Entry.NO_POSITION);
+    }
+
+    /**
+     * Searches exponentially for the number of returns, whose indexes are consecutive.
+     *
+     * @param lastPosition that of the return with index {@code minCount - 1}
+     */
+    private void searchReturns(int bankId, int minCount, int maxCount, long lastPosition) {
+      if (minCount == maxCount) {
+        reply(lastPosition);
+        return;
+      }
+      int returnIndex = minCount + Math.min(minCount, (maxCount - minCount) / 2);
+      findPosition(
+          TransferKey.createReturnKey(bankId, namedPosition, returnIndex),
+          position -> {
+            if (isInPrefix(position)) {
+              searchReturns(bankId, returnIndex + 1, maxCount, position);
+            } else {
+              searchReturns(bankId, minCount, returnIndex, lastPosition);
+            }
+          });
+    }
+
+    /**
+     * The time is read before the index, so a group that executes in between is found. Another use
+     * of the ID counts as no entry, which reveals nothing about the submitter's IDs.
+     */
+    private void findGroup(SettlementQuery.GroupEntry terms) {
+      long absentAnswer =
+          state.getNetworkTimeMillis() > terms.expiryMillis()
+              ? SettlementStatement.EXPIRED
+              : Entry.NO_POSITION;
+      findPosition(
+          TransferKey.create(terms.submitterBankId(), terms.id()),
+          position -> {
+            if (position == TransferIdIndex.ABSENT) {
+              reply(absentAnswer);
+            } else if (!isInPrefix(position)) {
+              reply(Entry.NO_POSITION);
+            } else {
+              steps.runOnWorker(
+                  call,
+                  () -> readMatchingGroup(position, terms),
+                  group -> {
+                    group.ifPresent(found -> requireParty(found, terms.submitterBankId()));
+                    reply(group.isPresent() ? position : absentAnswer);
+                  });
+            }
+          });
+    }
+
+    private Optional<Group> readMatchingGroup(long position, SettlementQuery.GroupEntry terms) {
+      return Entry.fromBytes(ProofPage.readEntry(store, position)) instanceof TransferEntry entry
+              && entry.transfer().action() instanceof Group group
+              && group
+                  .createSignedMessage(terms.submitterBankId(), terms.id())
+                  .equals(terms.termsHash())
+          ? Optional.of(group)
+          : Optional.empty();
+    }
+
+    /** The caller knows the terms. It may be a signer whose signature the submitter left out. */
+    private void requireParty(Group group, int submitterBankId) {
+      if (!permissions.mayReadBank(submitterBankId)
+          && group.coSignatures().stream()
+              .noneMatch(signer -> permissions.mayReadBank(signer.bankId()))
+          && group.legs().stream()
+              .noneMatch(
+                  leg -> ownsAccount(leg.payerAccount()) || ownsAccount(leg.payeeAccount()))) {
+        throw new CallException(
+            ErrorCode.PERMISSION_DENIED,
+            "this call needs a bank that signed the group, or has an account in one of its legs");
+      }
+    }
+
+    private boolean ownsAccount(long accountId) {
+      Account account = ledger.findAccount(accountId);
+      return account != null && permissions.mayReadBank(account.bankId());
+    }
+
+    private boolean isInPrefix(long position) {
+      return position >= 0 && position < ledgerSize;
+    }
+
+    /** Passes on the position of {@code key}, or {@link TransferIdIndex#ABSENT}. */
+    private void findPosition(TransferKey key, LongConsumer onFound) {
+      requireIndexed(coverage.isComplete(key.bankId()));
+      List<TransferKey> keys = List.of(key);
+      steps.runOnWorker(
+          call,
+          () -> index.findPositions(keys),
+          positions -> {
+            requireIndexed(positions[0] >= 0 || positions[0] == TransferIdIndex.ABSENT);
+            onFound.accept(positions[0]);
+          });
+    }
+
+    private static void requireIndexed(boolean isIndexed) {
+      if (!isIndexed) {
+        throw new CallException(
+            ErrorCode.CATCHING_UP,
+            "this replica is still indexing transfer IDs; use another replica");
+      }
+    }
+
+    private CallException createWrongEntry(TransferEntry entry, String expected) {
+      return new CallException(
+          ErrorCode.NOT_FOUND,
+          "the entry at position=%d has kind=%s result=%s, expected %s"
+              .formatted(
+                  namedPosition,
+                  entry.transfer().getKind().getName(),
+                  entry.result().getName(),
+                  expected));
+    }
+
+    private void reply(long position) {
+      ClientFrame frame = call.getFrame();
+      if (frame.getFindSettlement().getProveEntries()) {
+        long[] positions =
+            LongStream.of(namedPosition, position).filter(this::isInPrefix).toArray();
+        steps.replyWithPage(call, page -> page.addPositions(frame.getCallId(), positions));
+      } else {
+        statements.replySigned(
+            call,
+            new SettlementStatement(
+                state.getClusterId(), state.getEpoch(), ledgerSize, query, position));
+      }
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.kestrel.core.verification;
+
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.Returns;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferKind;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies what a request's returns state about their originals and their previous returns, which
+ * execution cannot read. Those entries never change, so a positive result holds for ever, and a
+ * voter's attestation of the request covers it. Used on the replica thread.
+ */
+final class ReturnChecker {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The delay doubles, so a replica that lags behind the bank's reads has 2.5 s to catch up. */
+  private static final int MAX_RETRY_COUNT = 7;
+
+  /** {@code isFinal} is false if this replica lacks an entry that it may get later. */
+  private record Mismatch(String description, boolean isFinal) {}
+
+  private final EntryStore store;
+  private final TransferIdIndex index;
+  private final Scheduler scheduler;
+  private final Workers workers;
+
+  ReturnChecker(EntryStore store, TransferIdIndex index, Environment environment) {
+    this.store = store;
+    this.index = index;
+    this.scheduler = environment.scheduler();
+    this.workers = environment.workers();
+  }
+
+  static boolean hasReturns(Request request) {
+    for (int itemIndex = 0; itemIndex < request.getTransferCount(); itemIndex++) {
+      if (request.getKind(itemIndex) == TransferKind.RETURN) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Calls {@code onChecked} once, with what is wrong or could not be verified, if anything. */
+  void checkReturns(Request request, Consumer<Optional<String>> onChecked) {
+    List<Transfer> returns =
+        IntStream.range(0, request.getTransferCount())
+            .filter(itemIndex -> request.getKind(itemIndex) == TransferKind.RETURN)
+            .mapToObj(request::getTransfer)
+            .toList();
+    new Check(request.getHeader().bankId(), returns, onChecked).startAttempt();
+  }
+
+  private final class Check {
+    private final int bankId;
+    private final List<Transfer> returns;
+    private final Consumer<Optional<String>> onChecked;
+    private int verifiedCount;
+    private int retryCount;
+
+    Check(int bankId, List<Transfer> returns, Consumer<Optional<String>> onChecked) {
+      this.bankId = bankId;
+      this.returns = returns;
+      this.onChecked = onChecked;
+    }
+
+    /** Each return is a task of its own, so that a large request does not occupy a worker. */
+    void startAttempt() {
+      Transfer transfer = returns.get(verifiedCount);
+      TransferKey previousKey = Returns.findPreviousKey(bankId, transfer);
+      if (previousKey == null) {
+        compareOnWorker(transfer, TransferIdIndex.ABSENT);
+        return;
+      }
+      List<TransferKey> keys = List.of(previousKey);
+      workers.submit(
+          Workers.Pool.READS,
+          () -> index.findPositions(keys),
+          positions -> compareOnWorker(transfer, positions[0]));
+    }
+
+    private void compareOnWorker(Transfer transfer, long previousPosition) {
+      workers.submit(
+          Workers.Pool.READS, () -> findMismatch(transfer, previousPosition), this::applyResult);
+    }
+
+    private Optional<Mismatch> findMismatch(Transfer transfer, long previousPosition) {
+      Action.Return action = (Action.Return) transfer.action();
+      Entry original = readEntry(action.originalPosition());
+      if (original == null) {
+        return Optional.of(
+            new Mismatch(
+                "this replica lacks the entry at originalPosition=" + action.originalPosition(),
+                /* isFinal= */ false));
+      }
+      TransferEntry previous =
+          readEntry(previousPosition) instanceof TransferEntry entry ? entry : null;
+      return Optional.ofNullable(Returns.findMismatch(bankId, transfer, original, previous))
+          .map(
+              description ->
+                  new Mismatch(description, previous != null || action.returnIndex() == 0));
+    }
+
+    private void applyResult(Optional<Mismatch> mismatch) {
+      if (mismatch.isEmpty() && ++verifiedCount < returns.size()) {
+        startAttempt();
+      } else if (mismatch.isPresent()
+          && !mismatch.get().isFinal()
+          && retryCount < MAX_RETRY_COUNT) {
+        scheduler.schedule(RETRY_DELAY_NANOS << retryCount++, this::startAttempt);
+      } else {
+        onChecked.accept(mismatch.map(Mismatch::description));
+      }
+    }
+  }
+
+  private @Nullable Entry readEntry(long position) {
+    List<byte[]> entries =
+        position < 0 || position >= store.getSize()
+            ? List.of()
+            : store.readEntries(new PositionRange(position, position + 1), 1);
+    return entries.isEmpty() ? null : Entry.fromBytes(entries.getFirst());
+  }
+}

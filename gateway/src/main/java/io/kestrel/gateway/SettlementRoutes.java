@@ -1,0 +1,190 @@
+package io.kestrel.gateway;
+
+import static io.kestrel.gateway.HttpError.awaitAnswer;
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.GroupProposal;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.Amounts;
+import io.kestrel.command.FieldParser;
+import io.kestrel.command.GroupLegs;
+import io.kestrel.command.JsonFields;
+import io.kestrel.command.view.GroupStatusView;
+import io.kestrel.command.view.ReservationView;
+import io.kestrel.command.view.ReturnsView;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The calls for reservations, groups and returns. Thread-safe. */
+record SettlementRoutes(
+    BankClient bank, BodyReader bodyReader, SubmissionRoutes submissions, ReadRoutes reads) {
+  /** The largest group retains about the memory of this many open transfers. */
+  private static final int GROUP_TRANSFER_COUNT = 128;
+
+  /** The body of a commit, a rejection or a return, whose currency only the ledger knows. */
+  private record Reply(UUID id, @Nullable String amount, byte[] reference) {
+    long parseAmount(Transfer original) {
+      return amount == null ? original.amount() : Amounts.parse(amount, original.currency());
+    }
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        createPostRoute("/v1/reservations", this::createReservation),
+        createPostRoute("/v1/reservations/{position}/commit", this::commitReservation),
+        createPostRoute("/v1/reservations/{position}/reject", this::rejectReservation),
+        reads.createRoute("/v1/reservations/{position}", this::readReservation),
+        createPostRoute("/v1/entries/{position}/return", this::returnTransfer),
+        reads.createRoute("/v1/entries/{position}/returns", this::readReturns),
+        createPostRoute("/v1/groups/create", this::createGroup),
+        createPostRoute("/v1/groups/sign", this::signGroup),
+        createPostRoute("/v1/groups/submit", this::submitGroup),
+        createPostRoute("/v1/groups/status", this::readGroup));
+  }
+
+  private Route createPostRoute(String template, Route.Handler handler) {
+
+    int transferCount = template.startsWith("/v1/groups/") ? GROUP_TRANSFER_COUNT : 1;
+    return Route.create(
+        "POST",
+        template,
+        call -> {
+          try (var _ = submissions.reserveTransfers(transferCount)) {
+            return handler.handleCall(call);
+          } catch (IllegalArgumentException exception) {
+            throw HttpError.createMalformed(String.valueOf(exception.getMessage()));
+          }
+        });
+  }
+
+  private Response createReservation(HttpCall call) throws IOException, InterruptedException {
+    Transfer reservation =
+        submissions.applyKeyPolicy(bodyReader.parseBody(call, SettlementRoutes::parseReservation));
+    return submissions.awaitOutcome(
+        reservation.id(), bank.submit(reservation), ResultCode.RESERVED);
+  }
+
+  private static TransferParser.Payment parseReservation(byte[] body) {
+    if (!(JsonFields.parseJson(body) instanceof ObjectNode object)) {
+      throw new IllegalArgumentException("the body is not a JSON object");
+    }
+    Action action = new Action.Reservation(getDeadline(object).toEpochMilli());
+    TransferParser.Payment payment =
+        TransferParser.parseObject(object.without(List.of("expires_at", "expires_in_ms")), "");
+    return new TransferParser.Payment(payment.identifier(), payment.transfer().withAction(action));
+  }
+
+  private Response commitReservation(HttpCall call) throws IOException, InterruptedException {
+    Reply reply = readReply(call, List.of("transfer_id", "amount"));
+    TransferReceipt reservation = awaitAnswer(bank.getReservation(call.getNumber("position")));
+    long amount = reply.parseAmount(reservation.getTransfer());
+    return submissions.awaitOutcome(
+        reply.id(), bank.commitReservation(reply.id(), reservation, amount), ResultCode.OK);
+  }
+
+  private Response rejectReservation(HttpCall call) throws IOException, InterruptedException {
+    UUID id = readReply(call, List.of("transfer_id")).id();
+    TransferReceipt reservation = awaitAnswer(bank.getReservation(call.getNumber("position")));
+    return submissions.awaitOutcome(
+        id, bank.rejectReservation(id, reservation), ResultCode.REJECTED);
+  }
+
+  private Response readReservation(HttpCall call) {
+    return Response.createJson(
+        HTTP_OK,
+        ReservationView.create(awaitAnswer(bank.getReservationStatus(call.getNumber("position")))));
+  }
+
+  private Response returnTransfer(HttpCall call) throws IOException, InterruptedException {
+    Reply reply = readReply(call, List.of("transfer_id", "amount", "reference"));
+    long position = call.getNumber("position");
+    long amount =
+        reply.parseAmount(
+            awaitAnswer(bank.getReturnStatus(position)).value().original().getTransfer());
+    return submissions.awaitOutcome(
+        reply.id(),
+        bank.returnTransfer(reply.id(), position, amount, reply.reference()),
+        ResultCode.OK);
+  }
+
+  private Response readReturns(HttpCall call) {
+    return Response.createJson(
+        HTTP_OK, ReturnsView.create(awaitAnswer(bank.getReturnStatus(call.getNumber("position")))));
+  }
+
+  private Reply readReply(HttpCall call, List<String> keys)
+      throws IOException, InterruptedException {
+    return bodyReader.parseBody(
+        call,
+        body -> {
+          JsonNode object = JsonFields.parseJson(body);
+          JsonFields.requireKeysAmong(object, keys);
+          return new Reply(
+              JsonFields.getId(object, "transfer_id"),
+              object.has("amount") ? JsonFields.getAmountText(object) : null,
+              JsonFields.getReference(object));
+        });
+  }
+
+  private Response createGroup(HttpCall call) throws IOException, InterruptedException {
+    return ReadRoutes.createFileResponse(bodyReader.parseBody(call, this::parseGroup).toBytes());
+  }
+
+  private GroupProposal parseGroup(byte[] body) {
+    JsonNode object = JsonFields.parseJson(body);
+    JsonFields.requireKeysAmong(object, List.of("group_id", "expires_at", "expires_in_ms", "legs"));
+    return bank.proposeGroup(
+        JsonFields.getId(object, "group_id"),
+        GroupLegs.parseLegs(object.path("legs")),
+        getDeadline(object));
+  }
+
+  private Response signGroup(HttpCall call) throws IOException, InterruptedException {
+    GroupProposal proposal = bodyReader.parseBody(call, GroupProposal::fromBytes);
+    return ReadRoutes.createFileResponse(awaitAnswer(bank.signGroup(proposal)).toBytes());
+  }
+
+  private Response submitGroup(HttpCall call) throws IOException, InterruptedException {
+    GroupProposal proposal = bodyReader.parseBody(call, GroupProposal::fromBytes);
+    return submissions.awaitOutcome(
+        proposal.id(), bank.submitGroup(proposal), ResultCode.GROUP_SETTLED);
+  }
+
+  private Response readGroup(HttpCall call) throws IOException, InterruptedException {
+    GroupProposal proposal = bodyReader.parseBody(call, GroupProposal::fromBytes);
+    proposal.verifySignatures(new SigningContext(Ed25519.INSTANCE, proposal.networkId()));
+    return Response.createJson(
+        HTTP_OK, GroupStatusView.create(proposal, awaitAnswer(bank.getGroupStatus(proposal))));
+  }
+
+  private static Instant getDeadline(JsonNode object) {
+    if (object.has("expires_at") == object.has("expires_in_ms")) {
+      throw new IllegalArgumentException("expected exactly one of expires_at and expires_in_ms");
+    }
+    if (object.has("expires_at")) {
+      return FieldParser.parseTime(
+          "expires_at", JsonFields.getString(object, "expires_at", "a string"));
+    }
+    JsonNode duration = object.path("expires_in_ms");
+    JsonFields.requireValue(
+        duration.isIntegralNumber()
+            && duration.canConvertToLong()
+            && duration.longValue() > 0
+            && duration.longValue() <= Action.Reservation.MAX_DURATION_MILLIS,
+        object,
+        "expires_in_ms",
+        "an integer from 1 to " + Action.Reservation.MAX_DURATION_MILLIS);
+    return Instant.now().plusMillis(duration.longValue());
+  }
+}

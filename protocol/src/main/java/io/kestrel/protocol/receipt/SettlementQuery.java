@@ -1,0 +1,58 @@
+package io.kestrel.protocol.receipt;
+
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.Hash;
+import java.util.UUID;
+
+/** Asks which entry decides the state of a reservation, of a transfer's returns, or of a group. */
+public sealed interface SettlementQuery extends Encodable {
+  static SettlementQuery decode(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case ReservationEnd.TAG -> new ReservationEnd(reader.readNonNegativeLong("position"));
+      case LastReturn.TAG -> new LastReturn(reader.readNonNegativeLong("position"));
+      case GroupEntry.TAG ->
+          new GroupEntry(
+              reader.readNonNegativeInt("submitterBankId"),
+              reader.readUuid(),
+              Hash.decode(reader),
+              reader.readLong());
+      default -> throw new DecodeException("query tag=" + tag + ", expected 1 to 3");
+    };
+  }
+
+  /** The commit, rejection or expiry that ended the reservation at {@code position}. */
+  record ReservationEnd(long position) implements SettlementQuery {
+    private static final int TAG = 1;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(position);
+    }
+  }
+
+  /** The latest return, settled or not, of the transfer at {@code position}. */
+  record LastReturn(long position) implements SettlementQuery {
+    private static final int TAG = 2;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(position);
+    }
+  }
+
+  /** The entry of the group whose signers sign {@code termsHash}. */
+  record GroupEntry(int submitterBankId, UUID id, Hash termsHash, long expiryMillis)
+      implements SettlementQuery {
+    private static final int TAG = 3;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeInt(submitterBankId).writeUuid(id);
+      writer.write(termsHash).writeLong(expiryMillis);
+    }
+  }
+}
