@@ -191,6 +191,8 @@ public record SettlementLookups(
 
     /** Passes on the position of {@code key}, or {@link TransferIdIndex#ABSENT}. */
     private void findPosition(TransferKey key, LongConsumer onFound) {
+      // The index lacks the keys of other regions so far.
+      requireIndexed(false);
       requireIndexed(coverage.isComplete(key.bankId()));
       List<TransferKey> keys = List.of(key);
       steps.runOnWorker(
