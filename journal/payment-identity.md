@@ -21,6 +21,9 @@ The refusal of an old request is `PERMISSION_DENIED`. Clients of 0.3.0 treat an 
 A verified read before the first transfer would add a freshness check to every new process. One voter's hint rides on the existing admission check instead. A false hint only gets the request refused by f + 1 voters,
 and its transfers are signed again. `NOT_MIGRATED` reaches the application only from f + 1 voters.
 
+The first campaign of `identity` failed 4 of 120 seeds. An unmigrated bank's extended transfer that shared a key with another submission could not be refused, and was retried until its deadline.
+It is now unknown at once, with that cause.
+
 ## The comparison
 
 - **Two UETRs.** The first rule was "equal alternate IDs with different IDs". It misses a second UETR that is later sent alone, so the rule covers every entry on the path. It also took `--id PAY-1`, whose

@@ -37,9 +37,13 @@ final class RefusalCheck {
   private static final Set<ErrorCode> LOOKUP_CODES =
       EnumSet.of(ErrorCode.BANK_SUSPENDED, ErrorCode.NOT_ORDERED);
 
-  /** With these causes the key will neither write nor read, so waiting is pointless. */
+  /** These causes do not pass by themselves, so waiting is pointless. */
   private static final Set<ErrorCode> UNRECOVERABLE_CODES =
-      EnumSet.of(ErrorCode.KEY_REVOKED, ErrorCode.INVALID_SIGNATURE, ErrorCode.WRONG_NETWORK);
+      EnumSet.of(
+          ErrorCode.KEY_REVOKED,
+          ErrorCode.INVALID_SIGNATURE,
+          ErrorCode.WRONG_NETWORK,
+          ErrorCode.NOT_MIGRATED);
 
   /** In an outage, a refusal waits no longer for its look-up. */
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);

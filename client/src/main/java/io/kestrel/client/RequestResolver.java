@@ -57,8 +57,12 @@ final class RequestResolver {
    */
   void requeueRequest(SentRequest request) {
     request.finish();
+    Failure cause =
+        Failures.create(
+            ErrorCode.BEHIND,
+            "the voters expected another request version: " + request.explainAbsence().getCode());
     for (Submission submission : request.listOpenSubmissions()) {
-      refusals.refuseSubmission(submission, request.explainAbsence());
+      refusals.refuseSubmission(submission, cause);
     }
   }
 

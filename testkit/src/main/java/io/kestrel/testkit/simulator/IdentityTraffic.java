@@ -6,6 +6,7 @@ import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -213,6 +214,12 @@ public final class IdentityTraffic {
               if (outcome instanceof Outcome.Refused refused) {
                 diagnostics.countEvent(
                     "payment_refused_" + refused.code().name().toLowerCase(Locale.ROOT));
+                return;
+              }
+              if (outcome instanceof Outcome.Unknown unknown
+                  && unknown.detail().contains(ErrorCode.NOT_MIGRATED.name())) {
+                // Another form may be recorded, so this one cannot be reported as refused.
+                answeredKeys.addAll(listKeys(form));
                 return;
               }
               checkReceipt(payment, outcome);

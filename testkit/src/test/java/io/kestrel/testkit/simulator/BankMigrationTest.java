@@ -47,6 +47,18 @@ final class BankMigrationTest extends PaymentScenario {
   }
 
   @Test
+  void extendedResendOfAnUnmigratedBankIsUnknownAtOnce() {
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+
+    CompletableFuture<Outcome> resend = startSubmission(bank, createPayment(UETR, TX_ID));
+
+    assertThat(simulation.await("the outcome", resend, Duration.ofSeconds(2)))
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class,
+            unknown -> assertThat(unknown.detail()).contains("NOT_MIGRATED"));
+  }
+
+  @Test
   void migrationNeedsTheRules() {
     assertThatThrownBy(() -> await(bank.migrateBank(KeyPolicy.UETR_ONLY)))
         .hasMessageContaining("rulesVersion=3, expected at least 4");
