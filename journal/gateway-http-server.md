@@ -20,6 +20,8 @@ Jetty was chosen, from reading; Netty was not built. The jars are in `lib/gatewa
 ## What Jetty needed
 
 - It has only an idle timeout, which a caller that sends single bytes never reaches. `HttpServer` keeps one deadline per connection and phase instead.
+- It limits the bytes of the headers, but not their number. 256 connections without a token, each with 1,900 fields `a:b`, exhausted a heap of 64 MiB; the existing test, with one long field, passed.
+  `BoundedConnectionFactory` restores the JDK's limit of 200. It extends a class of Jetty's `internal` package, so `HttpServerTest` must pass after each upgrade.
 - Its connection limit stops accepting, so a caller would wait in the backlog. The gateway still closes the excess at once, so that a load balancer moves on.
 - Its graceful stop lowers every connection's idle timeout. The gateway instead closes the listener, and waits for the open requests alone.
 - It refuses `%2F` in a path by default, but an identifier may have a slash. Routes match the undecoded path, so no decoding can bypass the token.

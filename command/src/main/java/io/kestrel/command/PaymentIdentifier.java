@@ -53,8 +53,9 @@ public record PaymentIdentifier(
   /** Parses any one identifier of a payment, for a look-up, or throws IllegalArgumentException. */
   public static PaymentIdentifier parseAnyId(String text) {
     List<UUID> keys = PaymentKeys.listKeys(text.strip());
-    if (keys.isEmpty()) {
-      throw FieldParser.createError("id", text, "a UUID, the id of a CSV row, or a TxId");
+    // A replacement character stands for bytes that were not UTF-8.
+    if (keys.isEmpty() || text.contains("\uFFFD")) {
+      throw FieldParser.createError("id", text, "a UUID, the id of a CSV row, or a TxId, in UTF-8");
     }
     return new PaymentIdentifier(
         new PaymentKeys(keys.getFirst(), null),

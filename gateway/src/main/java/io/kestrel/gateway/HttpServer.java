@@ -2,18 +2,19 @@ package io.kestrel.gateway;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
@@ -64,7 +65,8 @@ final class HttpServer implements AutoCloseable {
     this.handler = handler;
     this.requestTimeout = requestTimeout;
     this.responseTimeout = responseTimeout;
-    LOGGER.setLevel(Level.WARNING);
+    // Jetty warns of invalid requests, with which a caller without the token could fill the log.
+    LOGGER.setLevel(Level.SEVERE);
   }
 
   /** Starts listening on {@code address}, with plain HTTP if {@code tls} is null. */
@@ -77,9 +79,7 @@ final class HttpServer implements AutoCloseable {
     connector.setIdleTimeout(0);
     connector.open();
     server.addConnector(connector);
-    ErrorHandler errorHandler = new ErrorHandler();
-    errorHandler.setDefaultResponseMimeType("application/json");
-    server.setErrorHandler(errorHandler);
+    server.setErrorHandler(HttpServer::writeError);
     openRequests.setHandler(
         new Handler.Abstract.NonBlocking() {
           @Override
@@ -105,7 +105,7 @@ final class HttpServer implements AutoCloseable {
     // Routes match the undecoded path, and an identifier in it may have any escaped character.
     configuration.setUriCompliance(UriCompliance.UNSAFE);
     ServerConnector connector =
-        new ServerConnector(server, new HttpConnectionFactory(configuration)) {
+        new ServerConnector(server, new BoundedConnectionFactory(configuration)) {
           @Override
           protected void onEndPointOpened(EndPoint connection) {
             super.onEndPointOpened(connection);
@@ -130,6 +130,20 @@ final class HttpServer implements AutoCloseable {
       connector.addFirstConnectionFactory(factory);
     }
     return connector;
+  }
+
+  /** Answers a request that Jetty rejects, in the form of the API's errors. */
+  private static boolean writeError(Request request, Response response, Callback callback) {
+    int status = response.getStatus();
+    var error =
+        new HttpError(
+                status,
+                HttpStatus.isClientError(status) ? "malformed" : "unavailable",
+                String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
+            .toResponse();
+    response.getHeaders().put("Content-Type", error.contentType());
+    response.write(true, ByteBuffer.wrap(error.body()), callback);
+    return true;
   }
 
   private void serveRequest(Request request, Response response, Callback callback) {

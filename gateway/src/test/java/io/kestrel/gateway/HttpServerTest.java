@@ -91,6 +91,18 @@ class HttpServerTest {
   }
 
   @Test
+  void limitsTheNumberOfHeaderAndTrailerFields() throws IOException {
+    startServer(LONG_TIMEOUT);
+    String fields = "a:b\r\n".repeat(201);
+
+    assertThat(readText(sendText(CHUNKED_HEAD.replace("Host", fields + "Host") + "0\r\n\r\n")))
+        .startsWith("HTTP/1.1 431")
+        .contains("\"code\":\"malformed\"", "over 200 header fields");
+    assertThat(readText(sendText(CHUNKED_HEAD + "0\r\n" + fields + "\r\n")))
+        .startsWith("HTTP/1.1 400");
+  }
+
+  @Test
   void closesConnectionWhoseRequestDoesNotEnd() throws IOException {
     startServer(Duration.ofMillis(200));
     List<Socket> sockets = List.of(sendText(""), sendText("POST / HT"), sendText(CHUNKED_HEAD));

@@ -85,7 +85,6 @@ final class TransferGetCommand implements Callable<Integer> {
   }
 
   private Verified<PaymentLookup> findById(ProfileConnection connection, String id) {
-    PaymentIdOptions.requireDecodedText("--id", id);
     PaymentIdentifier identifier;
     try {
       identifier = PaymentIdentifier.parseAnyId(id);
