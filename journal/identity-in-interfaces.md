@@ -24,7 +24,10 @@ Refusing its look-ups too would have removed `not_recorded` for CSV names from e
 
 ## The TypeScript client
 
-It had no general look-up: only one that runs after a failure. So it follows a duplicate or a claim by submitting the same item under the key that the entry names. A recorded key adds no entry, and the answer is that key's entry.
+It had no general look-up: only one that runs after a failure. So the first design followed every duplicate and claim by submitting the same item under the key that the entry names.
+That is right for a duplicate, whose key is provably recorded. But the key of a claim may be unrecorded, so the client had to stop early wherever a request was unsafe.
 
-The first design resent each missing key alone. If one key led to a payment and the other to a claim whose file was interrupted, that would have paid again.
-Both last keys now share one item, so the ledger's own duplicate check decides.
+`sdk-parity.test.ts` sends 1,200 seeded operations through this client and through the SDK. It found at least seven sequences, all with claims, in which the two showed different entries for a conflict.
+In one, this client showed a cancellation although another key had been paid. It now looks a claimed key up, as the SDK does.
+
+The same test found that the gateway answered `id_unusable` with 503, so a caller that follows the documentation would have repeated it for ever.

@@ -14,6 +14,8 @@ export interface TransferEntry {
   bankId: number;
   item: Item;
   resultCode: number;
+  /** Whether it repeats the previous entry, for a payee's bank that has not migrated. */
+  isCreditCopy: boolean;
 }
 
 const LAST_SUCCESS_CODE = 166;
@@ -36,7 +38,10 @@ export function readEntryHeader(reader: ByteReader): {
 export function decodeTransferEntry(entry: Buffer): TransferEntry {
   const reader = new ByteReader(entry);
   readEntryHeader(reader);
-  return { bankId: reader.readU32(), item: readItem(reader), resultCode: reader.readU8() };
+  const [bankId, item, resultCode] = [reader.readU32(), readItem(reader), reader.readU8()];
+  const payerAccountDistance = reader.readVarint();
+  const isCreditCopy = resultCode === ResultCode.Ok && payerAccountDistance === 0n;
+  return { bankId, item, resultCode, isCreditCopy };
 }
 
 /** Returns whether the entry is a payment, a reservation or another operation that succeeded. */
@@ -58,7 +63,7 @@ export function findDuplicateKey({ item, resultCode }: TransferEntry): string | 
 /** Returns the keys whose one entry this is. An expiry repeats the ID of its reservation. */
 export function listRecordedKeys(entry: TransferEntry): string[] {
   const { item } = entry;
-  return item.kind === Kind.Expiry || item.kind === Kind.Leg
+  return entry.isCreditCopy || item.kind === Kind.Expiry || item.kind === Kind.Leg
     ? []
     : listKeys(item).filter((key) => key !== findDuplicateKey(entry));
 }

@@ -167,7 +167,7 @@ export class LookupQueue {
       signers.set(key, (signers.get(key) ?? new Set<number>()).add(voterIndex));
       if (signers.get(key)!.size > getFaultTolerance(configuration)) {
         this.sentIds.markAbsent(id, beforeMillis);
-        this.openSubmissions.listWaiting(id).forEach(({ absentIds }) => absentIds.add(id));
+        this.openSubmissions.deliverAbsence(id);
       }
     }
     return fields.ids;

@@ -16,8 +16,8 @@ export class OpenSubmissions {
   constructor(
     private readonly clusterId: number,
     private readonly sentIds: SentIds,
-    /** Takes a call that needs the receipts of further keys. */
-    private readonly onNewIds: (submission: Submission, ids: string[]) => void,
+    /** Takes a call that has a further step, with the keys that it adds. */
+    private readonly onNextStep: (submission: Submission, ids: string[]) => void,
   ) {}
 
   isEmpty(): boolean {
@@ -62,6 +62,14 @@ export class OpenSubmissions {
     }
   }
 
+  deliverAbsence(id: string): void {
+    for (const submission of this.listWaiting(id)) {
+      if (submission.addAbsence(id) && submission.isActive()) {
+        this.onNextStep(submission, []);
+      }
+    }
+  }
+
   /** Delivers each receipt once the state file prevents a later refusal of its ID. */
   async deliverReceipts(receipts: Receipt[]): Promise<void> {
     const deliverReceipt = (receipt: Receipt) =>
@@ -69,7 +77,7 @@ export class OpenSubmissions {
         const newIds = submission.addReceipt(receipt);
         if (newIds.length > 0) {
           this.addIds(submission, newIds);
-          this.onNewIds(submission, newIds);
+          this.onNextStep(submission, newIds);
         }
       });
     receipts.filter((receipt) => this.isWithinDurableExpiry(receipt)).forEach(deliverReceipt);

@@ -6,8 +6,8 @@ export type Resolution<Entry> =
   | { status: "saved" | "conflict"; entry: Entry }
   /** A claim of an earlier release holds the ID, and names no payment. */
   | { status: "unusable" }
-  /** The answer to the request item `next` has further entries. */
-  | { status: "incomplete"; next: Item };
+  /** The entries of the keys of `next` are missing. Only with "send" is it safe to submit it. */
+  | { status: "send" | "look up"; next: Item };
 
 interface Path<Entry> {
   /** The duplicates and the first entry, without claims. */
@@ -26,32 +26,41 @@ const HASH_REFERENCE = /^[0-9a-f]{32}$/;
 export function resolveItem<Entry extends TransferEntry>(
   item: Item,
   entriesByKey: ReadonlyMap<string, Entry>,
+  absentKeys: ReadonlySet<string>,
 ): Resolution<Entry> {
   const keys = listKeys(item);
   if (!keys.every((key) => entriesByKey.has(key))) {
-    return { status: "incomplete", next: item };
+    return { status: "send", next: item };
   }
   // Files of earlier releases paid transactions that share a TxId.
   const own = entriesByKey.get(item.id)!;
   const paths = (
     own.resultCode === ResultCode.Ok && mayBeLegacyFileRow(own.item) ? [item.id] : keys
   ).map((key) => followKey(item, key, entriesByKey));
+  const recordedKey = paths.find(({ end }) => end === "recorded key")?.lastKey;
+  if (recordedKey !== undefined) {
+    // A duplicate proves that this key has an entry, so a request only fetches it.
+    return { status: "send", next: { ...item, id: recordedKey, alternateId: undefined } };
+  }
+  const missingKeys = new Set(
+    paths.flatMap(({ end, lastKey }) => (end === "claimed key" ? lastKey : [])),
+  );
+  const [id = item.id, alternateId] = missingKeys;
+  const next = { ...item, id, alternateId, hasDerivedId: alternateId !== undefined };
+  if ([...missingKeys].some((key) => !absentKeys.has(key))) {
+    return { status: "look up", next };
+  }
   const entries = paths.flatMap((path) => path.entries);
   const hasOneUetr = new Set(paths.flatMap(({ uetrs }) => uetrs)).size <= 1;
-  // The key that a claim names may be unrecorded, and another payment must not be paid under it.
-  const isBlocked =
-    !hasOneUetr && entries.length > 0 && paths.some(({ end }) => end === "claimed key");
-  if (!isBlocked && paths.some(({ end }) => end === "recorded key" || end === "claimed key")) {
-    // Both last keys share one item, so it pays only if an interrupted file left both unrecorded.
-    const [id, alternateId] = new Set(paths.map(({ lastKey }) => lastKey));
-    const next = { ...item, id: id!, alternateId, hasDerivedId: alternateId !== undefined };
-    return { status: "incomplete", next };
-  }
   const firstEntries = paths.flatMap((path) =>
     path.end === "first entry" ? path.entries.slice(-1) : [],
   );
   const entry = firstEntries.find(hasTakenEffect) ?? firstEntries[0];
   if (entry === undefined) {
+    if (missingKeys.size > 0 && (hasOneUetr || entries.length === 0)) {
+      // An interrupted file recorded a claim, but not the payment that it names.
+      return { status: "send", next };
+    }
     return entries[0] ? { status: "conflict", entry: entries[0] } : { status: "unusable" };
   }
   const items = [item, ...entries.map((recorded) => recorded.item)];
@@ -60,6 +69,13 @@ export function resolveItem<Entry extends TransferEntry>(
     firstEntries.every((other) => other.item.id === entry.item.id) &&
     hasOneUetr &&
     (entry.item.kind === Kind.Cancellation || hasEqualContent(content!, entry.item));
+  if (isSamePayment && missingKeys.size > 0) {
+    // Recording the claimed key as a duplicate keeps a later submission from paying under it.
+    return {
+      status: "send",
+      next: { ...item, id, alternateId: entry.item.id, hasDerivedId: true },
+    };
+  }
   return { status: isSamePayment ? "saved" : "conflict", entry };
 }
 
@@ -83,7 +99,7 @@ function followKey<Entry extends TransferEntry>(
       };
     }
     let nextKey;
-    if (isLegacyClaim(entry.item)) {
+    if (isLegacyClaim(entry.item) && !isLegacyClaim(item)) {
       nextKey = ALIAS_CLAIM.exec(getReferenceText(entry.item))?.[1]!.replaceAll("-", "");
       // The claim of a TxId names a UETR.
       if (nextKey && source.alternateId === lastKey && !source.hasDerivedId) {

@@ -152,7 +152,11 @@ export class Sender {
         break;
       }
       this.queue.delete(submission);
-      for (const state of states) {
+      this.startLookups(
+        submission,
+        states.filter(({ needsLookup }) => needsLookup),
+      );
+      for (const state of states.filter(({ needsLookup }) => !needsLookup)) {
         const ids = listKeys(state.next);
         if (!isBankMigrated && !isPlain(state.next)) {
           submission.stopItem(state, NOT_MIGRATED_DETAIL);
@@ -163,6 +167,15 @@ export class Sender {
       }
     }
     return batch;
+  }
+
+  /** Looks up the keys that `states` need, and queues the submission again in case that fails. */
+  private startLookups(submission: Submission, states: ItemState[]): void {
+    if (states.length > 0) {
+      this.lookups.addIds(states.flatMap(({ next }) => listKeys(next)));
+      const retryLookups = () => submission.isActive() && this.addSubmission(submission, []);
+      setTimeout(retryLookups, MAX_RETRY_DELAY_MILLIS).unref();
+    }
   }
 
   /** Makes the IDs durable, and returns the transfers that may still be sent after that. */

@@ -38,6 +38,8 @@ export interface ItemState {
   readonly item: Item;
   /** What to send for the entries that are missing: `item`, or `item` under the keys that it led to. */
   next: Item;
+  /** Whether the keys of `next` must be looked up, and not sent. */
+  needsLookup?: boolean;
   outcome?: Outcome;
   /** Why it is no longer sent. */
   stopReason?: string;
@@ -115,9 +117,21 @@ export class Submission {
     return [...this.statesById.get(receipt.id)!].flatMap((state) => this.advanceItem(state));
   }
 
+  /** Notes that f + 1 voters call `id` absent, and returns whether an item was waiting for that. */
+  addAbsence(id: string): boolean {
+    this.absentIds.add(id);
+    const states = [...this.statesById.get(id)!].filter(({ needsLookup }) => needsLookup);
+    states.forEach((state) => this.advanceItem(state));
+    return states.length > 0;
+  }
+
   private advanceItem(state: ItemState): string[] {
-    const resolution = resolveItem(state.item, this.receipts);
-    if (resolution.status === "incomplete") {
+    if (state.outcome) {
+      return [];
+    }
+    const resolution = resolveItem(state.item, this.receipts, this.absentIds);
+    if ("next" in resolution) {
+      state.needsLookup = resolution.status === "look up";
       state.next = resolution.next;
       return this.addKeys(state);
     }

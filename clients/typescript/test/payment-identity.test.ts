@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -114,10 +115,21 @@ test("does not take a reservation with equal accounts and amount for the payment
   const item = createItem({ ...CONTENT, id: first }, Kind.Reservation);
   region.ledger.set(
     item.id,
-    Buffer.concat([encodeItem(item), Buffer.alloc(8), Buffer.of(RESERVED)]),
+    Buffer.concat([encodeItem(item), Buffer.alloc(8), Buffer.of(RESERVED, 1)]),
   );
 
   assert.equal(await submitPayment(first), `conflict ${RESERVED}`);
+});
+
+test("takes no credit copy for the payment's receipt", async () => {
+  const item = createItem({ ...CONTENT, id: first });
+  region.ledger.set(item.id, Buffer.concat([encodeItem(item), Buffer.of(0, 0)]));
+  const outcome = submitPayment(first);
+
+  await Promise.race([outcome, once(region, "lookup")]);
+  await client.close();
+
+  assert.match(await outcome, /^unknown/);
 });
 
 test("signs the old format until the bank migrates, and refuses what that cannot hold", async () => {

@@ -19,7 +19,7 @@ const GENERATIONS_BYTES = 8;
 export class ScriptedRegion extends EventEmitter {
   /** The IDs of each request so far. Each emits "request". */
   readonly requests: string[][] = [];
-  /** The encoded item and result code that recorded each key. */
+  /** The encoded item, result code and first link of the entry that recorded each key. */
   readonly ledger = new Map<string, Buffer>();
   paymentCount = 0;
   isBankMigrated = true;
@@ -68,7 +68,7 @@ export class ScriptedRegion extends EventEmitter {
     const keys = listKeys(item);
     const recordedIndex = keys.findIndex((key) => this.ledger.has(key));
     const resultCode = recordedIndex < 0 ? firstResult : ResultCode.DuplicateId + recordedIndex;
-    const entry = Buffer.concat([encodeItem(item), Buffer.of(resultCode)]);
+    const entry = Buffer.concat([encodeItem(item), Buffer.of(resultCode, 1)]);
     keys.filter((key) => !this.ledger.has(key)).forEach((key) => this.ledger.set(key, entry));
     this.paymentCount += resultCode === ResultCode.Ok ? 1 : 0;
   }

@@ -52,6 +52,7 @@ test("verifies a receipt of the epoch that a configuration proof begins", () => 
       bankId: 7,
       transfer: getVector("transfer"),
       resultCode: 0,
+      isCreditCopy: false,
     },
   );
 });

@@ -73,7 +73,9 @@ public final class BankClient extends AccountReader {
    * CANCELLED}, or else the payment's. The bank must have migrated.
    */
   public CompletableFuture<Outcome> cancelTransfer(PaymentKeys keys) {
-    return submit(Transfer.createCancellation(keys.id(), keys.alternateId()));
+    return submit(
+        Transfer.createCancellation(keys.id(), keys.alternateId())
+            .withDerivedId(keys.hasDerivedId()));
   }
 
   /** Cancels a payment that has no alternate ID; see {@link #cancelTransfer(PaymentKeys)}. */

@@ -60,6 +60,7 @@ final class HttpError extends RuntimeException {
       case MALFORMED -> HTTP_BAD_REQUEST;
       case NOT_FOUND -> HTTP_NOT_FOUND;
       case DAY_NOT_CLOSED -> HTTP_CONFLICT;
+      case NOT_MIGRATED, ID_UNUSABLE -> HTTP_FORBIDDEN;
       case OVERLOADED, QUOTA_EXCEEDED -> HTTP_TOO_MANY_REQUESTS;
       case DEADLINE_EXCEEDED -> HTTP_GATEWAY_TIMEOUT;
       default -> ErrorCodes.isCallerError(code) ? HTTP_FORBIDDEN : HTTP_UNAVAILABLE;

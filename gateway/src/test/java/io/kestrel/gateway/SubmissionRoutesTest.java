@@ -11,6 +11,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SubmissionRoutesTest {
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_MIGRATED", "ID_UNUSABLE"})
+  void permanentRefusalAsksForNoRetry(ErrorCode code) {
+    assertThat(SubmissionRoutes.selectStatus(new Outcome.Refused(code, "not sent"))).isEqualTo(403);
+  }
+
   @Test
   void refusalSaysThatAnotherGatewayMayStillPay() {
     Outcome refusal = new Outcome.Refused(ErrorCode.UNREACHABLE, "not sent");

@@ -49,12 +49,7 @@ public record OutcomeView(
               transferId,
               null,
               code.name().toLowerCase(Locale.ROOT),
-              detail
-                  + switch (code) {
-                    case ID_UNUSABLE -> "";
-                    case NOT_MIGRATED -> "; run 'kestrel bank migrate'" + refusedAdvice;
-                    default -> refusedAdvice;
-                  });
+              code == ErrorCode.ID_UNUSABLE ? detail : detail + refusedAdvice);
       case Outcome.Unknown(String detail) ->
           new OutcomeView("unknown", transferId, null, null, detail + unknownAdvice);
     };
