@@ -9,3 +9,5 @@ A released replica already logs `no common protocol version`. A new one logs `pr
 
 **Check.** Two regions of four real processes of 0.3.0 took 100 transfers/s from 0.3.0's SDK. We upgraded one replica, then all but one, then the last, and activated rules 4.
 The network paid in both mixed states, no process exited, and 10,220 calls showed no violation. The restart stopped receipts for 15.7 s, on 4 cores that another network and a test shared.
+
+With those cores to itself it took 13.1 s, of which about 4 s were the old replicas' attempts to hand over their roles. With `SIGKILL` it took 9.1 s. Each is one run, with seven JVMs starting together, and neither had a violation.
