@@ -51,6 +51,10 @@ class OutdatedRequestTest {
     }
     if (state == MigrationState.EXECUTED) {
       simulation.runFor(Duration.ofSeconds(2));
+    } else if (state == MigrationState.CERTIFIED) {
+      // Without the other regions' acceptance, the migration does not execute.
+      simulation.getReplicas(1).forEach(SimulatedReplica::kill);
+      simulation.getReplicas(2).forEach(SimulatedReplica::kill);
     }
 
     proposeOldRequest(
