@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,8 @@ final class OperationSubmitter {
       Supplier<CompletableFuture<Outcome>> submitReturn =
           () -> payee.returnTransfer(createId.get(), receipt.getPosition(), amount, new byte[0]);
       return draw < returnShare
-          ? CompletableFuture.allOf(submitReturn.get(), submitReturn.get())
+          ? CompletableFuture.allOf(
+              Stream.generate(submitReturn).limit(2).toArray(CompletableFuture<?>[]::new))
           : null;
     }
     if (draw < COMMIT_SHARE) {
