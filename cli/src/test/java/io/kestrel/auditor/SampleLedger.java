@@ -23,6 +23,8 @@ import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.SnapshotInterval;
@@ -62,6 +64,7 @@ final class SampleLedger {
   private final SigningContext signing;
   private final Ledger ledger;
   private long nextId;
+  private long timestampMillis = TIMESTAMP_MILLIS;
 
   /** Creates a ledger whose one entry admits the bank and opens accounts 0 to 99. */
   SampleLedger() {
@@ -102,6 +105,28 @@ final class SampleLedger {
                     new Transfer(
                         new UUID(0, id), id % 100, (id + 1) % 100, 5, "EUR", new byte[] {'=', '1'}))
             .toList();
+    executeRequest(transfers, expiryMillis, new BitSet());
+  }
+
+  /**
+   * Appends a request of one transfer with marks on {@code recordedKeyIndexes}, and returns its
+   * entry.
+   */
+  TransferEntry addTransfer(Transfer transfer, int... recordedKeyIndexes) {
+    BitSet recordedKeys = new BitSet();
+    IntStream.of(recordedKeyIndexes).forEach(recordedKeys::set);
+    int position = entries.size();
+    executeRequest(List.of(transfer), timestampMillis, recordedKeys);
+    return (TransferEntry) Entry.fromBytes(entries.get(position));
+  }
+
+  /** Executes an empty batch at a later time. */
+  void advanceTime(long millis) {
+    timestampMillis += millis;
+    executeBatch(List.of(), List.of(), null);
+  }
+
+  private void executeRequest(List<Transfer> transfers, long expiryMillis, BitSet recordedKeys) {
     Request request =
         Request.create(
             0,
@@ -110,7 +135,7 @@ final class SampleLedger {
             expiryMillis,
             transfers,
             message -> signing.sign(bankKey, Domain.REQUEST, message));
-    executeBatch(List.of(new MarkedRequest(request, new BitSet())), List.of(), null);
+    executeBatch(List.of(MarkedRequest.create(request, recordedKeys)), List.of(), null);
   }
 
   /** Appends a voter's request for a new key, and the change of epoch that follows. */
@@ -166,11 +191,12 @@ final class SampleLedger {
             Hash.ZERO,
             1,
             Hash.ZERO,
-            TIMESTAMP_MILLIS,
+            timestampMillis,
             Hash.ZERO,
             null,
             ChainHeights.EMPTY,
             MergeFields.INITIAL);
-    ledger.executeBatch(header, new Payload(requests, commands, List.of(), List.of(), next));
+    ledger.executeBatch(
+        header, new Payload(requests, commands, List.of(), List.of(), next), timestampMillis);
   }
 }

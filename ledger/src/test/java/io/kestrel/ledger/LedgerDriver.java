@@ -66,6 +66,7 @@ final class LedgerDriver {
   final Ledger ledger;
   final List<byte[]> entries = new ArrayList<>();
   long timestampMillis = 1_800_000_000_000L;
+  long networkTimeMillis;
   private int generatedKeyCount;
 
   /** Starts three regions. Frankfurt's voters are f0, f1, ...; the others have l0-l3 and s0-s3. */
@@ -313,6 +314,6 @@ final class LedgerDriver {
   }
 
   long executeBatch(int clusterId, Payload payload) {
-    return ledger.executeBatch(createHeader(clusterId), payload);
+    return ledger.executeBatch(createHeader(clusterId), payload, networkTimeMillis);
   }
 }

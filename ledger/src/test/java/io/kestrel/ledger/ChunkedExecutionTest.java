@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A batch executes in groups, and a replay one transfer at a time. Both give the same entries. */
-class GroupedExecutionTest {
+/** A batch executes in chunks, and a replay one transfer at a time. Both give the same entries. */
+class ChunkedExecutionTest {
   private static final int ACCOUNT_COUNT = 40;
 
   private final Random random = new Random(1);
@@ -26,7 +26,7 @@ class GroupedExecutionTest {
   private final long[] accounts = random.longs(ACCOUNT_COUNT + 1, 1, 1L << 40).toArray();
 
   @Test
-  void replayAcceptsABatchWhoseRequestsFillTheLargestGroup() {
+  void replayAcceptsABatchWhoseRequestsFillTheLargestChunk() {
     driver.runCommand(Scope.NETWORK, LedgerDriver.createAdmission(1, 0));
     for (int index = 0; index < ACCOUNT_COUNT; index++) {
       driver.runCommand(Scope.NETWORK, new OpenAccounts(1, accounts[index], 1, "EUR", 500));

@@ -1,0 +1,47 @@
+package io.kestrel.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.command.RegionOperation;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Rules;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Bank 1 may pay 10 a day. It pays 6 while its home's clocks are ahead, and that home is retired.
+ */
+class MovedBankLimitTest {
+  private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "4, 365", "3, 1", "3, 365"})
+  void dailyTotalResetsAtTheNewHomesMidnight(int rulesVersion, long leadDayCount) {
+    SettlementDriver banks = new SettlementDriver(rulesVersion);
+    banks.runCommand(new RegistryOperation.LimitBank(1, "EUR", 10, 10));
+    banks.driver.timestampMillis += leadDayCount * DAY_MILLIS;
+    assertThat(runPayment(banks)).isEqualTo(ResultCode.OK);
+    banks.driver.timestampMillis -= leadDayCount * DAY_MILLIS;
+    assertThat(banks.runCommand(new RegionOperation.RetireRegion(1, 0))).isEqualTo(ResultCode.OK);
+    if (rulesVersion < Rules.V4) {
+      banks.advanceTime(DAY_MILLIS);
+      assertThat(runPayment(banks))
+          .as("the old rules, which old ledgers need")
+          .isEqualTo(ResultCode.DAILY_LIMIT_EXCEEDED);
+      banks.activateLatestRules();
+    }
+
+    for (int day = 0; day < 2; day++) {
+      assertThat(runPayment(banks)).isEqualTo(ResultCode.DAILY_LIMIT_EXCEEDED);
+      banks.advanceTime(DAY_MILLIS);
+      assertThat(runPayment(banks)).isEqualTo(ResultCode.OK);
+    }
+    banks.driver.assertReproducible();
+  }
+
+  private static ResultCode runPayment(SettlementDriver banks) {
+    return banks.runTransfer(1, banks.createPayment(10, 11, 6));
+  }
+}
