@@ -318,7 +318,8 @@ def decode_entry(data):
 def decode_genesis(data):
     """Returns each region's name and first configuration, in the order of the cluster IDs."""
     reader = Reader(data)
-    reader.check_version()
+    if reader.check_version(2) == 2:
+        reader.read_u16()  # rulesVersion
     reader.read_string()  # name
     reader.read_bytes(16)  # snapshotEntryCount, snapshotMillis
     read_operator_set(reader)

@@ -269,7 +269,10 @@ public final class Ledger {
     }
   }
 
-  /** The parts of the state that commands can make large. A row is an account or a cap. */
+  /**
+   * The parts of the state that can grow large. A row is an account, a cap, a reservation, or an
+   * account's total of reservations.
+   */
   public record StateCounts(
       long rowCount, long bankCount, long keyCount, long withdrawnHashCount) {}
 
@@ -282,7 +285,10 @@ public final class Ledger {
             .mapToLong(command -> command.withdrawnHashes().size())
             .sum();
     return new StateCounts(
-        (long) getAccountCount() + registry.limits.rows.getRowCount(),
+        (long) getAccountCount()
+            + registry.limits.rows.getRowCount()
+            + getReservationCount()
+            + registry.accounts.holds.getRowCount(),
         registry.banks.rows.getRowCount(),
         registry.banks.getKeyCount(),
         withdrawnHashCount);

@@ -86,8 +86,9 @@ final class LedgerDriver {
       clusters.add(new GenesisCluster(region, "linear", operators, voters));
     }
     genesis =
-        new Genesis(
-            Genesis.formatName("test", rulesVersion),
+        Genesis.create(
+            "test",
+            rulesVersion,
             SnapshotInterval.DEFAULT,
             createOperators(Scope.NETWORK),
             clusters);

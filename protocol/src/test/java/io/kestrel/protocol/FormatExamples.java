@@ -66,6 +66,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
@@ -147,6 +148,7 @@ final class FormatExamples {
     builder.addCommands();
     builder.addReceipt(builder.addEntries(), builder.addBatch());
     builder.addStatements();
+    builder.examples.addAll(TransferExamples.listExamples());
     return builder.examples;
   }
 
@@ -157,6 +159,11 @@ final class FormatExamples {
 
   private void addDefinitions() {
     addExample("genesis", genesis, Genesis::decode);
+    addExample(
+        "genesis_version_2",
+        Genesis.create(
+            "example", Rules.V4, genesis.getSnapshotInterval(), operators, genesis.getClusters()),
+        Genesis::decode);
     addExample("network_id", genesis.getNetworkId(), Hash::decode);
     addExample("configuration", firstConfiguration, Configuration::decode);
     addExample("configuration_hash", firstConfiguration.computeHash(), Hash::decode);

@@ -6,6 +6,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -40,18 +42,31 @@ public final class GenesisFile {
   }
 
   private static Genesis parseGenesis(TomlValue root) {
-    root.getChild("version").getInt(Genesis.VERSION, Genesis.VERSION);
-    root.requireKeysAmong(
-        List.of("version", "name", "network_id", "snapshot_interval", "operators", "regions"));
+    boolean hasRulesVersion = root.getChild("version").getInt(1, Genesis.VERSION) > 1;
+    List<String> keys =
+        new ArrayList<>(
+            List.of("version", "name", "network_id", "snapshot_interval", "operators", "regions"));
+    if (hasRulesVersion) {
+      keys.add("rules_version");
+    }
+    root.requireKeysAmong(keys);
     try {
+      String name = root.getChild("name").getString();
+      SnapshotInterval interval = parseSnapshotInterval(root.getChild("snapshot_interval"));
+      OperatorSet operators = parseOperators(root.getChild("operators"));
+      List<GenesisCluster> clusters =
+          root.getChild("regions").getElements(1, ChainHeights.MAX_CLUSTER_COUNT).stream()
+              .map(GenesisFile::parseCluster)
+              .toList();
       Genesis genesis =
-          new Genesis(
-              root.getChild("name").getString(),
-              parseSnapshotInterval(root.getChild("snapshot_interval")),
-              parseOperators(root.getChild("operators")),
-              root.getChild("regions").getElements(1, ChainHeights.MAX_CLUSTER_COUNT).stream()
-                  .map(GenesisFile::parseCluster)
-                  .toList());
+          hasRulesVersion
+              ? Genesis.create(
+                  name,
+                  root.getChild("rules_version").getInt(Rules.V4, Rules.MAX_VERSION),
+                  interval,
+                  operators,
+                  clusters)
+              : new Genesis(name, interval, operators, clusters);
       TomlValue networkId = root.getChild("network_id");
       networkId.require(
           networkId.getString().equals(genesis.getNetworkId().toString()),
@@ -120,7 +135,7 @@ public final class GenesisFile {
         """
         # The genesis of a Kestrel network. It is public. Any edit defines another network.
         version = %s
-        name = %s
+        %sname = %s
         network_id = "%s"
         snapshot_interval = { entries = %s, ms = %s }
 
@@ -128,7 +143,10 @@ public final class GenesisFile {
         %s\
         """
             .formatted(
-                Genesis.VERSION,
+                genesis.getFormatVersion(),
+                genesis.getFormatVersion() == 1
+                    ? ""
+                    : "rules_version = " + genesis.getRulesVersion() + "\n",
                 TomlValue.quote(genesis.getName()),
                 genesis.getNetworkId(),
                 genesis.getSnapshotInterval().entryCount(),

@@ -168,8 +168,9 @@ public final class GenesisCommand implements Callable<Integer> {
                   operators == null ? networkOperators : parseOperators(operators),
                   voters));
         });
-    return new Genesis(
-        Genesis.formatName(name, Rules.LATEST),
+    return Genesis.create(
+        name,
+        Rules.LATEST,
         new SnapshotInterval(snapshotEntryCount, snapshotMillis),
         networkOperators,
         clusters);

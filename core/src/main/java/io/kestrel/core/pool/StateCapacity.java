@@ -30,7 +30,7 @@ public final class StateCapacity {
   /** The part of the heap that does not count toward a larger state. */
   private static final long RESERVED_HEAP_BYTES = 1_920 << 20;
 
-  /** An account or a cap, with its share of the index. */
+  /** An account, a cap or an open reservation, with its share of the index. */
   private static final long ROW_BYTES = 60;
 
   private static final long BANK_BYTES = 200;

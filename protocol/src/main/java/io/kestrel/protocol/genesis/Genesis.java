@@ -14,23 +14,24 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The trust anchor of a network. Its hash is the network ID, which every signature covers. The ID
  * of a first cluster is its index in the coordinator preference order. Immutable.
  *
- * <p>A name that ends in {@code .rules-N} starts the ledger under rules version N, and any other
- * under version 1. The version has no field of its own, because clients execute no rules and must
- * read the genesis of a network that is newer than they are.
+ * <p>Format version 1 has no field for the rules version. There, a name that ends in {@code
+ * .rules-N} starts the ledger under version N, and any other under version 1.
  */
 public final class Genesis implements Encodable {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   private static final String RULES_SEPARATOR = ".rules-";
   private static final Pattern RULES_SUFFIX =
       Pattern.compile(Pattern.quote(RULES_SEPARATOR) + "([1-9][0-9]{0,3})$");
 
   private final String name;
+  private final @Nullable Integer rulesVersion;
   private final SnapshotInterval snapshotInterval;
   private final OperatorSet operators;
   private final List<GenesisCluster> clusters;
@@ -38,7 +39,7 @@ public final class Genesis implements Encodable {
   private final Hash networkId;
 
   /**
-   * Creates a genesis.
+   * Creates a genesis of format version 1.
    *
    * @param operators who may change banks, accounts, auditors and the set of clusters
    * @throws IllegalArgumentException if a value is out of range, or a name or key is repeated
@@ -48,9 +49,24 @@ public final class Genesis implements Encodable {
       SnapshotInterval snapshotInterval,
       OperatorSet operators,
       List<GenesisCluster> clusters) {
+    this(null, name, snapshotInterval, operators, clusters);
+  }
+
+  private Genesis(
+      @Nullable Integer rulesVersion,
+      String name,
+      SnapshotInterval snapshotInterval,
+      OperatorSet operators,
+      List<GenesisCluster> clusters) {
+    if (rulesVersion != null && (rulesVersion < Rules.V4 || rulesVersion > Rules.MAX_VERSION)) {
+      throw new IllegalArgumentException(
+          "rulesVersion=%d, expected %d to %d"
+              .formatted(rulesVersion, Rules.V4, Rules.MAX_VERSION));
+    }
     Names.validateName("network name", name);
     validateClusters(clusters);
     this.name = name;
+    this.rulesVersion = rulesVersion;
     this.snapshotInterval = snapshotInterval;
     this.operators = operators;
     this.clusters = List.copyOf(clusters);
@@ -61,16 +77,24 @@ public final class Genesis implements Encodable {
     this.networkId = Hash.compute(Domain.GENESIS, toBytes());
   }
 
-  /** Returns the name that starts the network {@code baseName} under {@code rulesVersion}. */
-  public static String formatName(String baseName, int rulesVersion) {
-    return baseName + RULES_SEPARATOR + rulesVersion;
+  /** Creates a genesis in the format of the release that introduced {@code rulesVersion}. */
+  public static Genesis create(
+      String name,
+      int rulesVersion,
+      SnapshotInterval snapshotInterval,
+      OperatorSet operators,
+      List<GenesisCluster> clusters) {
+    return rulesVersion >= Rules.V4
+        ? new Genesis(rulesVersion, name, snapshotInterval, operators, clusters)
+        : new Genesis(name + RULES_SEPARATOR + rulesVersion, snapshotInterval, operators, clusters);
   }
 
   public static Genesis decode(ByteReader reader) {
-    reader.expectVersion("genesis", VERSION);
+    int formatVersion = reader.readVersion("genesis", VERSION);
     return reader.readValidated(
         () ->
             new Genesis(
+                formatVersion == 1 ? null : reader.readShort(),
                 reader.readString(Names.MAX_NAME_BYTES),
                 SnapshotInterval.decode(reader),
                 OperatorSet.decode(reader),
@@ -115,11 +139,18 @@ public final class Genesis implements Encodable {
 
   /** Returns the name without its rules version. */
   public String getBaseName() {
-    return RULES_SUFFIX.matcher(name).replaceFirst("");
+    return rulesVersion == null ? RULES_SUFFIX.matcher(name).replaceFirst("") : name;
+  }
+
+  public int getFormatVersion() {
+    return rulesVersion == null ? 1 : VERSION;
   }
 
   /** Returns the rules version at position 0. */
   public int getRulesVersion() {
+    if (rulesVersion != null) {
+      return rulesVersion;
+    }
     Matcher suffix = RULES_SUFFIX.matcher(name);
     return suffix.find() ? Integer.parseInt(suffix.group(1)) : Rules.V1;
   }
@@ -154,7 +185,11 @@ public final class Genesis implements Encodable {
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).writeString(name).write(snapshotInterval);
+    writer.writeByte(getFormatVersion());
+    if (rulesVersion != null) {
+      writer.writeShort(rulesVersion);
+    }
+    writer.writeString(name).write(snapshotInterval);
     writer.write(operators).writeList(clusters);
   }
 }

@@ -23,6 +23,7 @@ import io.kestrel.protocol.entry.TransferLinks;
 import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.membership.VoterSignature;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.ArrayList;
@@ -117,10 +118,8 @@ record SampleBatch(
         .forEach(duplicates::set);
     return new MarkedRequest(
         Request.create(
-            clusterId,
-            random.nextInt(BANK_COUNT),
-            0,
-            TIMESTAMP_MILLIS,
+            new RequestHeader(
+                clusterId, random.nextInt(BANK_COUNT), 0, TIMESTAMP_MILLIS, transferCount),
             transfers,
             _ -> createSignature(random)),
         duplicates);
