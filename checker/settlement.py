@@ -1,4 +1,4 @@
-"""Executes reservations, groups and returns by the rules of docs/ledger.md."""
+"""Executes reservations, groups and returns by the rules of docs/transfer-rules.md."""
 
 from collections import Counter, deque
 

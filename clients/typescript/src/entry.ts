@@ -1,7 +1,7 @@
 import { ByteReader, requireValid } from "./codec.js";
 import { Kind, listKeys, readItem, type Item } from "./transfer.js";
 
-/** The result codes that this client acts on. docs/ledger.md has all of them. */
+/** The result codes that this client acts on. docs/result-codes.md has all of them. */
 export const ResultCode = {
   /** The only result with which money moves. */
   Ok: 0,

@@ -7,7 +7,7 @@ import { listKeys, MAX_TRANSFER_COUNT, type Item } from "./transfer.js";
 export interface Recorded {
   status: "saved" | "conflict";
   position: bigint;
-  /** 0 if the money moved; otherwise a result code of docs/ledger.md. */
+  /** 0 if the money moved; otherwise a result code of docs/result-codes.md. */
   resultCode: number;
   checkpoint: Checkpoint;
   /** Holds this entry alone. */

@@ -49,7 +49,7 @@ class SettlementAuditTest {
     addReservation();
     sample.advanceTime(1);
 
-    assertThat(auditLedger().size()).isEqualTo(17);
+    assertThat(auditLedger().ledgerSize()).isEqualTo(17);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     LedgerCsvWriter writer = new LedgerCsvWriter(sample.genesis, output, false);
     for (byte[] entry : sample.entries) {

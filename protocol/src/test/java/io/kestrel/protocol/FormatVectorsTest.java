@@ -124,7 +124,7 @@ class FormatVectorsTest {
 
   @Test
   void keepsTheDocumentedNumberAndNameOfEachResultCode() throws IOException {
-    String manual = Files.readString(DOCS.resolve("ledger.md"));
+    String manual = Files.readString(DOCS.resolve("result-codes.md"));
     for (ResultCode code : ResultCode.values()) {
       assertThat(manual).contains("| " + code.getNumber() + " | `" + code.getName() + "` |");
     }
