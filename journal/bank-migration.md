@@ -22,10 +22,12 @@ A `TxId` now names one payment. That removes the case behind most claims, a `TxI
 | A claim for the name, as before | A second entry for a one-row file, and a transfer that is no payment. |
 | IDs from the name and the row's number | Changes the derivation, and an inserted row shifts every later one onto another row's ID. |
 | The name's key as the first row's only ID | The row's documented ID would be unrecorded, so a look-up would certify its absence. |
-| **The name's key as the alternate ID of the row with the lowest ID** | One more round trip, and no entry. |
+| **The name's key as the alternate ID of one row** | One more round trip, and no entry. |
 
 The first row must not depend on the file's order: a second run that sent another row with the name's key would use up that row's ID.
-For the same reason, the loser of a race between two different files can use up one ID of the winner. That row is then a `conflict`, which is true, and is paid under a new name.
+For the same reason, the loser of a race between two different files can use up one ID of the winner.
+The first design accepted that as a true `conflict`, and chose the row with the lowest ID. An independent, model-run test showed worse: if both first rows are occurrences of one content, the used-up ID resolves to the winner's first payment, and an unpaid row was `settled`.
+The first row is now the lowest occurrence of its content, so such an ID is always a conflict, and the winner pays that row under a replacement ID.
 
 A row of another file is a `conflict` only once the first file is finished. Otherwise its next step, a new name, would pay a row that the first file pays later. The last row therefore waits for all others, and carries an end key.
 

@@ -6,11 +6,15 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -20,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  * Binds a {@code --batch} name to its rows. A row's ID depends on its content, so an edited row
  * would otherwise be paid in both versions.
  *
- * <p>The row with the lowest ID is sent first, with the name's start key as its alternate ID. The
- * ledger records that key once, beside the hash of one file's rows, and only that file sends
- * further rows. Its last row carries the end key, which shows that it has nothing left to pay.
+ * <p>One row is sent first, with the name's start key as its alternate ID. The ledger records that
+ * key once, beside the hash of one file's rows, and only that file sends further rows. Its last row
+ * carries the end key, which shows that it has nothing left to pay.
+ *
+ * <p>A file that loses the race for a name uses up the ID of its first row. If the winner has a row
+ * with that ID, it pays it under a replacement ID.
  */
 final class BatchPlanner {
   /** Marks the rows hash of a file that sends only one row, and thus no end key. */
@@ -37,6 +44,9 @@ final class BatchPlanner {
   private final UUID startKey;
   private final UUID endKey;
   private final long rowsHash;
+
+  /** The IDs that a loser has used up, and whose replacement ID is not recorded. */
+  private final Set<UUID> unreplacedIds = new HashSet<>();
 
   BatchPlanner(
       LedgerClient bank, NamedBatch batch, InstructionSpool spool, EarlierPayments earlierPayments)
@@ -75,7 +85,7 @@ final class BatchPlanner {
     Map<UUID, TransferReceipt> entries = bank.findEntries(List.of(startKey, endKey));
     TransferReceipt start = entries.get(startKey);
     if (start != null && !isBoundByThisFile(start)) {
-      return planOtherFile(history, start, entries.containsKey(endKey));
+      return planOtherFile(history, start, entries.get(endKey));
     }
     String holdReason = start == null ? history.holdReason().get() : null;
     if (holdReason != null) {
@@ -112,21 +122,42 @@ final class BatchPlanner {
     }
     return isBoundByThisFile(start)
         ? planOwnFile(null, entries.containsKey(endKey))
-        : planOtherFile(
-            earlierPayments.readBatch(batch, spool), start, entries.containsKey(endKey));
+        : planOtherFile(earlierPayments.readBatch(batch, spool), start, entries.get(endKey));
   }
 
+  /**
+   * Two files' first rows have the same ID or different content, so the loser's ID never passes for
+   * the winner's payment.
+   */
   private Instruction findFirstRow() throws IOException {
+    Comparator<Instruction> order =
+        Comparator.<Instruction, UUID>comparing(row -> batch.deriveId(row.transfer(), 1))
+            .thenComparingInt(assignment::getOccurrence);
     Instruction first = null;
     spool.startReading();
     while (spool.hasUnreadInstructions()) {
-      Instruction row = assignment.applyId(spool.readInstruction());
-      UUID id = row.transfer().id();
-      if (!assignment.isMatched(id) && (first == null || id.compareTo(first.transfer().id()) < 0)) {
+      Instruction row = spool.readInstruction();
+      if ((first == null || order.compare(row, first) < 0)
+          && !assignment.isMatched(assignment.applyId(row).transfer().id())) {
         first = row;
       }
     }
-    return requireNonNull(first);
+    return assignment.applyId(requireNonNull(first));
+  }
+
+  /**
+   * Returns whether {@code outcome} shows that the loser of the name has used up the ID of {@code
+   * row}.
+   */
+  boolean needsReplacementId(Instruction row, @Nullable Outcome outcome) {
+    return outcome instanceof Outcome.Conflict(TransferReceipt receipt)
+        && row.transfer().alternateId() == null
+        && startKey.equals(receipt.getTransfer().alternateId())
+        && !receipt.getTransfer().id().equals(row.transfer().id());
+  }
+
+  static UUID deriveReplacementId(UUID id) {
+    return PaymentKeys.deriveKey("batch-replacement", id.toString());
   }
 
   private boolean isBoundByThisFile(TransferReceipt start) {
@@ -156,7 +187,9 @@ final class BatchPlanner {
   }
 
   private Function<Instruction, RowPlan> planOtherFile(
-      EarlierPayments.BatchHistory earlierMatches, TransferReceipt start, boolean hasEndKey)
+      EarlierPayments.BatchHistory earlierMatches,
+      TransferReceipt start,
+      @Nullable TransferReceipt end)
       throws IOException {
     OccurrenceAssignment matches = earlierMatches.certainAssignment();
     boolean hasUncertainRow =
@@ -175,7 +208,10 @@ final class BatchPlanner {
           return listLabels(row.transfer(), FileTag.createForRow(row, 0));
         });
     FileTag tag = FileTag.findTag(start.getTransfer());
-    boolean isFinished = hasEndKey || tag == null || (tag.rowsHash() & SINGLE_ROW_BIT) != 0;
+    boolean isFinished =
+        (end != null && !unreplacedIds.contains(end.getTransfer().id()))
+            || tag == null
+            || (tag.rowsHash() & SINGLE_ROW_BIT) != 0;
     String reason =
         "the --batch name belongs to %s with other rows, which recorded id=%s at position=%d; %ssubmit only the payments that it lacks under a new name, and no edited copy of its rows"
             .formatted(
@@ -183,18 +219,17 @@ final class BatchPlanner {
                 start.getTransfer().id(),
                 start.getPosition(),
                 isFinished ? "" : "run that file again; ");
-    Function<Instruction, RowPlan> planner =
-        planMatches(
-            matches,
-            row ->
-                isFinished && !hasUncertainRow
-                    ? new RowPlan.Withhold(
-                        row, InstructionResult.Status.CONFLICT, "not sent: " + reason)
-                    : RowPlan.createHold(row, reason));
+    Function<Instruction, RowPlan> unmatchedPlanner =
+        row ->
+            isFinished && !hasUncertainRow
+                ? new RowPlan.Withhold(
+                    row, InstructionResult.Status.CONFLICT, "not sent: " + reason)
+                : RowPlan.createHold(row, reason);
+    Function<Instruction, RowPlan> planner = planMatches(matches, unmatchedPlanner);
     return row ->
-        matches.isAssigned(row)
+        matches.hasUnmatchedRow()
                 && undecidedRows.getValue(row.transfer().id()) != TransferIdMap.ABSENT
-            ? RowPlan.createHold(row.withKeys(TransferIds.NO_ID, null), reason)
+            ? unmatchedPlanner.apply(row.withKeys(TransferIds.NO_ID, null))
             : planner.apply(row);
   }
 
@@ -211,9 +246,19 @@ final class BatchPlanner {
     Map<UUID, List<String>> labels = new HashMap<>();
     bank.findEntries(ids)
         .forEach(
-            (id, entry) ->
+            (id, entry) -> {
+              TransferReceipt payment = entry;
+              if (entry.getResult() == ResultCode.DUPLICATE_ALTERNATE_ID) {
+                UUID replacementId = deriveReplacementId(id);
+                payment = bank.findEntries(List.of(replacementId)).get(replacementId);
+              }
+              if (payment == null) {
+                unreplacedIds.add(id);
+              } else {
                 labels.put(
-                    id, listLabels(entry.getTransfer(), FileTag.findTag(entry.getTransfer()))));
+                    id, listLabels(payment.getTransfer(), FileTag.findTag(payment.getTransfer())));
+              }
+            });
     return labels;
   }
 

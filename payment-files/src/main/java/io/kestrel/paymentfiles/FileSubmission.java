@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ final class FileSubmission {
   private final @Nullable NamedBatch batch;
   private final EarlierPayments earlierPayments;
   private final Function<List<Instruction>, List<RowPlan>> planner;
+  private final @Nullable BatchPlanner batchPlanner;
   private final long rowsHash;
   private final SubmissionWindow window;
   private final @Nullable String stopReason;
@@ -58,7 +60,7 @@ final class FileSubmission {
             ? null
             : "refused (no_quorum): not sent, since " + status.staleness();
     if (batch != null) {
-      BatchPlanner batchPlanner = new BatchPlanner(bank, batch, spool, earlierPayments);
+      batchPlanner = new BatchPlanner(bank, batch, spool, earlierPayments);
       Function<Instruction, RowPlan> rowPlanner = batchPlanner.bindName(stopReason);
       planner = rows -> rows.stream().map(rowPlanner).toList();
       rowsHash = batchPlanner.getRowsHash();
@@ -69,6 +71,7 @@ final class FileSubmission {
                   earlierPayments.planRows(
                       rows.stream().map(row -> row.withKeys(row.transfer().id(), null)).toList())
               : earlierPayments::planRows;
+      batchPlanner = null;
       rowsHash = spool.getIdSetHash();
     }
     spool.startReading();
@@ -76,12 +79,30 @@ final class FileSubmission {
         new SubmissionWindow(
             spool,
             this::planRows,
-            row -> bank.submit(createTransfer(row)),
+            this::submitRow,
             bank.getTimeout(),
             new WindowLimit(System::nanoTime));
     if (stopReason != null) {
       window.stopSending();
     }
+  }
+
+  private CompletableFuture<Outcome> submitRow(Instruction row) {
+    CompletableFuture<Outcome> submission = bank.submit(createTransfer(row));
+    return batchPlanner == null
+        ? submission
+        : submission.thenCompose(
+            outcome ->
+                needsReplacementId(row, outcome)
+                    ? bank.submit(
+                        createTransfer(
+                            row.withKeys(
+                                BatchPlanner.deriveReplacementId(row.transfer().id()), null)))
+                    : CompletableFuture.completedFuture(outcome));
+  }
+
+  private boolean needsReplacementId(Instruction row, @Nullable Outcome outcome) {
+    return batchPlanner != null && batchPlanner.needsReplacementId(row, outcome);
   }
 
   private Transfer createTransfer(Instruction row) {
@@ -161,7 +182,10 @@ final class FileSubmission {
     if (answer.plan() instanceof RowPlan.Withhold plan) {
       return InstructionResult.createUnsent(row, plan.status(), plan.detail());
     }
-    return switch (recordedOutcomes.getOrDefault(row.transfer().id(), answer.outcome())) {
+    Outcome recorded = recordedOutcomes.get(row.transfer().id());
+    return switch (recorded == null || needsReplacementId(row, recorded)
+        ? answer.outcome()
+        : recorded) {
       case Outcome.Saved(TransferReceipt receipt) -> {
         Match match =
             FileTag.createForRow(row, rowsHash)

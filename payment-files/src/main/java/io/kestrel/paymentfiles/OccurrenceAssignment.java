@@ -213,14 +213,17 @@ public final class OccurrenceAssignment {
     return occurrence;
   }
 
+  int getOccurrence(Instruction row) {
+    return occurrences.getValue(row.transfer().id());
+  }
+
   boolean isAssigned(Instruction row) {
-    return occurrences.getValue(row.transfer().id()) != TransferIdMap.ABSENT;
+    return getOccurrence(row) != TransferIdMap.ABSENT;
   }
 
   /** Returns a row of the spool with its assigned ID. */
   Instruction applyId(Instruction row) {
-    return row.withKeys(
-        batch.deriveId(row.transfer(), occurrences.getValue(row.transfer().id())), null);
+    return row.withKeys(batch.deriveId(row.transfer(), getOccurrence(row)), null);
   }
 
   private boolean isRecorded(UUID id) {

@@ -118,7 +118,7 @@ final class Pacs002Writer implements ResultWriter {
     return reason;
   }
 
-  /** Returns a code of ExternalStatusReason1Code. docs/payment-files.md has their names. */
+  /** Returns a code of ExternalStatusReason1Code. docs/file-formats.md has their names. */
   static String getReasonCode(ResultCode result) {
     return switch (result) {
       case UNKNOWN_PAYER_ACCOUNT, PAYER_ACCOUNT_NOT_OWNED -> "AC02";

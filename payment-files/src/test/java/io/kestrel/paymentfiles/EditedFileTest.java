@@ -590,6 +590,30 @@ class EditedFileTest extends FileScenario {
     assertThat(ledger.listPayments()).hasSize(2);
   }
 
+  /** The loser's first row uses up its ID, which a row of the winner has too. */
+  @ParameterizedTest
+  @CsvSource({"5,5", "6,6", "7,7", "8,8", "5,6", "6,5"})
+  void paysEveryRowOfTheFileThatWinsABatchName(int amount, int otherAmount) {
+    String[] rows = {otherAmount + ",Anna", amount + ",Anna"};
+    nextClient.delaysRequests = true;
+    assertThat(submitAmounts(rows[1])).isEqualTo("1 pending");
+    SimulatedLedger.Client client = nextClient;
+    runBeforePayment(
+        2,
+        () -> {
+          ledger.deliverDelayedRequest(new Random(0));
+          client.isStale = true;
+        });
+    assertThat(submitAmounts(rows)).isIn("1 settled pending", "1 pending settled");
+    assertThat(submitAmounts(rows[1])).isIn("1 pending", "1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(1);
+
+    assertThat(submitAmounts(rows)).isIn("0 settled already_settled", "0 already_settled settled");
+    assertThat(submitAmounts(rows)).isEqualTo("0 already_settled already_settled");
+    assertThat(submitAmounts(rows[1])).isEqualTo("1 already_settled");
+    assertThat(ledger.listPayments()).hasSize(2);
+  }
+
   private void cancelPayment(UUID key) {
     nextClient.submit(Transfer.createCancellation(key, null)).join();
   }

@@ -121,7 +121,10 @@ final class ModelFile {
       return;
     }
     switch (random.nextInt(allowsConflicts ? 11 : 6)) {
-      case 0 -> insertRow();
+      case 0 -> {
+        mayConflict |= kind.isBatch();
+        insertRow();
+      }
       case 1, 2 -> Collections.shuffle(rows, random);
       case 3 -> {
         isResaved = !isResaved;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class Pacs002WriterTest {
   @Test
   void givesEachFailedTransferItsDocumentedReasonCode() throws IOException {
-    String page = Files.readString(KestrelProcess.CHECKOUT.resolve("docs/payment-files.md"));
+    String page = Files.readString(KestrelProcess.CHECKOUT.resolve("docs/file-formats.md"));
 
     for (ResultCode result : EnumSet.range(ResultCode.UNKNOWN_BANK, ResultCode.BALANCE_OVERFLOW)) {
       assertThat(page)

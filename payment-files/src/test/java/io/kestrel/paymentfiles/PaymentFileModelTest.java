@@ -282,7 +282,7 @@ class PaymentFileModelTest {
       }
       // A batch is immutable, so a row of another form is rejected. No run may pay it then.
       if (kind.isBatch() && result.status().equals("conflict") && payment == null) {
-        return true;
+        return result.transferId() == null;
       }
       return switch (result.status()) {
         case "pending" -> true;
