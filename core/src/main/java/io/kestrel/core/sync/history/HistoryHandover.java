@@ -9,7 +9,6 @@ import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.List;
@@ -18,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds out when a replica that has left is no longer needed for its history. Its successors may
- * have jumped over entries of which it holds the last copies. Used on the replica thread.
+ * have skipped entries of which it holds the last copies. Used on the replica thread.
  *
  * <p>A cluster stores a history once f + 1 of its current voters confirm it at the same time. A
  * removed member needs that of its own cluster, and a replica of a retired cluster needs it of a
@@ -102,8 +101,9 @@ public final class HistoryHandover {
       ClusterState own = getOwnCluster();
       requiredSize = own.isListed() ? ledger.getSize() : own.getRetirementPosition() + 1;
     }
+    // A former member is an unknown peer to its successors, and may ask only by epoch.
     SyncRequest request =
-        usesEpochRequest()
+        getOwnCluster().isListed()
             ? new SyncRequest.ConfirmEpochStored(ledger.getConfiguration(ownClusterId).epoch())
             : new SyncRequest.ConfirmStored(requiredSize);
     listSuccessorIds().stream()
@@ -120,17 +120,6 @@ public final class HistoryHandover {
   private boolean hasLeft() {
     MemberState member = ledger.findMember(ownClusterId, identityKey);
     return member == null ? wasMember : member.getRole() == MemberRole.RETIRING;
-  }
-
-  /**
-   * A former member that its cluster no longer lists is an unknown peer to its successors, and may
-   * ask only by epoch. Its own ledger may end before that entry. Under rules version 1 a voter may
-   * run Kestrel 0.1.0, which lacks that request.
-   */
-  private boolean usesEpochRequest() {
-    return getOwnCluster().isListed()
-        && (ledger.getRulesVersion() >= Rules.V2
-            || ledger.findMember(ownClusterId, identityKey) == null);
   }
 
   private List<Integer> listSuccessorIds() {

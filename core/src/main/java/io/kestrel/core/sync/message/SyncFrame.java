@@ -36,6 +36,8 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case GET_ENTRIES -> SyncRequest.GetEntries.decode(reader);
           case CONFIRM_STORED -> SyncRequest.ConfirmStored.decode(reader);
           case CONFIRM_EPOCH_STORED -> SyncRequest.ConfirmEpochStored.decode(reader);
+          case SIGN_ADDITION -> new SyncRequest.SignAddition(reader.readShort());
+          case GET_ADDITIONS -> new SyncRequest.GetAdditions(reader.readShort());
           case PROOFS -> SyncResponse.Proofs.decode(reader);
           case OFFER -> SyncResponse.Offer.decode(reader);
           case CHUNK -> SyncResponse.Chunk.decode(reader);

@@ -13,6 +13,8 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     GET_ENTRIES,
     CONFIRM_STORED,
     CONFIRM_EPOCH_STORED,
+    SIGN_ADDITION,
+    GET_ADDITIONS,
     PROOFS,
     OFFER,
     CHUNK,

@@ -9,19 +9,8 @@ import io.kestrel.protocol.codec.DecodeException;
 public sealed interface SyncRequest extends SyncMessage {
   /** Asks for the proofs that end {@code firstEpoch} and later epochs. Anyone may ask. */
   record GetProofs(int clusterId, long firstEpoch) implements SyncRequest {
-    /**
-     * Two epochs that no cluster reaches stand for the requests about additions. Kestrel 0.2.0
-     * answers those as unavailable, whereas it reports an unknown type as an invalid message.
-     */
-    static SyncRequest decode(ByteReader reader) {
-      int clusterId = reader.readShort();
-      long firstEpoch = reader.readNonNegativeLong("firstEpoch");
-      if (firstEpoch == SignAddition.RESERVED_EPOCH) {
-        return new SignAddition(clusterId);
-      }
-      return firstEpoch == GetAdditions.RESERVED_EPOCH
-          ? new GetAdditions(clusterId)
-          : new GetProofs(clusterId, firstEpoch);
+    static GetProofs decode(ByteReader reader) {
+      return new GetProofs(reader.readShort(), reader.readNonNegativeLong("firstEpoch"));
     }
 
     @Override
@@ -37,16 +26,14 @@ public sealed interface SyncRequest extends SyncMessage {
 
   /** Asks a voter for its signature on the addition of {@code clusterId}. */
   record SignAddition(int clusterId) implements SyncRequest {
-    private static final long RESERVED_EPOCH = 1L << 62;
-
     @Override
     public Type getType() {
-      return Type.GET_PROOFS;
+      return Type.SIGN_ADDITION;
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.write(new GetProofs(clusterId, RESERVED_EPOCH));
+      writer.writeShort(clusterId);
     }
   }
 
@@ -54,16 +41,14 @@ public sealed interface SyncRequest extends SyncMessage {
    * Asks for the proofs of the first added cluster from {@code firstClusterId} on. Anyone may ask.
    */
   record GetAdditions(int firstClusterId) implements SyncRequest {
-    private static final long RESERVED_EPOCH = SignAddition.RESERVED_EPOCH + 1;
-
     @Override
     public Type getType() {
-      return Type.GET_PROOFS;
+      return Type.GET_ADDITIONS;
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.write(new GetProofs(firstClusterId, RESERVED_EPOCH));
+      writer.writeShort(firstClusterId);
     }
   }
 

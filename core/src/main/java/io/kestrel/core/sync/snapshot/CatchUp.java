@@ -10,13 +10,13 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this replica jumps to a certified snapshot, and fetches it. Used on the replica
+ * Decides when this replica installs a certified snapshot, and fetches it. Used on the replica
  * thread.
  *
- * <p>A jump may leave a gap in the ID index, so it is <em>required</em> only while execution stands
- * still: a peer's claim to be ahead, or to have pruned its log, never suffices. From such a stall
- * until the own chain executes in time again, a long jump that leaves no ID unknown is
- * <em>optional</em>, and is made because it is faster than the log.
+ * <p>An installation may leave a gap in the ID index, so it is <em>required</em> only while
+ * execution stands still: a peer's claim to be ahead, or to have pruned its log, never suffices.
+ * From such a stall until the own chain executes in time again, one that skips many entries and
+ * leaves no ID unknown is <em>optional</em>, and is made because it is faster than the log.
  */
 public final class CatchUp {
   /** Ticks, and not a clock, measure a stall, so that a pause of the process does not count. */
@@ -181,7 +181,7 @@ public final class CatchUp {
   private boolean isFasterThanLog(SnapshotManifest manifest) {
     return recoveringFromStall
         && manifest.sequence() > lastAttemptedSequence
-        && manifest.ledgerSize() - ledger.getSize() >= schedule.getMinJumpEntryCount();
+        && manifest.ledgerSize() - ledger.getSize() >= schedule.getMinSkippedEntryCount();
   }
 
   private void advanceDownload() {

@@ -75,12 +75,12 @@ public final class SnapshotRestorer {
   }
 
   /**
-   * Jumps to a finished download, unless execution reaches it first. A restart never executes what
+   * Installs a finished download, unless execution reaches it first. A restart never executes what
    * precedes its newest snapshot, so the cuts that the log holds become durable entries before the
    * snapshot is stored.
    *
-   * @param isOptional whether execution advances without the jump. It is then made only if this
-   *     replica can go on checking IDs.
+   * @param isOptional whether execution advances without the snapshot. It is then installed only if
+   *     this replica can go on checking IDs.
    */
   void install(SnapshotDownload download, boolean isOptional, Runnable onFinished) {
     environment

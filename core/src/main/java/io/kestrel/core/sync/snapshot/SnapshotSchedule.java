@@ -22,8 +22,11 @@ public final class SnapshotSchedule {
    */
   private static final long MIN_ABSENCE_MILLIS = 2_000;
 
-  /** Below this part of the interval's entries, executing the log is faster than a jump. */
-  private static final int MIN_JUMP_DIVISOR = 16;
+  /**
+   * Below this part of the interval's entries, executing the log is faster than installing a
+   * snapshot.
+   */
+  private static final int MIN_SKIPPED_DIVISOR = 16;
 
   /** The cut timestamp and the ledger size of a moment in the execution. */
   private record Progress(long timestampMillis, long ledgerSize) {}
@@ -73,9 +76,11 @@ public final class SnapshotSchedule {
     return forReturningCluster;
   }
 
-  /** Returns the fewest entries that a replica skips by a jump while the log would serve too. */
-  long getMinJumpEntryCount() {
-    return Math.ceilDiv(interval.entryCount(), MIN_JUMP_DIVISOR);
+  /**
+   * Returns the fewest entries that a replica skips by a snapshot while the log would serve too.
+   */
+  long getMinSkippedEntryCount() {
+    return Math.ceilDiv(interval.entryCount(), MIN_SKIPPED_DIVISOR);
   }
 
   /** Notes that a batch of the current cut imports more than its parent. */
@@ -135,7 +140,7 @@ public final class SnapshotSchedule {
               () -> new Progress(timestampMillis, ledgerSize));
       hasReturn |=
           current.timestampMillis() - previous.timestampMillis() >= MIN_ABSENCE_MILLIS
-              && current.ledgerSize() - previous.ledgerSize() >= getMinJumpEntryCount();
+              && current.ledgerSize() - previous.ledgerSize() >= getMinSkippedEntryCount();
     }
     advancingClusterIds.clear();
     return hasReturn;
