@@ -171,6 +171,14 @@ def read_rules_report(reader):
     return cluster_id, rules_version
 
 
+def read_id_runs(reader):
+    return reader.read_list(lambda run: (run.read_u63(), run.read_u63(), run.read_bytes(HASH_BYTES)))
+
+
+def read_run_signatures(reader):
+    return reader.read_list(lambda signature: (signature.read_u16(), signature.read_bytes(SIGNATURE_BYTES)))
+
+
 U8, U16, U31, U63 = Reader.read_u8, Reader.read_u16, Reader.read_u31, Reader.read_u63
 KEY, STRING = Reader.read_key, Reader.read_string
 
@@ -199,6 +207,7 @@ OPERATIONS = {
     66: ("report_ready",),
     67: ("report_complete",),
     68: ("report_keys_erased",),
+    72: ("certify_id_runs", U16, U63, read_id_runs, read_run_signatures),
 }
 
 

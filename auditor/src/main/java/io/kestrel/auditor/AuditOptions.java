@@ -26,7 +26,7 @@ public final class AuditOptions {
   @Option(
       names = "--temporary-directory",
       paramLabel = "DIR",
-      description = "For 28 bytes per transfer during the audit. Default: the system's.")
+      description = "For about 70 bytes per transfer during the audit. Default: the system's.")
   private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   /**

@@ -14,7 +14,7 @@ final class DataDirectoryOptions extends GenesisOption {
       names = "--data-directory",
       required = true,
       paramLabel = "DIR",
-      description = "A replica's data directory or a backup of it. It is only read.")
+      description = "A replica's data directory or a backup of it. Its entries are only read.")
   private Path dataDirectory;
 
   /** Returns the directory, after checking that it holds a ledger of the genesis's network. */

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Audits entries from position 0. The calling thread replays them, which cannot be parallelized,
- * and hands them on in chunks: to one thread for the Merkle root, one for keys and returns, and a
- * pool for bank signatures.
+ * and hands them on in chunks: to one thread for the Merkle root, one for keys and returns, one for
+ * ID runs, and a pool for bank signatures.
  */
 final class LedgerAuditor implements AutoCloseable {
   private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
@@ -53,9 +53,11 @@ final class LedgerAuditor implements AutoCloseable {
   private final RootChecker rootChecker;
   private final DuplicateFinder duplicateFinder;
   private final ReturnChecker returnChecker;
+  private final RunChecker runChecker;
   private final int checkpointCount;
   private final ExecutorService rootThread = Executors.newSingleThreadExecutor();
   private final ExecutorService idThread = Executors.newSingleThreadExecutor();
+  private final ExecutorService runThread = Executors.newSingleThreadExecutor();
   private final ExecutorService signatureThreads =
       Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
   private final Deque<CompletableFuture<Optional<Finding>>> queuedChunks = new ArrayDeque<>();
@@ -75,6 +77,7 @@ final class LedgerAuditor implements AutoCloseable {
     this.checkpointCount = checkpoints.size();
     this.duplicateFinder = new DuplicateFinder(temporaryDirectory, BUFFERED_IDS_PER_PARTITION);
     this.returnChecker = new ReturnChecker(temporaryDirectory, duplicateFinder);
+    this.runChecker = new RunChecker(temporaryDirectory);
   }
 
   /**
@@ -147,8 +150,9 @@ final class LedgerAuditor implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (duplicateFinder;
-        returnChecker) {
-      List.of(rootThread, idThread, signatureThreads).forEach(ExecutorService::close);
+        returnChecker;
+        runChecker) {
+      List.of(rootThread, idThread, runThread, signatureThreads).forEach(ExecutorService::close);
     }
   }
 
@@ -174,7 +178,8 @@ final class LedgerAuditor implements AutoCloseable {
         CompletableFuture.allOf(
                 CompletableFuture.runAsync(() -> rootChecker.addEntries(entries), rootThread),
                 CompletableFuture.runAsync(
-                    () -> addIds(firstPosition, entries, decodedEntries), idThread))
+                    () -> addIds(firstPosition, entries, decodedEntries), idThread),
+                CompletableFuture.runAsync(() -> runChecker.addEntries(entries), runThread))
             .thenCombine(
                 CompletableFuture.supplyAsync(() -> verifySignatures(requests), signatureThreads),
                 (_, finding) -> finding));
@@ -213,6 +218,7 @@ final class LedgerAuditor implements AutoCloseable {
       earliest = Finding.selectEarlier(earliest, awaitChunk(queuedChunks.remove()));
     }
     earliest = Finding.selectEarlier(earliest, returnChecker.findFirstMismatch());
+    earliest = Finding.selectEarlier(earliest, runChecker.findMismatch());
     return Finding.selectEarlier(earliest, duplicateFinder.findFirstDuplicate());
   }
 
@@ -222,7 +228,7 @@ final class LedgerAuditor implements AutoCloseable {
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof UncheckedIOException cause) {
         throw new CommandFailure(
-            "cannot write the temporary files, which take 36 bytes per transfer: %s; choose another --temporary-directory"
+            "cannot write the temporary files, which take about 70 bytes per transfer: %s; choose another --temporary-directory"
                 .formatted(cause.getMessage()),
             exception);
       }

@@ -6,6 +6,6 @@ import picocli.CommandLine.Command;
 @Command(
     name = "ledger",
     description = "Read the ledger from a replica's disk.",
-    subcommands = ExportCommand.class,
+    subcommands = {ExportCommand.class, IndexCommand.class},
     footer = "%nExample:%n  " + ExportCommand.EXAMPLE)
 public final class LedgerCommand {}

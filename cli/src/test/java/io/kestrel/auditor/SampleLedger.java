@@ -12,9 +12,12 @@ import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.command.IdRunStatement;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation.AdmitBank;
 import io.kestrel.protocol.command.RegistryOperation.OpenAccounts;
+import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.ReplicaOperation.ReplaceEpochKeys;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -30,6 +33,8 @@ import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.membership.SignatureSet;
+import io.kestrel.protocol.membership.VoterSignature;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.transfer.Request;
@@ -150,6 +155,31 @@ final class SampleLedger {
         SignedCommand.createSigned(
             signing, command, List.of(network.getIdentityKey(member.name()))));
     executeBatch(List.of(), List.of(), ledger.findDecidedConfiguration(0));
+  }
+
+  /** Appends a certification of {@code run} by two voters, unless execution drops it. */
+  void certifyRun(IdRun run) {
+    IdRunStatement statement = new IdRunStatement(0, 0, List.of(run));
+    List<VoterSignature> signatures =
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
+                    new VoterSignature(
+                        index,
+                        signing.sign(
+                            network.getEpochKeys("lagos-" + index).getFirst(),
+                            Domain.ID_RUN_STATEMENT,
+                            statement)))
+            .toList();
+    Member member = ledger.listMembers(0).getFirst();
+    Command command =
+        new Command(
+            new Scope.ReplicaScope(0, member.identityKey()),
+            0,
+            List.of(new ReplicaOperation.CertifyIdRuns(statement, new SignatureSet(signatures))));
+    executeCommand(
+        SignedCommand.createSigned(
+            signing, command, List.of(network.getIdentityKey(member.name()))));
   }
 
   TreeHead computeTreeHead() {

@@ -99,7 +99,7 @@ public final class BankNetwork implements AutoCloseable {
             .toList();
     PreloadedLedger ledger = history.buildLedger(plan, commands, network.createScratchDirectory());
     for (LocalReplica replica : network.getReplicas()) {
-      ledger.install(replica.getPlan().clusterId(), replica.getDataDirectory());
+      ledger.install(replica.getDataDirectory());
     }
   }
 

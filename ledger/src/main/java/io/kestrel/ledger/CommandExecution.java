@@ -178,6 +178,12 @@ final class CommandExecution {
         int clusterId = ((Scope.RegionScope) command.scope()).clusterId();
         new MemberRules(scheme, draft, clusterId, position).applyOperation(memberOperation);
       }
+      case ReplicaOperation.CertifyIdRuns certification -> {
+        ClusterState cluster =
+            draft.requireCluster(((Scope.ReplicaScope) command.scope()).clusterId());
+        draft.setCertifiedRuns(
+            draft.getCertifiedRuns().applyOperation(signing, cluster, certification, position));
+      }
       case ReplicaOperation replicaOperation ->
           new ReplicaRules(draft, (Scope.ReplicaScope) command.scope(), timestampMillis)
               .applyOperation(replicaOperation);

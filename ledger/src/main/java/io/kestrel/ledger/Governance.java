@@ -30,6 +30,7 @@ final class Governance {
 
   private int rulesVersion;
   private OperatorState networkOperators;
+  private CertifiedRuns certifiedRuns = CertifiedRuns.EMPTY;
 
   /** Indexed by cluster ID, so an ID is never reused. */
   private final List<ClusterState> clusters;
@@ -64,15 +65,36 @@ final class Governance {
   }
 
   static Governance decode(ByteReader reader, int formatVersion) {
-    return new Governance(
-        formatVersion >= 2 ? reader.readShort() : Rules.V1,
-        OperatorState.decode(reader, formatVersion),
-        reader.readList(MAX_CLUSTER_COUNT, source -> ClusterState.decode(source, formatVersion)),
-        reader.readList(2 * MAX_CLUSTER_COUNT, NetworkEpoch::decode));
+
+    Governance governance =
+        new Governance(
+            formatVersion >= 2 ? reader.readShort() : Rules.V1,
+            OperatorState.decode(reader, formatVersion),
+            reader.readList(
+                MAX_CLUSTER_COUNT, source -> ClusterState.decode(source, formatVersion)),
+            reader.readList(2 * MAX_CLUSTER_COUNT, NetworkEpoch::decode));
+    if (governance.certifiesRuns()) {
+      governance.certifiedRuns = CertifiedRuns.decode(reader);
+    }
+    return governance;
   }
 
   Governance createDraft() {
-    return new Governance(rulesVersion, networkOperators, clusters, networkEpochs);
+    Governance draft = new Governance(rulesVersion, networkOperators, clusters, networkEpochs);
+    draft.certifiedRuns = certifiedRuns;
+    return draft;
+  }
+
+  CertifiedRuns getCertifiedRuns() {
+    return certifiedRuns;
+  }
+
+  void setCertifiedRuns(CertifiedRuns runs) {
+    certifiedRuns = runs;
+  }
+
+  private boolean certifiesRuns() {
+    return new Rules(rulesVersion).hasIdRuns();
   }
 
   int getRulesVersion() {
@@ -217,5 +239,8 @@ final class Governance {
     writer.writeInt(clusters.size());
     clusters.forEach(cluster -> cluster.encode(writer, formatVersion));
     writer.writeList(networkEpochs);
+    if (certifiesRuns()) {
+      writer.write(certifiedRuns);
+    }
   }
 }

@@ -349,6 +349,10 @@ public final class Ledger {
     return governance.findOperatorState(scope);
   }
 
+  public CertifiedRuns getCertifiedRuns() {
+    return governance.getCertifiedRuns();
+  }
+
   /** Returns every cluster that was ever listed, indexed by cluster ID. */
   public List<ClusterState> getClusters() {
     return governance.getClusters();

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.Scope;
@@ -67,6 +68,8 @@ final class ReplicaRules {
         member.complete = true;
       }
       case ReplicaOperation.ReportKeysErased _ -> cluster.members.remove(member);
+      case ReplicaOperation.CertifyIdRuns _ ->
+          throw new InvariantViolation("CertifiedRuns applies " + operation.getType());
     }
   }
 

@@ -7,14 +7,13 @@ import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentStore;
-import io.kestrel.storage.index.BufferedIdIndex;
-import io.kestrel.storage.index.IdDatabase;
+import io.kestrel.storage.index.FileIdStore;
 import io.kestrel.storage.log.FileLog;
 import java.util.random.RandomGenerator;
 
 /** The stores of one data directory, on a real or a simulated disk. */
 public final class DirectoryStorage implements AutoCloseable {
-  public static final String ID_INDEX_DIRECTORY = "id-index";
+  public static final String ID_INDEX_DIRECTORY = "id-runs";
   static final String LOG_DIRECTORY = "log";
   static final String EPOCH_KEYS_DIRECTORY = "epoch-keys";
   static final String ENTRIES_DIRECTORY = "entries";
@@ -23,15 +22,14 @@ public final class DirectoryStorage implements AutoCloseable {
 
   private final FileLog log;
   private final SegmentStore entries;
-  private final BufferedIdIndex idIndex;
+  private final FileIdStore idIndex;
   private final FileBalanceIndex balanceIndex;
   private final FileProofStore proofs;
   private final ReplicaStorage storage;
 
-  /** Opens the stores in {@code directory}, and takes ownership of {@code idDatabase}. */
+  /** Opens the stores in {@code directory}. */
   public DirectoryStorage(
       Directory directory,
-      IdDatabase idDatabase,
       StorageSettings settings,
       StorageThreads threads,
       SignatureScheme scheme,
@@ -49,7 +47,14 @@ public final class DirectoryStorage implements AutoCloseable {
             settings.layout(),
             settings.recentEntryBytes(),
             threads);
-    idIndex = new BufferedIdIndex(idDatabase, settings.idTableCapacity(), threads, random);
+    idIndex =
+        new FileIdStore(
+            root.openSubdirectory(ID_INDEX_DIRECTORY),
+            settings.runLayout(),
+            entries::readPackedEntries,
+            entries,
+            threads,
+            random.nextLong());
     balanceIndex = new FileBalanceIndex(root.openSubdirectory("balance-index"), entries);
     proofs = new FileProofStore(root.openSubdirectory(PROOFS_DIRECTORY));
     storage =

@@ -11,7 +11,6 @@ import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
-import io.kestrel.storage.index.RocksIdDatabase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -33,12 +32,13 @@ import java.util.function.UnaryOperator;
 /** A data directory of the real file system, locked against other processes, with its writers. */
 public final class FileStorage implements AutoCloseable {
   private static final String LOCK_FILE_NAME = "lock";
+
   private static final long LOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_LOCK_ATTEMPT_COUNT = 600;
 
   private final List<ExecutorService> writers = new ArrayList<>();
-  private final FileChannel lockFile;
-  private final RocksIdDatabase idDatabase;
+  private final List<FileChannel> lockFiles = new ArrayList<>();
+
   private final DirectoryStorage stores;
 
   private FileStorage(
@@ -47,24 +47,22 @@ public final class FileStorage implements AutoCloseable {
       Executor replicaThread,
       Consumer<Throwable> onFailure) {
     FileSystemDirectory root = FileSystemDirectory.create(dataDirectory);
-    lockFile = lockDirectory(dataDirectory);
-    RocksIdDatabase opened = null;
+    lockFiles.add(lockDirectory(dataDirectory));
     try {
-      opened = RocksIdDatabase.open(root.openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY));
-      idDatabase = opened;
+      // IndexUpgrade takes only this lock, since an earlier release holds the other.
+      lockFiles.add(
+          lockDirectory(root.openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY).path()));
+      IndexUpgrade.deleteFormerIndex(dataDirectory);
       stores =
           new DirectoryStorage(
               decorator.apply(root),
-              idDatabase,
               StorageSettings.DEFAULT,
               new StorageThreads(name -> createWriter(name, onFailure), replicaThread),
               Ed25519.INSTANCE,
               new SecureRandom());
     } catch (RuntimeException exception) {
-      if (opened != null) {
-        opened.close();
-      }
-      releaseResources(lockFile);
+
+      releaseResources();
       throw exception;
     }
   }
@@ -81,7 +79,7 @@ public final class FileStorage implements AutoCloseable {
     return open(dataDirectory, UnaryOperator.identity(), replicaThread, onFailure);
   }
 
-  /** Does the same, with {@code decorator} around all files but those of the ID database. */
+  /** Does the same, with {@code decorator} around all files . */
   public static FileStorage open(
       Path dataDirectory,
       UnaryOperator<Directory> decorator,
@@ -145,16 +143,11 @@ public final class FileStorage implements AutoCloseable {
 
   /** Replaces the ID index of one closed data directory with that of another, by hard links. */
   public static void linkIdIndex(Path source, Path target) {
-    linkFiles(source, target, DirectoryStorage.ID_INDEX_DIRECTORY, ".sst");
+    linkFiles(source, target, DirectoryStorage.ID_INDEX_DIRECTORY, ".run");
   }
 
   public ReplicaStorage getStorage() {
     return stores.getStorage();
-  }
-
-  /** Waits for the compactions of a bulk load, which each copy of the index would else repeat. */
-  public void awaitIndexCompaction() {
-    idDatabase.awaitIdle();
   }
 
   /** Completes all pending writes. The replica thread and the workers must have stopped. */
@@ -163,7 +156,7 @@ public final class FileStorage implements AutoCloseable {
     try {
       stores.close();
     } finally {
-      releaseResources(lockFile);
+      releaseResources();
     }
   }
 
@@ -180,10 +173,12 @@ public final class FileStorage implements AutoCloseable {
     return writer;
   }
 
-  private void releaseResources(FileChannel lock) {
+  private void releaseResources() {
     writers.forEach(ExecutorService::close);
     try {
-      lock.close();
+      for (FileChannel lockFile : lockFiles.reversed()) {
+        lockFile.close();
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -1,16 +1,16 @@
 package io.kestrel.storage;
 
 import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.storage.index.RunLayout;
 
 /**
  * The sizes of files and buffers. The simulator shrinks them, so that a short run rotates log files
- * and seals segments. {@code logFileBytes} and {@code layout} are part of the stored format.
+ * and seals segments. {@code logFileBytes} and the layouts are part of the stored format.
  *
  * @param recentEntryBytes the memory for written entries and their Merkle nodes
- * @param idTableCapacity the number of transfer IDs that are buffered and then written together
  */
 public record StorageSettings(
-    int logFileBytes, SegmentLayout layout, int recentEntryBytes, int idTableCapacity) {
+    int logFileBytes, SegmentLayout layout, int recentEntryBytes, RunLayout runLayout) {
   public static final StorageSettings DEFAULT =
-      new StorageSettings(8 << 20, SegmentLayout.DEFAULT, 12 << 20, 1 << 17);
+      new StorageSettings(8 << 20, SegmentLayout.DEFAULT, 12 << 20, RunLayout.DEFAULT);
 }

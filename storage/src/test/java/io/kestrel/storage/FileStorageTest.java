@@ -11,7 +11,6 @@ import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.TreeHead;
-import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -154,15 +153,15 @@ class FileStorageTest {
 
   @Test
   void linkedDirectoryGrowsWithoutChangingItsSource() {
-    TransferKey key = new TransferKey(1, 2, 3);
+
     MerkleFrontier frontier;
     try (FileStorage storage = openStorage("source")) {
       EntryStore store = storage.getStorage().entries();
       store.reset(new MerkleFrontier());
       appendEntries(store, ENTRY_COUNT);
       frontier = store.copyFrontier();
-      storage.getStorage().idIndex().insertConsecutive(List.of(key), 7);
-      storage.getStorage().idIndex().flush(new byte[] {9}, () -> {});
+
+      storage.getStorage().idIndex().writeState(new byte[] {9}, () -> {});
     }
     openStorage("target").close();
     FileStorage.linkEntries(directory.resolve("source"), directory.resolve("target"));
@@ -171,8 +170,8 @@ class FileStorageTest {
     try (FileStorage storage = openStorage("target")) {
       storage.getStorage().entries().reset(frontier);
       appendEntries(storage.getStorage().entries(), ENTRY_COUNT + 10);
-      assertThat(storage.getStorage().idIndex().findPositions(List.of(key))).containsExactly(7);
-      assertThat(storage.getStorage().idIndex().readCoverage()).containsExactly(9);
+
+      assertThat(storage.getStorage().idIndex().readState()).containsExactly(9);
     }
     assertThat(FileStorage.scanEntries(directory.resolve("target"), (_, _) -> {}))
         .isEqualTo(ENTRY_COUNT + 10);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
@@ -13,6 +14,7 @@ import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.storage.Backup;
@@ -80,6 +82,11 @@ class StoredLedgerTest {
     try (FileStorage files =
         FileStorage.open(ledger.getDataDirectory(), Runnable::run, Throwable::printStackTrace)) {
       ReplicaStorage storage = files.getStorage();
+      MerkleFrontier frontier = new MerkleFrontier();
+      FileStorage.scanEntries(ledger.getDataDirectory(), (_, entry) -> frontier.append(entry));
+      storage.entries().reset(frontier);
+      storage.idIndex().reset(frontier.getSize());
+      assertThat(storage.idIndex().indexEntries(new PositionRange(0, frontier.getSize()))).isTrue();
 
       for (String name : List.of("before-join-payment", "after-join-overdraft")) {
         TransferReceipt receipt = readReceipt(ledger.getReceiptDirectory().resolve(name));
@@ -87,7 +94,7 @@ class StoredLedgerTest {
         assertThat(storage.idIndex().findPositions(List.of(key)))
             .containsExactly(receipt.getPosition());
       }
-      assertThat(storage.idIndex().readCoverage()).isNotEmpty();
+      assertThat(ledger.getDataDirectory().resolve("id-index")).doesNotExist();
       Configuration configuration =
           ConfigurationProof.verifyChain(
               new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()),

@@ -15,7 +15,6 @@ import io.kestrel.storage.FileStorage;
 import io.kestrel.support.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,13 +136,6 @@ class StoredLedgerWriter {
         ledger.getTreeHeadFile(),
         StoredLedger.formatTreeHead(computeFrontier(entries).getTreeHead()));
     storeWithLateBackfill(ledger.getDataDirectory(), entries);
-    // RocksDB's text logs describe the machine, and are never read.
-    Path indexDirectory = ledger.getDataDirectory().resolve("id-index");
-    try (DirectoryStream<Path> logFiles = Files.newDirectoryStream(indexDirectory, "LOG*")) {
-      for (Path logFile : logFiles) {
-        Files.delete(logFile);
-      }
-    }
   }
 
   /**

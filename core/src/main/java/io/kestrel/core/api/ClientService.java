@@ -37,6 +37,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -71,6 +72,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       CoordinatorMonitor coordinatorMonitor,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
+      TransferIdIndex idIndex,
       IndexCoverage coverage,
       BooleanSupplier storesHistory,
       BooleanSupplier clusterStoresHistory,
@@ -123,12 +125,12 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new DayReads(state, ledger, backend.executor(), statements, steps),
             new IdentityReads(state, ledger, statements),
             new SettlementLookups(
-                state, ledger, store, storage.idIndex(), backend.coverage(), statements, steps),
+                state, ledger, store, backend.idIndex(), backend.coverage(), statements, steps),
             new TransferLookups(
                 state,
                 ledger,
                 backend.requests(),
-                storage.idIndex(),
+                backend.idIndex(),
                 backend.coverage(),
                 signer,
                 steps),

@@ -2,8 +2,7 @@ package io.kestrel.core.divergence;
 
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.SnapshotStore;
-import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.sync.index.IndexGaps;
+import io.kestrel.core.sync.index.IndexState;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.CutId;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +53,7 @@ public final class Repair {
     byte[] certified = certifiedSequence == 0 ? null : snapshots.read(certifiedSequence);
     long certifiedSize = certified == null ? 0 : Snapshot.fromBytes(certified).frontier().getSize();
     long verifiedSize = storage.entries().quarantineUnverified(adopted.frontier(), certifiedSize);
-    TransferIdIndex idIndex = storage.idIndex();
-    idIndex.replaceCoverage(IndexGaps.limitCoverage(idIndex.readCoverage(), verifiedSize));
+    IndexState.truncateIndex(storage.idIndex(), verifiedSize);
     long adoptedSequence = adopted.sequence();
     snapshots.write(adoptedSequence, peerSnapshot);
     snapshots.quarantineSnapshots(

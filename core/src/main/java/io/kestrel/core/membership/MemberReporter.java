@@ -98,6 +98,7 @@ final class MemberReporter {
       HistoryStatus history,
       boolean readyToVote,
       boolean needsNewKeys,
+      @Nullable Operation runCertification,
       Runnable onKeysStored) {
     List<Operation> operations = new ArrayList<>();
     boolean historyComplete = history.historyComplete();
@@ -123,6 +124,10 @@ final class MemberReporter {
     }
     if (historyComplete && !member.isComplete()) {
       operations.add(new ReplicaOperation.ReportComplete());
+    }
+    // Another voter may certify the same runs first, which must not fail the other operations.
+    if (operations.isEmpty() && runCertification != null) {
+      operations.add(runCertification);
     }
     if (!operations.isEmpty()) {
       submitOperations(member, operations);

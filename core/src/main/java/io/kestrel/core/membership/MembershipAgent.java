@@ -12,6 +12,7 @@ import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -46,6 +47,7 @@ public final class MembershipAgent implements ExecutionListener {
   private final LongSupplier networkTimeMillis;
   private final BooleanSupplier isHandoverComplete;
   private final Supplier<HistoryStatus> syncStatus;
+  private final Supplier<@Nullable Operation> runCertification;
   private final BooleanSupplier isReadyToVote;
   private final Runnable writeFirstVoteState;
   private final Scheduler scheduler;
@@ -62,6 +64,7 @@ public final class MembershipAgent implements ExecutionListener {
    * @param submitter offers a command for ordering, once
    * @param isHandoverComplete whether it has left, and its successors have confirmed its history
    * @param syncStatus how much of the history this replica holds and has indexed
+   * @param runCertification the certification of ID runs that it should submit, if any
    * @param isReadyToVote whether its restart protocol allows it to vote once it is promoted
    * @param writeFirstVoteState lets it vote without a restart nonce, as one that has never voted
    */
@@ -74,6 +77,7 @@ public final class MembershipAgent implements ExecutionListener {
       Consumer<EncodedCommand> submitter,
       BooleanSupplier isHandoverComplete,
       Supplier<HistoryStatus> syncStatus,
+      Supplier<@Nullable Operation> runCertification,
       BooleanSupplier isReadyToVote,
       Runnable writeFirstVoteState,
       ReadinessProver prover,
@@ -87,6 +91,7 @@ public final class MembershipAgent implements ExecutionListener {
     this.chains = chains;
     this.networkTimeMillis = networkTimeMillis;
     this.syncStatus = syncStatus;
+    this.runCertification = runCertification;
     this.isReadyToVote = isReadyToVote;
     this.writeFirstVoteState = writeFirstVoteState;
     this.prover = prover;
@@ -183,6 +188,7 @@ public final class MembershipAgent implements ExecutionListener {
               && (!isPending || prover.areFirstVotersReady(cluster))
               && AgreementEngines.NAMES.contains(cluster.getEngineName()),
           /* needsNewKeys= */ isPending && !mayVote,
+          runCertification.get(),
           this::reconcileState);
     } else if (canBeSwitchedOff(member)) {
       reporter.reportKeysErased(member);

@@ -7,11 +7,16 @@ public interface IndexCoverage {
   /** Returns whether the index holds every executed transfer ID that this cluster recorded. */
   boolean isOwnClusterComplete();
 
-  /** Returns whether the index holds every executed transfer ID of the bank. */
+  /** Returns whether the index holds every executed transfer ID of any one bank. */
   boolean isComplete(int bankId);
 
   /** Returns whether {@link #isComplete} holds for the banks that moved here too. */
   boolean areAllBanksComplete();
+
+  /** Returns whether no look-up needs the blocks of a peer. */
+  default boolean hasAllIdsLocally() {
+    return isOwnClusterComplete();
+  }
 
   /**
    * Returns whether the chain lists this voter as incomplete, so that it votes without the check.

@@ -46,9 +46,6 @@ public final class PendingRequest extends RequestCheck {
   /** The own chain's executed height before the look-up; later batches are checked in memory. */
   final long lookupHeight;
 
-  /** Whether the index held all the bank's IDs up to {@link #lookupHeight}. */
-  final boolean lookupComplete;
-
   final List<SubmissionListener> listeners = new ArrayList<>(0);
   private Origin origin;
   private Forwarding forwarding = Forwarding.NOT_SENT;
@@ -79,22 +76,17 @@ public final class PendingRequest extends RequestCheck {
       long arrivalNanos,
       long lookupHeight,
       boolean lookupComplete) {
-    super(request, bankKey, sender);
+    super(request, bankKey, sender, lookupComplete);
     this.origin = origin;
     this.informedLeader = origin == Origin.CLIENT ? null : sender;
     this.arrivalNanos = arrivalNanos;
     this.forwardNanos = arrivalNanos;
     this.lookupHeight = lookupHeight;
-    this.lookupComplete = lookupComplete;
   }
 
   /** Returns whether the pool still tracks every batch since this request's look-up. */
   public boolean isPooled() {
     return owner != null;
-  }
-
-  public boolean isLookupComplete() {
-    return lookupComplete;
   }
 
   @Override

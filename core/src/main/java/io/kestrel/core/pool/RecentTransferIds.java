@@ -7,18 +7,16 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
 /**
  * The IDs in the own chain's batches that an index look-up may have missed: those that have not
- * executed, and those that executed after a pending request's look-up began. It also inserts each
- * ID into the index as it executes.
+ * executed, and those that executed after a pending request's look-up began.
  */
 final class RecentTransferIds {
-  private final TransferIdIndex index;
+
   private final TransferKeyTable<BatchKeys> occurrences;
   private final Deque<BatchKeys> unexecuted = new ArrayDeque<>();
   private final Deque<BatchKeys> executed = new ArrayDeque<>();
@@ -69,14 +67,6 @@ final class RecentTransferIds {
           : firstPosition + (fields[keyIndex * FIELDS_PER_KEY] >>> Integer.SIZE);
     }
 
-    List<TransferKey> listKeys() {
-      List<TransferKey> keys = new ArrayList<>(getKeyCount());
-      for (int keyIndex = 0; keyIndex < getKeyCount(); keyIndex++) {
-        keys.add(getKey(keyIndex));
-      }
-      return keys;
-    }
-
     @Override
     protected TransferKey getKey(int keyIndex) {
       int offset = keyIndex * FIELDS_PER_KEY;
@@ -84,8 +74,8 @@ final class RecentTransferIds {
     }
   }
 
-  RecentTransferIds(TransferIdIndex index, long hashSeed) {
-    this.index = index;
+  RecentTransferIds(long hashSeed) {
+
     this.occurrences = new TransferKeyTable<>(hashSeed);
   }
 
@@ -120,23 +110,13 @@ final class RecentTransferIds {
     }
   }
 
-  void indexExecuted(long height, long firstPosition) {
+  void recordExecuted(long height, long firstPosition) {
     BatchKeys batch = unexecuted.peekFirst();
     if (batch != null && batch.height == height) {
       batch.firstPosition = firstPosition;
-      insertKeys(batch);
+
       executed.addLast(unexecuted.removeFirst());
       unexecutedCount -= batch.getKeyCount();
-    }
-  }
-
-  private void insertKeys(BatchKeys batch) {
-    List<TransferKey> keys = batch.listKeys();
-    for (int start = 0, end = 1; start < keys.size(); end++) {
-      if (end == keys.size() || batch.findPosition(end) != batch.findPosition(end - 1) + 1) {
-        index.insertConsecutive(keys.subList(start, end), batch.findPosition(start));
-        start = end;
-      }
     }
   }
 

@@ -74,7 +74,6 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       CutExecutor executor,
       AdmissionPolicy admission,
       WriteAvailability availability,
-      TransferIdIndex index,
       IndexCoverage coverage,
       RequestRouter router,
       ReplicaSettings settings,
@@ -90,7 +89,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.diagnostics = environment.diagnostics();
     this.sharedVerification = sharedVerification;
     this.checker = sharedVerification.getChecker();
-    this.recentIds = new RecentTransferIds(index, environment.random().nextLong());
+    this.recentIds = new RecentTransferIds(environment.random().nextLong());
     this.deferredChecks = new DeferredChecks(checker, scheduler);
     this.relayBudgets = new RelayBudgets(scheduler);
     this.throttle =
@@ -366,7 +365,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     boolean isOwn = header.clusterId() == chains.getOwnClusterId();
     throttle.recordExecuted(header.height(), payload, isOwn);
     if (isOwn) {
-      recentIds.indexExecuted(header.height(), firstPosition);
+      recentIds.recordExecuted(header.height(), firstPosition);
       admission.removeExecuted(header.height());
       Iterator<PendingRequest> oldest = table.getAll().iterator();
       recentIds.forgetThrough(oldest.hasNext() ? oldest.next().lookupHeight : header.height());
@@ -427,6 +426,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     List<PendingRequest> offered = new ArrayList<>();
     boolean leading = identityKey.equals(router.findLeader());
     for (PendingRequest pending : requests) {
+      if (!pending.isComplete()) {
+        continue;
+      }
       if (pending.isPooled() && isAwaitingBatch(pending) && !isExpired(pending)) {
         table.changeOwner(pending, FairQuota.BankOwner.create(pending.request));
         if (leading || pending.isSubmittedHere()) {
@@ -505,7 +507,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private static boolean isProposable(PendingRequest pending) {
-    return pending.getState() == RequestCheck.State.VALID && pending.lookupComplete;
+    return pending.getState() == RequestCheck.State.VALID && pending.isLookupComplete();
   }
 
   private boolean isAwaitingBatch(PendingRequest pending) {

@@ -66,6 +66,7 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   /** Has the pool check every request that it does not hold. */
   private boolean areSignaturesValid() {
     if (lastUnchecked != null && lastUnchecked.isPooled() && !lastUnchecked.isComplete()) {
+      abstaining |= isWaitingForPeers(lastUnchecked);
       return false;
     }
     boolean checked = true;
@@ -79,6 +80,7 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       if (entry == null || !entry.isComplete()) {
         checked = false;
         lastUnchecked = entry;
+        abstaining |= entry != null && isWaitingForPeers(entry);
       } else if (entry.getState() == RequestCheck.State.INVALID) {
         throw new VerificationException(request.getHeader() + " has an invalid signature");
       }
@@ -123,6 +125,11 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       marks.set(firstMark, firstMark + request.request().getKeyCount(index));
     }
     return marks;
+  }
+
+  /** Attestations may arrive before the blocks of a remote run do. */
+  private boolean isWaitingForPeers(PendingRequest entry) {
+    return entry.getState() == RequestCheck.State.RESOLVING && !coverage.hasAllIdsLocally();
   }
 
   private @Nullable PendingRequest findEntry(Request request) {

@@ -77,6 +77,7 @@ final class Ordering {
       ReplicaStorage storage,
       ReplicatedState state,
       BatchExchange exchange,
+      TransferIdIndex idIndex,
       IndexCoverage coverage,
       ReadinessPool readiness,
       BooleanSupplier endedKeysErased) {
@@ -108,11 +109,11 @@ final class Ordering {
     attestations = new RequestAttestations(checkers, clusterCoverage, directory, environment);
     sharedVerification =
         new SharedVerification<>(
-            new RequestChecker<>(signing, storage.idIndex(), storage.entries(), environment),
+            new RequestChecker<>(signing, idIndex, storage.entries(), environment),
             chains,
             directory,
             environment);
-    requests = createRequestPool(storage.idIndex(), coverage);
+    requests = createRequestPool(coverage);
     controlRecords =
         new ControlRecordPool(
             signing,
@@ -183,7 +184,7 @@ final class Ordering {
     }
   }
 
-  private RequestPool createRequestPool(TransferIdIndex idIndex, IndexCoverage coverage) {
+  private RequestPool createRequestPool(IndexCoverage coverage) {
     RequestRouter router =
         new RequestRouter(
             state.directory,
@@ -201,7 +202,6 @@ final class Ordering {
         state.executor,
         new AdmissionPolicy(settings.clusterId(), state.ledger, environment.scheduler()),
         availability,
-        idIndex,
         coverage,
         router,
         settings,

@@ -129,28 +129,27 @@ public final class Replica {
             this::submitCommand,
             sync::isHandoverComplete,
             sync::getStatus,
+            sync::findRunCertification,
             this::isReadyToVote,
             () -> state.log.writeVoteState(AgreementEngines.createInitialVoteState(), () -> {}),
             new ReadinessProver(
                 signing, state.chains, storage.epochKeys(), readiness, addressProber, environment),
             storage,
             environment);
-    // The stored index alone may lack IDs that the index coverage counts as known.
-    ReplicaStorage coveredStorage = storage.withIdIndex(sync.getIdIndex());
+
     ordering =
         new Ordering(
             signing,
             settings,
             environment,
-            coveredStorage,
+            storage,
             state,
             exchange,
+            sync.getIdIndex(),
             sync.getIndexCoverage(),
             readiness,
             membership::areEndedKeysErased);
-    api =
-        new ClientService(
-            signing, createApiBackend(signing, identityKey), coveredStorage, environment);
+    api = new ClientService(signing, createApiBackend(signing, identityKey), storage, environment);
     divergence =
         new DivergenceMonitor(
             signing,
@@ -304,6 +303,7 @@ public final class Replica {
         ordering.coordinatorMonitor,
         ordering.evidence,
         ordering.epochChanges,
+        sync.getIdIndex(),
         sync.getIndexCoverage(),
         sync::confirmStoredHistory,
         sync::confirmClusterHistory,

@@ -36,7 +36,7 @@ final class ReplicatedState {
     Scheduler scheduler = environment.scheduler();
     log = new ReplicaLog(storage.log());
     chains = new ChainStore(clusterId, log, scheduler);
-    ledger = new Ledger(genesis, environment.signatureScheme(), storage.entries());
+    ledger = new Ledger(genesis, environment.signatureScheme(), storage.createEntrySink());
     executor =
         new CutExecutor(
             genesis.getNetworkId(),

@@ -1,18 +1,34 @@
 package io.kestrel.core.store;
 
+import io.kestrel.ledger.EntrySink;
+
 /** Everything in a replica's data directory. */
 public record ReplicaStorage(
     WriteAheadLog log,
     EntryStore entries,
-    TransferIdIndex idIndex,
+    IdStore idIndex,
     BalanceIndex balanceIndex,
     SnapshotStore snapshots,
     ConfigurationProofStore proofs,
     EpochKeyStore epochKeys,
     EvidenceStore evidence) {
 
-  public ReplicaStorage withIdIndex(TransferIdIndex newIdIndex) {
-    return new ReplicaStorage(
-        log, entries, newIdIndex, balanceIndex, snapshots, proofs, epochKeys, evidence);
+  /**
+   * Returns the sink for executed entries. An entry's IDs are indexed as soon as it is appended.
+   */
+  public EntrySink createEntrySink() {
+    return new EntrySink() {
+      @Override
+      public void append(byte[] buffer, int offset, int length) {
+        entries.append(buffer, offset, length);
+        idIndex.append(buffer, offset, length);
+      }
+
+      @Override
+      public void appendAll(byte[] buffer, int[] offsets, int count) {
+        entries.appendAll(buffer, offsets, count);
+        idIndex.appendAll(buffer, offsets, count);
+      }
+    };
   }
 }

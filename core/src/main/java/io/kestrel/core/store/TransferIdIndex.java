@@ -2,11 +2,9 @@ package io.kestrel.core.store;
 
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
-/**
- * The position of every transfer ID of the banks whose home is this cluster. Thread-safe. Inserting
- * the same mapping again is harmless. An insert replaces a position from before the last flush.
- */
+/** The position of every executed transfer ID. Only {@link #ABSENT} shows that an ID is new. */
 public interface TransferIdIndex {
   long ABSENT = -1;
 
@@ -14,28 +12,31 @@ public interface TransferIdIndex {
   long UNKNOWN_POSITION = -2;
 
   /**
-   * Maps {@code keys} to consecutive positions, which every later look-up sees. Waits for the disk
-   * only when it is far behind.
+   * The look-up is incomplete: the index has a gap, a block is on a peer, or the bank has used its
+   * share of disk reads.
    */
-  void insertConsecutive(List<TransferKey> keys, long firstPosition);
+  long UNRESOLVED = -3;
 
-  /** Adds many mappings of the history. Blocks; called by a worker. */
-  void insertAll(List<TransferKey> keys, long[] positions);
+  static boolean hasUnresolved(long[] positions) {
+    for (long position : positions) {
+      if (position == UNRESOLVED) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-  /** Returns each key's position, or {@link #ABSENT}. Blocks; called by a worker. */
+  /** Returns each key's position, or one of the constants. Blocks; called by a worker. */
   long[] findPositions(List<TransferKey> keys);
 
   /**
-   * Makes all earlier inserts durable, then {@code coverage}, then calls {@code onDurable} on the
-   * replica thread.
+   * Replaces the {@link #UNRESOLVED} elements of {@code positions}, for the {@code keys} of one
+   * bank. Called on the replica thread.
    *
-   * @param coverage the caller's description of what the index holds
+   * @param isNeeded returns false once nothing will read the result
+   * @param onFinished runs later, exactly once. After a timeout, some elements are still
+   *     unresolved.
    */
-  void flush(byte[] coverage, Runnable onDurable);
-
-  /** Returns the last durable coverage; empty for a new index, or one that was found damaged. */
-  byte[] readCoverage();
-
-  /** Does what {@link #flush} does, and blocks until it is done. */
-  void replaceCoverage(byte[] coverage);
+  void resolvePositions(
+      List<TransferKey> keys, long[] positions, BooleanSupplier isNeeded, Runnable onFinished);
 }

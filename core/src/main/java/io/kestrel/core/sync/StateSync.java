@@ -13,6 +13,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.sync.history.BackfillSources;
@@ -20,6 +21,7 @@ import io.kestrel.core.sync.history.ClusterHistoryPoll;
 import io.kestrel.core.sync.history.Confirmations;
 import io.kestrel.core.sync.history.EntryBackfill;
 import io.kestrel.core.sync.history.EntryScrubber;
+import io.kestrel.core.sync.history.FilterBackfill;
 import io.kestrel.core.sync.history.HistoryHandover;
 import io.kestrel.core.sync.history.ProofBackfill;
 import io.kestrel.core.sync.history.ProofScrubber;
@@ -27,6 +29,9 @@ import io.kestrel.core.sync.history.RetirementPoll;
 import io.kestrel.core.sync.history.SegmentEndCheck;
 import io.kestrel.core.sync.history.StoredHistory;
 import io.kestrel.core.sync.index.HistoryIndexer;
+import io.kestrel.core.sync.index.IdResolver;
+import io.kestrel.core.sync.index.RunCertifier;
+import io.kestrel.core.sync.index.RunMaintenance;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncRequest;
@@ -53,6 +58,7 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
@@ -96,7 +102,11 @@ public final class StateSync implements ExecutionListener {
   private final BackfillThrottle throttle;
   private final EntryBackfill entryBackfill;
   private final ProofBackfill proofBackfill;
+  private final FilterBackfill filterBackfill;
   private final HistoryIndexer indexer;
+  private final IdResolver idResolver;
+  private final RunMaintenance runMaintenance;
+  private final RunCertifier runCertifier;
   private final EntryScrubber scrubber;
   private final ProofScrubber proofScrubber;
   private final SegmentEndCheck segmentEndCheck;
@@ -150,6 +160,10 @@ public final class StateSync implements ExecutionListener {
             () -> isCompleteVoter(ledger.findMember(settings.clusterId(), identityKey)),
             workers);
     client = new SyncClient(environment);
+    idResolver = new IdResolver(indexer, ledger, directory, client, environment);
+    runMaintenance =
+        new RunMaintenance(storage.idIndex(), ledger, archive::getNewestLedgerSize, environment);
+    runCertifier = new RunCertifier(storage.idIndex(), offerSigner, client, scheduler);
     ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
     additionCollector =
         new AdditionCollector(settings.clusterId(), ledger, directory, importer, client);
@@ -158,6 +172,7 @@ public final class StateSync implements ExecutionListener {
             storage,
             archive,
             offerSigner,
+            runCertifier,
             additionCollector,
             storedHistory,
             directory,
@@ -224,6 +239,9 @@ public final class StateSync implements ExecutionListener {
         new ProofBackfill(
             ledger, importer, sources, selectorFactory.get(), workers, environment.diagnostics());
     segmentEndCheck = new SegmentEndCheck(storage.entries(), entryBackfill, environment.workers());
+    filterBackfill =
+        new FilterBackfill(
+            storage.idIndex(), ledger, indexer, sources, selectorFactory.get(), environment);
     proofScrubber = new ProofScrubber(ledger, storage.proofs(), environment);
   }
 
@@ -245,6 +263,7 @@ public final class StateSync implements ExecutionListener {
     scrubber.start();
     proofScrubber.start();
     segmentEndCheck.start();
+    runCertifier.start();
     scheduler.schedule(0, this::runTick);
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
@@ -266,7 +285,12 @@ public final class StateSync implements ExecutionListener {
 
   /** Returns the index for duplicate checks, which may answer with an unknown position. */
   public TransferIdIndex getIdIndex() {
-    return indexer.getIdIndex();
+    return idResolver;
+  }
+
+  /** Returns the certification of ID runs that this replica should submit, or null. */
+  public @Nullable Operation findRunCertification() {
+    return diverged ? null : runCertifier.findOperation();
   }
 
   public IndexCoverage getIndexCoverage() {
@@ -311,6 +335,7 @@ public final class StateSync implements ExecutionListener {
         catchUp.isFetchingSnapshot(),
         missingEntryCount,
         unindexedEntryCount,
+        indexer.areAllBanksComplete(),
         entryBackfill.getFetchedBytes(),
         holdsWholeHistory() && unindexedEntryCount == 0);
   }
@@ -353,9 +378,7 @@ public final class StateSync implements ExecutionListener {
       previousCutLedgerSize = ledger.getSize();
       throttle.recordCutDelay(scheduler.getWallClockMillis() - cut.timestampMillis());
     }
-    if (endsNetworkEpoch) {
-      indexer.updateSources();
-    }
+
     writer.onCutExecuted(cut, endsNetworkEpoch);
   }
 
@@ -375,6 +398,7 @@ public final class StateSync implements ExecutionListener {
     pendingRegionConnector.onTick();
     additionCollector.onTick();
     storedHistory.onTick();
+    runMaintenance.startNextStep();
     handover.requestConfirmations();
     continueBackfill();
   }
@@ -394,8 +418,10 @@ public final class StateSync implements ExecutionListener {
   }
 
   private void continueBackfill() {
+    RangeSet urgentPositions = filterBackfill.requestFilters();
     proofBackfill.requestProofs();
-    entryBackfill.requestEntries();
-    indexer.indexStoredEntries(entryBackfill.getMissingPositions());
+    entryBackfill.requestEntries(urgentPositions);
+    indexer.recordMissing(entryBackfill.getMissingPositions());
+    indexer.indexStoredEntries(entryBackfill.getMissingPositions(), runMaintenance::isOverdue);
   }
 }

@@ -3,10 +3,12 @@ package io.kestrel.core.sync;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.history.StoredHistory;
+import io.kestrel.core.sync.index.RunCertifier;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
@@ -16,12 +18,17 @@ import io.kestrel.core.sync.trust.AdditionCollector;
 import io.kestrel.core.sync.trust.OfferSigner;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.command.IdRunStatement;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers sync requests. Proofs of configurations and additions are public. Snapshots and entries
@@ -36,6 +43,9 @@ final class SyncServer {
 
   private static final int MAX_PENDING_COUNT = 32;
 
+  /** About 5,000 blocks per second. */
+  private static final long BLOCK_BYTES_PER_SECOND = 50_000_000;
+
   /** Unknown peers have a small queue of their own, so that they cannot crowd out members. */
   private static final int MAX_UNKNOWN_PEER_PENDING_COUNT = 4;
 
@@ -44,10 +54,15 @@ final class SyncServer {
   private final ReplicaStorage storage;
   private final SnapshotArchive archive;
   private final OfferSigner offerSigner;
+  private final RunCertifier runCertifier;
   private final AdditionCollector additions;
   private final StoredHistory storedHistory;
   private final PeerDirectory directory;
   private final ResponseQueue memberResponses;
+
+  /** Transfers wait for the blocks of ID runs, so those do not queue behind a backfill. */
+  private final ResponseQueue blockResponses;
+
   private final ResponseQueue unknownPeerResponses;
   private boolean makesClaims = true;
 
@@ -55,6 +70,7 @@ final class SyncServer {
       ReplicaStorage storage,
       SnapshotArchive archive,
       OfferSigner offerSigner,
+      RunCertifier runCertifier,
       AdditionCollector additions,
       StoredHistory storedHistory,
       PeerDirectory directory,
@@ -63,10 +79,14 @@ final class SyncServer {
     this.storage = storage;
     this.archive = archive;
     this.offerSigner = offerSigner;
+    this.runCertifier = runCertifier;
     this.additions = additions;
     this.storedHistory = storedHistory;
     this.directory = directory;
     this.memberResponses = new ResponseQueue(environment, bytesPerSecond, MAX_PENDING_COUNT);
+    this.blockResponses =
+        new ResponseQueue(
+            environment, Workers.Pool.READS, BLOCK_BYTES_PER_SECOND, MAX_PENDING_COUNT);
     this.unknownPeerResponses =
         new ResponseQueue(
             environment,
@@ -84,7 +104,9 @@ final class SyncServer {
             || request instanceof SyncRequest.GetChunk
             || request instanceof SyncRequest.GetEntries;
     if (directory.findPeer(recipient.peer()) != null && (makesClaims || isVerifiable)) {
-      memberResponses.submit(recipient, prepareResponse(request));
+      ResponseQueue queue =
+          request instanceof SyncRequest.GetRunBlocks ? blockResponses : memberResponses;
+      queue.submit(recipient, prepareResponse(request));
     } else if (request instanceof SyncRequest.GetProofs
         || request instanceof SyncRequest.GetAdditions
         || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
@@ -119,6 +141,21 @@ final class SyncServer {
           treeSize > storage.entries().getSize()
               ? SyncResponse.Unavailable::new
               : () -> readEntries(range, treeSize);
+      case SyncRequest.GetRunManifest(IdRun run) ->
+          () ->
+              createResponse(
+                  storage.idIndex().findManifest(run),
+                  manifest -> new SyncResponse.Manifest(manifest.toBytes()));
+      case SyncRequest.GetRunFilters(IdRun run, int first, int count) ->
+          () ->
+              createResponse(
+                  storage.idIndex().readFilters(run, first, first + count),
+                  SyncResponse.RunFilters::new);
+      case SyncRequest.GetRunBlocks(IdRun run, List<TransferKey> keys) ->
+          () ->
+              createResponse(storage.idIndex().readBlocks(run, keys), SyncResponse.RunBlocks::new);
+      case SyncRequest.SignRuns(IdRunStatement statement) ->
+          runCertifier.prepareSignature(statement);
       case SyncRequest.ConfirmEpochStored(long epoch) -> {
         SyncResponse response = storedHistory.confirmEpoch(epoch);
         yield () -> response;
@@ -128,6 +165,11 @@ final class SyncServer {
         yield () -> response;
       }
     };
+  }
+
+  private static <T> SyncResponse createResponse(
+      @Nullable T content, Function<T, SyncResponse> factory) {
+    return content == null ? new SyncResponse.Unavailable() : factory.apply(content);
   }
 
   private SyncResponse readProofs(SyncRequest.GetProofs request) {

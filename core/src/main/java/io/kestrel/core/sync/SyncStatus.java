@@ -8,6 +8,7 @@ import io.kestrel.core.membership.HistoryStatus;
  * @param snapshotSequence the last snapshot that it took or restored; 0 before the first
  * @param missingEntryCount the entries that it has yet to fetch
  * @param unindexedEntryCount the entries whose transfer IDs it has yet to index
+ * @param knowsAllIds whether it can check every ID of its banks, if need be by remote runs
  * @param backfilledBytes the size of the entries that this process has fetched, with their proofs
  * @param historyComplete whether it holds all entries and configuration proofs, and a whole index
  */
@@ -16,6 +17,7 @@ public record SyncStatus(
     boolean fetchingSnapshot,
     long missingEntryCount,
     long unindexedEntryCount,
+    boolean knowsAllIds,
     long backfilledBytes,
     boolean historyComplete)
     implements HistoryStatus {}

@@ -20,6 +20,8 @@ public abstract class RequestCheck {
    *     └─────▶ AWAITING_ATTESTATIONS ─▶ UNATTESTED ────────┘
    *                      └───────────────────┴────────▶ ATTESTED ──▶ VALID
    * </pre>
+   *
+   * <p>RESOLVING precedes VALID if the look-up needs its second stage.
    */
   public enum State {
     /** Nothing on this replica needs the result yet. */
@@ -36,6 +38,8 @@ public abstract class RequestCheck {
     CHECKING_RETURNS,
     /** f + 1 voters have verified the signature, and a worker is looking up the IDs. */
     ATTESTED,
+    /** The signature is valid, and the look-up waits for blocks of ID runs. */
+    RESOLVING,
     VALID,
     INVALID
   }
@@ -56,7 +60,12 @@ public abstract class RequestCheck {
 
   @Nullable String returnMismatch;
 
-  protected RequestCheck(Request request, PublicKey bankKey, PublicKey sender) {
+  /** Whether an absent position shows that the ID had not executed before the check's creation. */
+  boolean lookupComplete;
+
+  protected RequestCheck(
+      Request request, PublicKey bankKey, PublicKey sender, boolean lookupComplete) {
+    this.lookupComplete = lookupComplete;
     this.request = request;
     this.bankKey = bankKey;
     this.sender = sender;
@@ -84,6 +93,10 @@ public abstract class RequestCheck {
   /** Returns why an invalid request is invalid, or null if a signature is. */
   public final @Nullable String findReturnMismatch() {
     return returnMismatch;
+  }
+
+  public final boolean isLookupComplete() {
+    return lookupComplete;
   }
 
   public final int getBankId() {

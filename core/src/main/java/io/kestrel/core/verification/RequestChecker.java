@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,9 @@ public final class RequestChecker<T extends RequestCheck> {
     this.workers = environment.workers();
   }
 
-  /** Adds a listener for each group of checks that has become complete. */
+  /**
+   * Adds a listener for each group of checks that has become complete, or {@link State#RESOLVING}.
+   */
   public void addListener(Consumer<List<T>> listener) {
     listeners.add(listener);
   }
@@ -102,7 +105,8 @@ public final class RequestChecker<T extends RequestCheck> {
    * voters of an ended epoch may be compromised.
    */
   public void revokeAttestations(T check) {
-    if (check.state == State.ATTESTED || (check.state == State.VALID && !check.verifiedLocally)) {
+    boolean isAccepted = check.state == State.VALID || check.state == State.RESOLVING;
+    if (check.state == State.ATTESTED || (isAccepted && !check.verifiedLocally)) {
       queueUnattested(check);
     }
   }
@@ -262,10 +266,48 @@ public final class RequestChecker<T extends RequestCheck> {
         check.verifiedLocally = result.validIndexes().get(checkIndex);
         check.state =
             check.verifiedLocally || runningState == State.ATTESTED ? State.VALID : State.INVALID;
+        if (check.state == State.VALID
+            && check.lookupComplete
+            && TransferIdIndex.hasUnresolved(check.positions)) {
+          resolvePositions(check);
+        } else {
+          finishLookup(check);
+        }
         completed.add(check);
       }
       offset += check.keys.size();
     }
     listeners.forEach(listener -> listener.accept(completed));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The array identifies the look-up.
+  private void resolvePositions(T check) {
+    long[] positions = check.getPositions();
+    // A check that loses its attestations starts again, with other positions.
+    BooleanSupplier isCurrent =
+        () -> check.state == State.RESOLVING && check.positions == positions;
+    check.state = State.RESOLVING;
+    index.resolvePositions(
+        check.keys,
+        positions,
+        () -> isCurrent.getAsBoolean() && check.isResultNeeded(),
+        () -> {
+          if (isCurrent.getAsBoolean()) {
+            check.state = State.VALID;
+            finishLookup(check);
+            listeners.forEach(listener -> listener.accept(List.of(check)));
+          }
+        });
+  }
+
+  /** An incomplete look-up still tells which IDs are known to be duplicates. */
+  private static void finishLookup(RequestCheck check) {
+    long[] positions = check.getPositions();
+    for (int keyIndex = 0; keyIndex < positions.length; keyIndex++) {
+      if (positions[keyIndex] == TransferIdIndex.UNRESOLVED) {
+        check.lookupComplete = false;
+        positions[keyIndex] = TransferIdIndex.ABSENT;
+      }
+    }
   }
 }

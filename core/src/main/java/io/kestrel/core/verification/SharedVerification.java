@@ -224,7 +224,10 @@ public final class SharedVerification<T extends RequestCheck> {
   private boolean isFinished(OpenBundle bundle) {
     while (bundle.finishedCount < bundle.checks.size()) {
       T check = bundle.checks.get(bundle.finishedCount);
-      if (check != null && !check.isComplete() && check.isResultNeeded()) {
+      if (check != null
+          && !check.isComplete()
+          && check.state != RequestCheck.State.RESOLVING
+          && check.isResultNeeded()) {
         return false;
       }
       bundle.finishedCount++;

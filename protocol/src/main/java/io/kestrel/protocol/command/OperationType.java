@@ -36,7 +36,8 @@ public enum OperationType {
   REPLACE_EPOCH_KEYS(65, ReplicaOperation.ReplaceEpochKeys::decodeFields),
   REPORT_READY(66, reader -> new ReplicaOperation.ReportReady()),
   REPORT_COMPLETE(67, reader -> new ReplicaOperation.ReportComplete()),
-  REPORT_KEYS_ERASED(68, reader -> new ReplicaOperation.ReportKeysErased());
+  REPORT_KEYS_ERASED(68, reader -> new ReplicaOperation.ReportKeysErased()),
+  CERTIFY_ID_RUNS(72, ReplicaOperation.CertifyIdRuns::decodeFields, Rules.V4);
 
   private final int tag;
   private final int firstRulesVersion;

@@ -4,6 +4,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.GenesisVoter;
+import io.kestrel.protocol.membership.SignatureSet;
 import java.util.List;
 
 /** A member's report about itself, which it signs with its identity key. */
@@ -90,6 +91,24 @@ public sealed interface ReplicaOperation extends Operation {
 
     @Override
     public void encodeFields(ByteWriter writer) {}
+  }
+
+  /** Records ID runs that f + 1 voters of the member's cluster have signed in its current epoch. */
+  record CertifyIdRuns(IdRunStatement statement, SignatureSet signatures)
+      implements ReplicaOperation {
+    static CertifyIdRuns decodeFields(ByteReader reader) {
+      return new CertifyIdRuns(IdRunStatement.decode(reader), SignatureSet.decode(reader));
+    }
+
+    @Override
+    public OperationType getType() {
+      return OperationType.CERTIFY_ID_RUNS;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {
+      writer.write(statement).write(signatures);
+    }
   }
 
   /** A retiring member has erased its last epoch key, and needs no further service. */

@@ -40,6 +40,9 @@ public enum Domain {
   PROGRESS_STATEMENT(0x42),
   ADDITION_STATEMENT(0x32),
   READINESS(0x28),
+  ID_RUN_MANIFEST(0x60),
+  ID_RUN_PART(0x61),
+  ID_RUN_STATEMENT(0x62),
   TLS_BINDING(0x21);
 
   private final byte tag;

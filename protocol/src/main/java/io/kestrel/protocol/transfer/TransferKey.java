@@ -1,12 +1,16 @@
 package io.kestrel.protocol.transfer;
 
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
 import java.util.UUID;
 
 /**
  * A transfer ID with the bank that scopes it: the unit of at-most-once recording. A negative {@code
  * bankId} marks a key that the ledger derives, with which no bank's ID can collide.
  */
-public record TransferKey(int bankId, long idHigh, long idLow) implements Comparable<TransferKey> {
+public record TransferKey(int bankId, long idHigh, long idLow)
+    implements Comparable<TransferKey>, Encodable {
   /**
    * Returns the key of the return with {@code returnIndex} by the original's payee {@code bankId}.
    */
@@ -17,6 +21,10 @@ public record TransferKey(int bankId, long idHigh, long idLow) implements Compar
   /** Returns the key of the commit, rejection or expiry that ended a reservation. */
   public static TransferKey createReservationEndKey(long reservationPosition) {
     return new TransferKey(-1, reservationPosition, -1);
+  }
+
+  public static TransferKey decode(ByteReader reader) {
+    return new TransferKey(reader.readInt(), reader.readLong(), reader.readLong());
   }
 
   public static TransferKey create(int bankId, UUID id) {
@@ -33,6 +41,11 @@ public record TransferKey(int bankId, long idHigh, long idLow) implements Compar
     long bits = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
     bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
     return bits ^ (bits >>> 31);
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.writeInt(bankId).writeLong(idHigh).writeLong(idLow);
   }
 
   /** Banks choose IDs, so hash maps need this order to stay fast under chosen collisions. */

@@ -141,6 +141,8 @@ public final class ReplicaMetrics {
         sync.historyComplete());
     text.add("kestrel_missing_entries", "The entries left to fetch.", sync.missingEntryCount());
     text.add("kestrel_unindexed_entries", "The entries left to index.", sync.unindexedEntryCount());
+    text.addFlag(
+        "kestrel_ids_known", "Whether this replica can check every ID.", sync.knowsAllIds());
     text.add("kestrel_backfilled_bytes_total", "The history fetched.", sync.backfilledBytes());
     text.add("kestrel_snapshot_sequence", "The newest snapshot.", sync.snapshotSequence());
   }

@@ -1,6 +1,8 @@
 package io.kestrel.storage.disk;
 
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 
@@ -47,6 +49,15 @@ final class BadSectorFile implements DiskFile {
   @Override
   public void write(long fileOffset, byte[] buffer, int length) {
     delegate.write(fileOffset, buffer, length);
+  }
+
+  @Override
+  public MemorySegment mapRange(long fileOffset, long length, Arena arena) {
+    try {
+      return delegate.mapRange(fileOffset, length, arena);
+    } catch (UncheckedIOException _) {
+      return DiskFile.super.mapRange(fileOffset, length, arena);
+    }
   }
 
   @Override

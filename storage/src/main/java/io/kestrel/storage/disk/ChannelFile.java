@@ -1,5 +1,7 @@
 package io.kestrel.storage.disk;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -51,6 +53,12 @@ record ChannelFile(Path path, FileChannel channel) implements DiskFile {
             offset += channel.write(wrapSlice(buffer, offset, length), fileOffset + offset);
           }
         });
+  }
+
+  @Override
+  public MemorySegment mapRange(long fileOffset, long length, Arena arena) {
+    return FileOperation.call(
+        "map", path, () -> channel.map(FileChannel.MapMode.READ_ONLY, fileOffset, length, arena));
   }
 
   @Override

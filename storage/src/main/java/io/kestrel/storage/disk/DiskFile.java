@@ -1,6 +1,8 @@
 package io.kestrel.storage.disk;
 
 import io.kestrel.protocol.codec.ByteWriter;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 
 /**
  * An open file. Thread-safe. A power loss may drop or tear any write since the last {@link #sync}.
@@ -19,6 +21,13 @@ public interface DiskFile extends AutoCloseable {
     byte[] bytes = read(fileOffset, length);
     System.arraycopy(bytes, 0, buffer, 0, bytes.length);
     return bytes.length;
+  }
+
+  /**
+   * Returns a read-only view of existing bytes that never change, until {@code arena} is closed.
+   */
+  default MemorySegment mapRange(long fileOffset, long length, Arena arena) {
+    return MemorySegment.ofArray(read(fileOffset, Math.toIntExact(length)));
   }
 
   /** Returns whether a read has returned zeros for a bad sector; see {@link BadSectorDirectory}. */

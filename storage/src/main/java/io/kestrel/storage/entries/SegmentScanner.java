@@ -63,14 +63,20 @@ public final class SegmentScanner {
    * @throws UncheckedIOException at the first position that is missing or damaged
    */
   public static long scanEntries(Directory directory, EntryVisitor visitor) {
+    return scanEntries(directory, 0, visitor);
+  }
+
+  /** Does the same from {@code firstPosition}, at which a segment starts. */
+  public static long scanEntries(Directory directory, long firstPosition, EntryVisitor visitor) {
     SegmentScanner scanner = new SegmentScanner(visitor);
+    scanner.nextPosition = firstPosition;
     // Partial files are listed first, so that a file that is being sealed appears at least once.
     NavigableMap<Long, SegmentFile> files = new TreeMap<>();
     for (long start : FileNames.listNumbers(directory, SegmentFile.PARTIAL_SUFFIX)) {
       files.put(start, new SegmentFile(start, start, null));
     }
     SegmentFile.listSealedFiles(directory).forEach(file -> files.put(file.start(), file));
-    for (SegmentFile file : files.values()) {
+    for (SegmentFile file : files.tailMap(firstPosition).values()) {
       scanner.expectPosition(file.start());
       if (!scanner.visitFile(directory, file)) {
         // A running replica has sealed the file since the listing.

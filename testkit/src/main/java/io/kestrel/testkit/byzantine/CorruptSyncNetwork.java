@@ -3,15 +3,19 @@ package io.kestrel.testkit.byzantine;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EpochKeyStore;
+import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.store.RunManifest;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SnapshotOffer;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
@@ -25,8 +29,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The {@code corrupt_sync} behavior. The replica orders correctly, but serves altered snapshot
- * chunks, entries and configuration proofs, leaves some requests unanswered, and signs an offer of
- * a snapshot far ahead that does not exist.
+ * chunks, entries, ID runs and configuration proofs, leaves some requests unanswered, and signs an
+ * offer of a snapshot far ahead that does not exist.
  */
 public final class CorruptSyncNetwork extends LyingNetwork {
   private static final int RESPONSE_COUNT_PER_SILENCE = 8;
@@ -34,6 +38,7 @@ public final class CorruptSyncNetwork extends LyingNetwork {
 
   private final SigningContext signing;
   private final EpochKeyStore epochKeys;
+  private final IdStore idIndex;
   private final RandomGenerator random;
   private final Runnable countAttempt;
 
@@ -48,6 +53,7 @@ public final class CorruptSyncNetwork extends LyingNetwork {
     this.countAttempt = countAttempt;
     this.signing = new SigningContext(environment.signatureScheme(), genesis.getNetworkId());
     this.epochKeys = storage.epochKeys();
+    this.idIndex = storage.idIndex();
     this.random = environment.random();
   }
 
@@ -76,6 +82,15 @@ public final class CorruptSyncNetwork extends LyingNetwork {
       case SyncResponse.Offer offer -> forgeOffer(offer.offer());
       case SyncResponse.Additions(List<Certified<AdditionStatement>> proofs) ->
           new SyncResponse.Additions(List.of(corruptAddition(proofs.getFirst())));
+      case SyncResponse.Manifest(byte[] bytes) ->
+          new SyncResponse.Manifest(random.nextInt(4) == 0 ? flipBit(bytes) : bytes);
+      case SyncResponse.RunFilters(byte[] bytes) ->
+          new SyncResponse.RunFilters(RunForger.createEmptyFilters(idIndex, bytes));
+      case SyncResponse.RunBlocks(List<RunManifest.ProvedBlock> blocks) ->
+          new SyncResponse.RunBlocks(blocks.stream().map(RunForger::replaceKeys).toList());
+      case SyncResponse.RunSignature(Signature signature) ->
+          new SyncResponse.RunSignature(
+              ByteReader.decode(flipBit(signature.toBytes()), Signature::decode));
       case SyncResponse.Stored _, SyncResponse.Unavailable _ -> new SyncResponse.Unavailable();
     };
   }

@@ -12,6 +12,7 @@ public enum ScenarioKind {
   ROTATION,
   HANDOVER,
   IDENTITY,
+  RUNS,
   /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
   SETTLEMENT;
 
@@ -31,6 +32,7 @@ public enum ScenarioKind {
       case ROTATION -> new RotationScenario(seed);
       case IDENTITY -> new IdentityScenario(seed);
       case HANDOVER -> new HandoverScenario(seed);
+      case RUNS -> new IdRunScenario(seed);
     };
   }
 

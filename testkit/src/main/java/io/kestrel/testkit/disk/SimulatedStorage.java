@@ -7,13 +7,16 @@ import io.kestrel.storage.StorageSettings;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.storage.index.RunLayout;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /** Opens the real storage classes on a {@link SimulatedDisk}, with small files and buffers. */
 public final class SimulatedStorage {
   public static final StorageSettings SETTINGS =
-      new StorageSettings(32 << 10, new SegmentLayout(2, 6), 4 << 10, 32);
+      new StorageSettings(
+          32 << 10, new SegmentLayout(2, 6), 4 << 10, new RunLayout(2, List.of(6, 8, 10)));
 
   private SimulatedStorage() {}
 
@@ -30,11 +33,22 @@ public final class SimulatedStorage {
       Executor replicaThread,
       SignatureScheme scheme,
       RandomGenerator random) {
+    return open(SETTINGS.runLayout(), disk, diskThread, replicaThread, scheme, random);
+  }
+
+  /** Does the same with another layout of the ID runs. */
+  public static ReplicaStorage open(
+      RunLayout runLayout,
+      SimulatedDisk disk,
+      Executor diskThread,
+      Executor replicaThread,
+      SignatureScheme scheme,
+      RandomGenerator random) {
     Directory root = disk.getRoot();
     return new DirectoryStorage(
             root,
-            new InMemoryIdDatabase(root.openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY)),
-            SETTINGS,
+            new StorageSettings(
+                SETTINGS.logFileBytes(), SETTINGS.layout(), SETTINGS.recentEntryBytes(), runLayout),
             new StorageThreads(
                 name -> name.equals(StorageThreads.HASHING_QUEUE_NAME) ? replicaThread : diskThread,
                 replicaThread),

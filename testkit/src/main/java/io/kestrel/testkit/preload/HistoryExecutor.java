@@ -5,6 +5,7 @@ import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.merge.TermHistory;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.CommandError;
 import io.kestrel.ledger.Ledger;
@@ -36,13 +37,14 @@ final class HistoryExecutor {
   private final List<Hash> configurationHashes;
   private DayHistory dayHistory = DayHistory.EMPTY;
 
-  HistoryExecutor(Genesis genesis, EntryStore entries) {
+  HistoryExecutor(Genesis genesis, ReplicaStorage storage) {
     this.genesis = genesis;
-    this.entries = entries;
-    this.ledger = new Ledger(genesis, Ed25519.INSTANCE, entries);
+    this.entries = storage.entries();
+    this.ledger = new Ledger(genesis, Ed25519.INSTANCE, storage.createEntrySink());
     this.configurationHashes =
         genesis.getConfigurations().stream().map(Configuration::computeHash).toList();
     entries.reset(new MerkleFrontier());
+    storage.idIndex().reset(0);
   }
 
   /** Executes a command, or throws {@link IllegalArgumentException} if it would fail. */

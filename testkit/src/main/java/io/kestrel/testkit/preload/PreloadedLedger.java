@@ -8,8 +8,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A ledger that {@link Preloader} has built. Thread-safe. */
 public final class PreloadedLedger {
-  /** Each cluster's directory holds its ID index, and this cluster's also holds the entries. */
-  static final int ENTRIES_CLUSTER_ID = 0;
 
   private final Path workDirectory;
   private final long snapshotSequence;
@@ -23,8 +21,8 @@ public final class PreloadedLedger {
     this.size = snapshot.frontier().getSize();
   }
 
-  static Path resolveClusterDirectory(Path workDirectory, int clusterId) {
-    return workDirectory.resolve("cluster-" + clusterId);
+  static Path resolveDataDirectory(Path workDirectory) {
+    return workDirectory.resolve("ledger");
   }
 
   /** Returns the number of entries, which includes those of the setup commands. */
@@ -33,10 +31,9 @@ public final class PreloadedLedger {
   }
 
   /** Installs the ledger for a genesis voter that has never run. Immutable files are hard links. */
-  public void install(int clusterId, Path dataDirectory) throws IOException {
-    FileStorage.linkEntries(
-        resolveClusterDirectory(workDirectory, ENTRIES_CLUSTER_ID), dataDirectory);
-    FileStorage.linkIdIndex(resolveClusterDirectory(workDirectory, clusterId), dataDirectory);
+  public void install(Path dataDirectory) throws IOException {
+    FileStorage.linkEntries(resolveDataDirectory(workDirectory), dataDirectory);
+    FileStorage.linkIdIndex(resolveDataDirectory(workDirectory), dataDirectory);
     CompletableFuture<?> storageFailure = new CompletableFuture<>();
     try (FileStorage storage =
         FileStorage.open(dataDirectory, Runnable::run, storageFailure::completeExceptionally)) {

@@ -1,6 +1,9 @@
 package io.kestrel.testkit.preload;
 
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.IdStore;
+import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.index.IndexState;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.genesis.Genesis;
@@ -8,33 +11,30 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
- * Builds a ledger with its snapshot and ID indexes. Signing runs on all cores and each index is
- * filled by its own thread, so the one thread that executes sets the pace.
+ * Builds a ledger with its snapshot and ID runs. Signing runs on all cores and the runs are written
+ * by another thread, so the one thread that executes sets the pace.
  */
 public final class Preloader {
   /** Bounds the entries that wait in memory for the disk. */
   private static final int ENTRY_COUNT_PER_FLUSH = 1 << 18;
 
   private final EntryStore entries;
-  private final List<IndexLoader> indexLoaders;
+  private final IdStore idIndex;
   private final HistoryExecutor executor;
   private final CompletableFuture<?> storageFailure;
   private CompletableFuture<?> runningFlush = CompletableFuture.completedFuture(true);
   private long flushedSize;
 
-  private Preloader(
-      Genesis genesis, List<FileStorage> storages, CompletableFuture<?> storageFailure) {
+  private Preloader(Genesis genesis, ReplicaStorage storage, CompletableFuture<?> storageFailure) {
     this.storageFailure = storageFailure;
-    this.entries = storages.get(PreloadedLedger.ENTRIES_CLUSTER_ID).getStorage().entries();
-    this.indexLoaders =
-        storages.stream().map(storage -> new IndexLoader(storage.getStorage().idIndex())).toList();
-    this.executor = new HistoryExecutor(genesis, entries);
+    this.entries = storage.entries();
+    this.idIndex = storage.idIndex();
+    this.executor = new HistoryExecutor(genesis, storage);
   }
 
   /**
@@ -53,30 +53,22 @@ public final class Preloader {
       Path workDirectory)
       throws IOException {
     CompletableFuture<?> storageFailure = new CompletableFuture<>();
-    List<FileStorage> storages = new ArrayList<>();
-    try {
-      for (int clusterId = 0; clusterId < genesis.getClusters().size(); clusterId++) {
-        Path directory = PreloadedLedger.resolveClusterDirectory(workDirectory, clusterId);
-        storages.add(
-            FileStorage.open(directory, Runnable::run, storageFailure::completeExceptionally));
-      }
-      Preloader preloader = new Preloader(genesis, storages, storageFailure);
+    try (FileStorage storage =
+        FileStorage.open(
+            PreloadedLedger.resolveDataDirectory(workDirectory),
+            Runnable::run,
+            storageFailure::completeExceptionally)) {
+      Preloader preloader = new Preloader(genesis, storage.getStorage(), storageFailure);
       setupCommands.forEach(command -> preloader.executor.executeCommand(command, startMillis));
       new RequestPrefetcher(source, startMillis, endMillis).forEachRequest(preloader::addRequest);
-      Snapshot snapshot = preloader.finishBuild(endMillis);
-      storages.forEach(FileStorage::awaitIndexCompaction);
-      return new PreloadedLedger(workDirectory, snapshot);
-    } finally {
-      for (FileStorage storage : storages) {
-        storage.close();
-      }
+      return new PreloadedLedger(workDirectory, preloader.finishBuild(endMillis));
     }
   }
 
   private void addRequest(RequestPrefetcher.DatedRequest dated) {
     Request request = dated.request();
     long firstPosition = executor.executeRequest(request, dated.timestampMillis());
-    indexLoaders.get(request.getHeader().clusterId()).addRequest(request, firstPosition);
+
     if (firstPosition - flushedSize >= ENTRY_COUNT_PER_FLUSH) {
       startFlush();
     }
@@ -84,11 +76,8 @@ public final class Preloader {
 
   private Snapshot finishBuild(long endMillis) {
     startFlush();
-    IntStream.range(0, indexLoaders.size())
-        .mapToObj(clusterId -> indexLoaders.get(clusterId).finishLoad(clusterId, flushedSize))
-        .toList()
-        .forEach(this::awaitStorage);
     awaitStorage(runningFlush);
+    idIndex.replaceState(IndexState.createVerified(flushedSize).toBytes());
     return executor.createSnapshot(endMillis);
   }
 
@@ -96,8 +85,20 @@ public final class Preloader {
     awaitStorage(runningFlush);
     CompletableFuture<Boolean> durable = new CompletableFuture<>();
     entries.flush(() -> durable.complete(true));
-    runningFlush = durable;
-    flushedSize = entries.getSize();
+    long size = entries.getSize();
+    runningFlush =
+        CompletableFuture.allOf(
+            durable,
+            CompletableFuture.runAsync(
+                () -> writeRuns(size),
+                task -> Thread.ofPlatform().name("preload-index").start(task)));
+    flushedSize = size;
+  }
+
+  private void writeRuns(long mergeLimit) {
+    while (idIndex.isMaintenanceDue(mergeLimit, Set.of())) {
+      var _ = idIndex.runMaintenanceStep(mergeLimit, Set.of());
+    }
   }
 
   private void awaitStorage(CompletableFuture<?> operation) {

@@ -46,7 +46,7 @@ final class NetworkSetup {
             end.toEpochMilli(),
             network.createScratchDirectory());
     for (LocalReplica replica : network.findReplicas(plan.network().getGenesisVoters())) {
-      ledger.install(replica.getPlan().clusterId(), replica.getDataDirectory());
+      ledger.install(replica.getDataDirectory());
     }
     return ledger.getSize();
   }

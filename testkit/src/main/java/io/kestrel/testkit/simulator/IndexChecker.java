@@ -5,16 +5,23 @@ import io.kestrel.core.replica.Replica;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * P4 before any ID is repeated: a replica that checks a bank's duplicates finds each of that bank's
  * IDs in the canonical ledger, up to its own size.
  */
-final class IndexChecker {
+public final class IndexChecker {
   private IndexChecker() {}
 
   static void checkIndex(String name, Replica replica, int clusterId, List<Entry> canonical) {
@@ -40,6 +47,48 @@ final class IndexChecker {
             position);
       }
     }
+  }
+
+  /** Looks up every recorded ID on each running replica, with the blocks of its remote runs. */
+  public static void checkResolvedIds(Simulation simulation, Duration timeout) {
+    List<Entry> canonical = simulation.getOrderChecker().getEntries();
+    List<CompletableFuture<long[]>> lookups = new ArrayList<>();
+    for (SimulatedReplica member : simulation.getReplicas()) {
+      Map<Integer, List<TransferKey>> keysByBankId = new TreeMap<>();
+      long size = member.isRunning() ? member.getReplica().getLedger().getSize() : 0;
+      for (Entry entry : canonical.subList(0, (int) Math.min(size, canonical.size()))) {
+        if (entry instanceof TransferEntry transfer
+            && isHome(
+                member.getReplica().getLedger().findBank(transfer.bankId()), member.getClusterId())
+            && member
+                .getReplica()
+                .getStateSync()
+                .getIndexCoverage()
+                .isComplete(transfer.bankId())) {
+          keysByBankId
+              .computeIfAbsent(transfer.bankId(), _ -> new ArrayList<>())
+              .addAll(EntryKeys.listKeys(transfer.toBytes()));
+        }
+      }
+      keysByBankId.values().removeIf(List::isEmpty);
+      keysByBankId.values().forEach(keys -> lookups.add(resolveKeys(member.getReplica(), keys)));
+    }
+    for (CompletableFuture<long[]> lookup : lookups) {
+      SimulationFailure.check(
+          Arrays.stream(simulation.await("a look-up", lookup, timeout))
+              .noneMatch(position -> position == TransferIdIndex.ABSENT),
+          "P4",
+          "a replica claims a complete index, but finds a recorded ID absent");
+    }
+  }
+
+  /** Runs both stages of a look-up of one bank's {@code keys}. */
+  static CompletableFuture<long[]> resolveKeys(Replica replica, List<TransferKey> keys) {
+    TransferIdIndex index = replica.getStateSync().getIdIndex();
+    long[] positions = index.findPositions(keys);
+    CompletableFuture<long[]> resolved = new CompletableFuture<>();
+    index.resolvePositions(keys, positions, () -> true, () -> resolved.complete(positions));
+    return resolved;
   }
 
   private static boolean isHome(@Nullable Bank bank, int clusterId) {

@@ -339,6 +339,7 @@ public final class SimulatedReplica {
         hooks.decorateStorage(
             durableState.observeStorage(
                 SimulatedStorage.open(
+                    simulation.getRunLayout(),
                     disk,
                     task ->
                         process.schedule(
@@ -368,11 +369,19 @@ public final class SimulatedReplica {
     replica.addChainListener((_, batch, _) -> checker.checkBatch(getName(), batch.batch()));
     replica.addExecutionListener(
         new ExecutionListener() {
+          private boolean wasIndexComplete = true;
+
           @Override
           public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
             checkLedger(storage);
             if (!corrupted) {
               simulation.getDurabilityChecker().checkCut(cut, replica.getLedger());
+              boolean isIndexComplete =
+                  replica.getStateSync().getIndexCoverage().areAllBanksComplete();
+              if (endsNetworkEpoch || (isIndexComplete && !wasIndexComplete)) {
+                IndexChecker.checkIndex(getName(), replica, clusterId, checker.getEntries());
+              }
+              wasIndexComplete = isIndexComplete;
             }
           }
 

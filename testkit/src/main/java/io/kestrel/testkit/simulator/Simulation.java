@@ -14,6 +14,8 @@ import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.storage.index.RunLayout;
+import io.kestrel.testkit.disk.SimulatedStorage;
 import io.kestrel.testkit.fixture.SeededNetwork;
 import io.kestrel.testkit.workload.RoundTrips;
 import java.time.Duration;
@@ -57,6 +59,7 @@ public final class Simulation {
   private double[][] roundTripsMillis = {};
   private @Nullable Duration failoverTimeout;
   private int checkCostFactor = 1;
+  private RunLayout runLayout = SimulatedStorage.SETTINGS.runLayout();
   private Predicate<SimulatedReplica> idleCores = _ -> false;
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
@@ -105,6 +108,15 @@ public final class Simulation {
   public Simulation setCheckCostFactor(int factor) {
     checkCostFactor = factor;
     return this;
+  }
+
+  /** Sets the ranges of the ID runs. Called before {@link #start}. */
+  public void setRunLayout(RunLayout layout) {
+    runLayout = layout;
+  }
+
+  RunLayout getRunLayout() {
+    return runLayout;
   }
 
   int getCheckCostFactor() {

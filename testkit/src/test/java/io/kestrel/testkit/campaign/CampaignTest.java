@@ -85,6 +85,16 @@ class CampaignTest {
         .containsEntry("member_destroyed", 24L);
   }
 
+  @Test
+  void regionsCommitByCertifiedRunsWhileOldEntriesAreWithheld() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.RUNS, 1, 40, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario runs --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent()).containsKeys("id_filters_fetched", "id_blocks_requested");
+  }
+
   /** A detector of {@code MutationTest}, which stops at the first failure. */
   void runHandoverSeeds(int seedCount) {
     for (long seed = 1; seed <= seedCount; seed++) {

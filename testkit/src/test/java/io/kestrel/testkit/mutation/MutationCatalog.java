@@ -32,7 +32,7 @@ final class MutationCatalog {
             HandoverMutations.listMutations(),
             TimeoutMutations.listMutations(),
             CommandMutations.listMutations(),
-            JumpMutations.listMutations(),
+            IndexMutations.listMutations(),
             IdentityMutations.listMutations(),
             listSavedDataMutations(),
             listRequestMutations(),

@@ -23,6 +23,7 @@ import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.testkit.disk.SimulatedDisk;
@@ -68,7 +69,9 @@ final class ChainHarness {
             disk, diskTasks::add, diskTasks::add, FastSignatureScheme.INSTANCE, random);
     log = new ReplicaLog(storage.log());
     chains = new ChainStore(clusterId, log, idleScheduler);
-    ledger = new Ledger(genesis, FastSignatureScheme.INSTANCE, (_, _, _) -> {});
+    ledger = new Ledger(genesis, FastSignatureScheme.INSTANCE, storage.createEntrySink());
+    storage.entries().reset(new MerkleFrontier());
+    storage.idIndex().reset(0);
     executor =
         new CutExecutor(
             genesis.getNetworkId(),

@@ -43,6 +43,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.simulator.EventQueue;
 import io.kestrel.testkit.simulator.FastSignatureScheme;
@@ -57,6 +58,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -538,8 +540,7 @@ class RequestPoolTest {
     IndexCoverage coverage = new Coverage();
     verification =
         new SharedVerification<>(
-            new RequestChecker<>(
-                signing, harness.storage.idIndex(), harness.storage.entries(), environment),
+            new RequestChecker<>(signing, new LocalIndex(), harness.storage.entries(), environment),
             harness.chains,
             directory,
             environment);
@@ -560,7 +561,6 @@ class RequestPoolTest {
                     harness.chains, directory, coverage::areAllBanksComplete, environment),
                 settings,
                 scheduler),
-            harness.storage.idIndex(),
             coverage,
             new RequestRouter(
                 directory,
@@ -589,6 +589,19 @@ class RequestPoolTest {
 
     @Override
     public void connectToSeed(String address) {}
+  }
+
+  private final class LocalIndex implements TransferIdIndex {
+    @Override
+    public long[] findPositions(List<TransferKey> keys) {
+      return harness.storage.idIndex().findPositions(keys);
+    }
+
+    @Override
+    public void resolvePositions(
+        List<TransferKey> keys, long[] positions, BooleanSupplier isNeeded, Runnable onFinished) {
+      throw new AssertionError("the index has a gap");
+    }
   }
 
   private final class Coverage implements IndexCoverage {

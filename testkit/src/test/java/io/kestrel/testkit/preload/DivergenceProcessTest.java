@@ -108,7 +108,7 @@ class DivergenceProcessTest {
               startMillis,
               endMillis,
               scratchDirectory.resolve("voter-" + index))
-          .install(0, voters.get(index).getDataDirectory());
+          .install(voters.get(index).getDataDirectory());
     }
     network.startReplicas(plan.getGenesisVoters());
     network.awaitReadiness(plan.getGenesisVoters(), TIMEOUT);

@@ -93,7 +93,7 @@ class JoinProcessTest {
             System.currentTimeMillis(),
             network.createScratchDirectory());
     for (LocalReplica voter : network.findReplicas(plan.getGenesisVoters())) {
-      ledger.install(0, voter.getDataDirectory());
+      ledger.install(voter.getDataDirectory());
     }
     network.startReplicas(plan.getGenesisVoters());
     network.awaitReadiness(plan.getGenesisVoters(), TIMEOUT);

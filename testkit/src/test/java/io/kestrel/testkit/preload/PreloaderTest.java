@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.sync.index.IndexGaps;
+import io.kestrel.core.sync.index.IndexState;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -45,7 +44,7 @@ class PreloaderTest {
         Preloader.build(
             genesis, List.of(source.signSetup()), source, 0, END_MILLIS, directory.resolve("work"));
     Path dataDirectory = directory.resolve("replica");
-    preloaded.install(1, dataDirectory);
+    preloaded.install(dataDirectory);
 
     EntryReplayer replayer = new EntryReplayer(genesis, Ed25519.INSTANCE);
     MerkleFrontier frontier = new MerkleFrontier();
@@ -62,11 +61,17 @@ class PreloaderTest {
       assertThat(snapshot.frontier().getTreeHead()).isEqualTo(frontier.getTreeHead());
       assertThat(snapshot.ledgerState().toBytes())
           .isEqualTo(replayer.getLedger().captureSnapshot().toBytes());
-      assertThat(storage.idIndex().readCoverage())
-          .isEqualTo(IndexGaps.encodeWithoutGaps(1, preloaded.getSize()));
+      assertThat(storage.idIndex().readState())
+          .isEqualTo(IndexState.createVerified(preloaded.getSize()).toBytes());
+      storage.entries().reset(snapshot.frontier());
+      storage.idIndex().reset(preloaded.getSize());
+      assertThat(storage.idIndex().getGaps().listRanges())
+          .singleElement()
+          .matches(storage.idIndex()::indexEntries);
       List<TransferKey> keys = List.of(new TransferKey(1, 1, 5), new TransferKey(0, 0, 5));
       assertThat(storage.idIndex().findPositions(keys))
-          .containsExactly(SampleHistory.computePosition(1, 5), TransferIdIndex.ABSENT);
+          .containsExactly(
+              SampleHistory.computePosition(1, 5), SampleHistory.computePosition(0, 5));
     }
   }
 

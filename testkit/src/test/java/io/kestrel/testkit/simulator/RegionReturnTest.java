@@ -6,8 +6,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
-import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.sync.index.IndexGaps;
+import io.kestrel.core.sync.index.IndexState;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
@@ -224,8 +223,8 @@ class RegionReturnTest extends MembershipScenario {
     Cancellable backfillFault = simulation.getBackfillFaults().dropResponses(_ -> true);
     skipOwnTransfer();
     SimulatedReplica restarted = listFollowers(SAO_PAULO).getFirst();
-    TransferIdIndex index = restarted.getReplica().getStateSync().getIdIndex();
-    index.replaceCoverage(IndexGaps.limitCoverage(index.readCoverage(), Long.MAX_VALUE));
+    IndexState.truncateIndex(
+        restarted.getStorage().idIndex(), restarted.getReplica().getLedger().getSize());
     restartReplica(restarted);
     runAbsence(Duration.ofSeconds(70), isolateRegion());
     saveTransfer(SAO_PAULO);

@@ -14,9 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The quorum needs voters that have jumped to a snapshot, and whose backfill does not end. */
+/** The quorum needs voters that have installed a snapshot, and whose backfill does not end. */
 class ReturningVoterTest extends MembershipScenario {
   private static final int BANK_ID = SimulatedBanks.getFirstBankId(FRANKFURT);
 
@@ -52,9 +51,6 @@ class ReturningVoterTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only f running voters have every ID.",
-      withExceptions = AssertionError.class)
   void quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveAnIndexGap() {
     startNetwork(4);
     List<SimulatedReplica> followers = listFollowers(FRANKFURT);
@@ -75,15 +71,12 @@ class ReturningVoterTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only f running voters have the IDs of the shared gap.",
-      withExceptions = AssertionError.class)
   void quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveOverlappingGaps() {
     startNetwork(4);
     List<SimulatedReplica> followers = listFollowers(FRANKFURT);
     List<SimulatedDisk> oldDisks = followers.stream().map(voter -> voter.getDisk().copy()).toList();
     simulation.runFor(LONG_OUTAGE);
-    interceptor.blockBackfill();
+    interceptor.setRule(SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver));
     for (int index = 0; index < 2; index++) {
       followers.get(index).restartOnDisk(oldDisks.get(index));
       waitUntilVoting(followers.get(index));
@@ -95,6 +88,8 @@ class ReturningVoterTest extends MembershipScenario {
         simulation.await("an outcome", simulation.getBanks().submitNew(BANK_ID), TIMEOUT);
 
     assertThat(outcome).isInstanceOf(Outcome.Saved.class);
+    assertThat(followers.subList(0, 2))
+        .allMatch(voter -> getSyncStatus(voter).unindexedEntryCount() > 0);
   }
 
   @Test
@@ -155,9 +150,6 @@ class ReturningVoterTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A responsive voter that announces no gap counts as an attester.",
-      withExceptions = AssertionError.class)
   void voterThatWithholdsAttestationsFromTwoVotersWithGapsDelaysNoOtherRegion() {
     startNetwork(4, 4);
     List<SimulatedReplica> followers = listFollowers(FRANKFURT);
@@ -175,8 +167,9 @@ class ReturningVoterTest extends MembershipScenario {
                 }));
     restartReplica(followers.getLast());
     waitUntilVoting(followers.getLast());
-    createIndexGap(followers.get(0));
-    createIndexGap(followers.get(1));
+    interceptor.setRule(SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver));
+    runOutage(followers.get(0));
+    runOutage(followers.get(1));
 
     isWithholding.set(true);
     simulation.runFor(Duration.ofSeconds(10));
@@ -218,7 +211,11 @@ class ReturningVoterTest extends MembershipScenario {
 
   /** Returns a transfer whose ID is in the new gap of {@code voter}. */
   private Transfer createIndexGap(SimulatedReplica voter) {
-    interceptor.blockBackfill();
+    interceptor.blockBackfillAndRuns();
+    return runOutage(voter);
+  }
+
+  private Transfer runOutage(SimulatedReplica voter) {
     voter.kill();
     Transfer missed = saveTransfer(FRANKFURT).getTransfer();
     simulation.runFor(LONG_OUTAGE);

@@ -116,7 +116,7 @@ class StateTransferSimulationTest extends MembershipScenario {
     startNetwork(4, 4, 4);
     List<SimulatedReplica> followers = listFollowers(SINGAPORE);
     SimulatedReplica returning = followers.getFirst();
-    interceptor.blockBackfill();
+    interceptor.blockBackfillAndRuns();
     TransferReceipt missed = createIndexGap(returning);
     createIndexGap(followers.get(1));
 

@@ -5,6 +5,7 @@ import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncMessage;
+import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.HashMap;
@@ -58,6 +59,31 @@ final class SyncInterceptor {
             transmission.deliver();
           }
         };
+  }
+
+  /** Drops entries and the manifests of ID runs, so that no gap of an ID index closes either. */
+  void blockBackfillAndRuns() {
+    rule =
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncResponse.Entries)
+              && !(transmission.getMessage() instanceof SyncResponse.Manifest)) {
+            transmission.deliver();
+          }
+        };
+  }
+
+  /**
+   * Returns a rule for a history that takes too long to fetch: it drops the requests for entries
+   * that certified ID runs cover, and passes other messages to {@code next}.
+   */
+  static Consumer<Transmission> dropOldEntries(Consumer<Transmission> next) {
+    return transmission -> {
+      if (!(transmission.getMessage() instanceof SyncRequest.GetEntries request)
+          || request.range().start()
+              >= transmission.sender().getReplica().getLedger().getCertifiedRuns().getEnd()) {
+        next.accept(transmission);
+      }
+    };
   }
 
   /** Makes each receiver's bulk messages share one link of {@code bytesPerSecond}. */

@@ -85,9 +85,13 @@ public final class Call {
     this.onFinished = onFinished;
   }
 
+  public boolean isOpen() {
+    return !finished && !outbox.isClosed();
+  }
+
   /** Runs one step of the call, and answers with the failure that it throws. */
   public void runStep(Runnable step) {
-    if (finished || outbox.isClosed()) {
+    if (!isOpen()) {
       return;
     }
     try {

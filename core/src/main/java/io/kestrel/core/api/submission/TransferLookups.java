@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -76,9 +77,9 @@ public final class TransferLookups {
         absenceCandidates.set(keyIndex, !pool.isCertifiedUnexecuted(keys.get(keyIndex)));
       }
     }
-    steps.runOnWorker(
+    findPositions(
         call,
-        () -> index.findPositions(keys),
+        keys,
         positions -> {
           List<UUID> absentIds =
               absenceCandidates.stream()
@@ -87,6 +88,30 @@ public final class TransferLookups {
                   .map(key -> new UUID(key.idHigh(), key.idLow()))
                   .toList();
           replyWithStatuses(call, positions, absentIds);
+        });
+  }
+
+  private void findPositions(Call call, List<TransferKey> keys, Consumer<long[]> onFound) {
+    Consumer<long[]> finish =
+        positions -> {
+          if (TransferIdIndex.hasUnresolved(positions)) {
+            throw new CallException(
+                ErrorCode.CATCHING_UP,
+                "this replica cannot read the ID runs of bankId=%d now; use another replica"
+                    .formatted(keys.getFirst().bankId()));
+          }
+          onFound.accept(positions);
+        };
+    steps.runOnWorker(
+        call,
+        () -> index.findPositions(keys),
+        positions -> {
+          if (TransferIdIndex.hasUnresolved(positions)) {
+            index.resolvePositions(
+                keys, positions, call::isOpen, () -> call.runStep(() -> finish.accept(positions)));
+          } else {
+            finish.accept(positions);
+          }
         });
   }
 

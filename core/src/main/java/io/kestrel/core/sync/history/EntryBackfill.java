@@ -2,8 +2,8 @@ package io.kestrel.core.sync.history;
 
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.sync.index.HistoryIndexer;
-import io.kestrel.core.sync.index.RangeSet;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.PeerSelector;
@@ -44,6 +44,8 @@ public final class EntryBackfill {
    */
   private static final int FIRST_REMOTE_ENTRY_COUNT = 512;
 
+  private static final int REQUEST_COUNT_PER_ORDINARY = 8;
+
   /** The retired regions are asked once this many requests in a row to the others have failed. */
   static final int RETIRED_SOURCE_FAILURE_COUNT = 8;
 
@@ -76,6 +78,7 @@ public final class EntryBackfill {
   private long ownSegmentCount;
 
   private int inFlightCount;
+  private long requestCount;
   private long fetchedBytes;
   private boolean replayCompared;
 
@@ -178,8 +181,12 @@ public final class EntryBackfill {
     }
   }
 
-  /** Sends as many requests as the peers and the budget allow. */
-  public void requestEntries() {
+  /**
+   * Sends as many requests as the peers and the budget allow.
+   *
+   * @param urgentPositions the entries that duplicate checks wait for
+   */
+  public void requestEntries(RangeSet urgentPositions) {
     if (inFlightCount == 0 && (reloadPending || unrequestedRanges.isEmpty())) {
       reloadMissingRanges();
     }
@@ -189,13 +196,23 @@ public final class EntryBackfill {
     if (!reloadPending && sources.needsRetiredPeer(consecutiveFailureCount)) {
       requestFromRetiredRegion();
     }
+    // A comparison excludes most ranges of a long history faster than the set does.
+    long urgentStart =
+        urgentPositions.isEmpty() ? 0 : urgentPositions.listRanges().getFirst().start();
+    Predicate<PositionRange> isUrgent =
+        range -> range.end() > urgentStart && urgentPositions.overlapsRange(range);
     boolean isSent = true;
     while (isSent
         && !reloadPending
         && !unrequestedRanges.isEmpty()
         && inFlightCount < MAX_IN_FLIGHT_COUNT
         && sources.hasCapacity()) {
-      isSent = assignment == null ? requestFirstRange(_ -> true) : requestAssigned(assignment);
+      // Some requests are for other ranges, since no peer may be able to serve the urgent ones.
+      boolean prefersUrgent =
+          !urgentPositions.isEmpty() && (requestCount + 1) % REQUEST_COUNT_PER_ORDINARY != 0;
+      isSent =
+          (prefersUrgent && requestFirstRange(isUrgent))
+              || (assignment == null ? requestFirstRange(_ -> true) : requestAssigned(assignment));
     }
   }
 
@@ -273,6 +290,7 @@ public final class EntryBackfill {
 
   private void requestRange(PeerSelector selector, PublicKey peer, PositionRange range) {
     inFlightCount++;
+    requestCount++;
     TreeHead tree = trustedTree;
     boolean isRetired = selector.equals(retiredPeers);
     long maxCount =

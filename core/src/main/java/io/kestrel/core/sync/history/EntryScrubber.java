@@ -3,7 +3,7 @@ package io.kestrel.core.sync.history;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.core.sync.index.RangeSet;
+import io.kestrel.core.store.RangeSet;
 import java.util.concurrent.TimeUnit;
 
 /**

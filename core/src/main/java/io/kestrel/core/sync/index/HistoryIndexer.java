@@ -7,51 +7,59 @@ import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.core.store.PackedEntries;
+import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RequestKeys;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Closes the gaps of the transfer ID index from stored entries, and tells the pool which duplicate
- * checks the index can answer. One path serves a backfill, a lost index and banks that moved here
- * from a retired cluster. Used on the replica thread; reads and inserts run on workers.
+ * Indexes the stored entries that the {@link IdStore} lacks, and tells the pool which duplicate
+ * checks it can answer. One path serves a restart, a backfill, damage and an upgrade. Used on the
+ * replica thread; reads run on workers.
  */
 public final class HistoryIndexer implements IndexCoverage {
-  /** One task reads while the other inserts; more would only wait for the index. */
+  /** One task reads entries while the other writes a run. */
   private static final int MAX_TASK_COUNT = 2;
 
-  private static final int MAX_TASK_ENTRY_COUNT = 1 << 14;
-  private static final int READ_SIZE_BYTES = 256 << 10;
+  /** More ranges than a process holds in tables. */
+  private static final int MAX_START_RANGE_COUNT = 8;
 
-  private final ReplicaStorage storage;
+  private final EntryStore entries;
+  private final IdStore store;
   private final Ledger ledger;
   private final ChainStore chains;
   private final PublicKey identityKey;
   private final Workers workers;
   private final RangeSet runningPositions = new RangeSet();
 
-  /** The positions that this process has fetched or will fetch, each with a proof. */
-  private final RangeSet backfillPositions = new RangeSet();
+  /** See {@link IndexState}. The backfill may yet refute these entries. */
+  private RangeSet unverifiedPositions = new RangeSet();
 
-  private final SkippedIdIndex skippedIds;
-  private IndexGaps gaps = new IndexGaps();
-
-  /** The sources whose gaps have no IDs other than {@link #skippedIds}. */
-  private List<Integer> coveredSourceIds = List.of();
-
+  private volatile SkippedIds skippedIds = SkippedIds.NONE;
+  private volatile List<IdRun> certifiedRuns = List.of();
   private int taskCount;
+
+  /** When the last bank moved here, as of {@link #checkedMembershipVersion}. */
+  private long lastMovedPosition;
+
+  private long checkedMembershipVersion = -1;
 
   /** Whether the index may hold positions of a diverged execution. Workers set it. */
   private volatile boolean isInvalid;
@@ -65,40 +73,55 @@ public final class HistoryIndexer implements IndexCoverage {
       ChainStore chains,
       PublicKey identityKey,
       Workers workers) {
-    this.storage = storage;
+    this.entries = storage.entries();
+    this.store = storage.idIndex();
     this.ledger = ledger;
     this.chains = chains;
     this.identityKey = identityKey;
     this.workers = workers;
-    this.skippedIds = new SkippedIdIndex(storage.idIndex());
   }
 
-  /** Returns the index to which {@link #isComplete} refers. */
-  public TransferIdIndex getIdIndex() {
-    return skippedIds;
+  /** Looks up {@code keys} in the store and among the skipped IDs. Runs on a worker. */
+  IdStore.Lookup findKeys(List<TransferKey> keys, int maxReadCount) {
+    if (isInvalid) {
+      long[] positions = new long[keys.size()];
+      Arrays.fill(positions, TransferIdIndex.UNRESOLVED);
+      return new IdStore.Lookup(positions, List.of());
+    }
+    SkippedIds skipped = skippedIds;
+    IdStore.Lookup lookup = store.findKeys(keys, skipped.positions(), maxReadCount);
+    for (int index = 0; !skipped.keys().isEmpty() && index < keys.size(); index++) {
+      if (lookup.positions()[index] < 0 && skipped.keys().contains(keys.get(index))) {
+        lookup.positions()[index] = TransferIdIndex.UNKNOWN_POSITION;
+      }
+    }
+    return lookup;
   }
 
   @Override
   public boolean isOwnClusterComplete() {
-    return !isInvalid && holdsAllIds(chains.getOwnClusterId());
+    return !isInvalid && skippedIds.positions().containsAll(store.getGaps());
   }
 
-  /** A bank that moved here may have IDs in the entries of any retired predecessor. */
   @Override
   public boolean isComplete(int bankId) {
     Bank bank = ledger.findBank(bankId);
-    return (bank == null || bank.movedPosition() == Entry.NO_POSITION)
-        ? isOwnClusterComplete()
-        : areAllBanksComplete();
+    // The skipped IDs are only those of the own chain.
+    return isOwnClusterComplete()
+        && (skippedIds.positions().isEmpty()
+            || (bank != null
+                && bank.homeClusterId() == chains.getOwnClusterId()
+                && !skippedIds.precedesMove(bank.movedPosition())));
   }
 
   @Override
   public boolean areAllBanksComplete() {
-    return !isInvalid && listSources().stream().allMatch(this::holdsAllIds);
+    return isOwnClusterComplete() && !hasMoveAfterSkippedIds();
   }
 
-  private boolean holdsAllIds(int sourceClusterId) {
-    return gaps.isComplete(sourceClusterId) || coveredSourceIds.contains(sourceClusterId);
+  @Override
+  public boolean hasAllIdsLocally() {
+    return !isInvalid && skippedIds.positions().containsAll(store.getUnindexedPositions());
   }
 
   /**
@@ -116,12 +139,38 @@ public final class HistoryIndexer implements IndexCoverage {
   }
 
   public long countUnindexedEntries() {
-    return isInvalid ? storage.entries().getSize() : gaps.computeUnion().countPositions();
+    return isInvalid ? entries.getSize() : store.getUnindexedPositions().countPositions();
+  }
+
+  /** Returns the positions whose IDs this replica needs, and has not indexed. */
+  public RangeSet computeRequiredPositions() {
+    if (isInvalid) {
+      return new RangeSet();
+    }
+    return store
+        .getUnindexedPositions()
+        .computeDifference(hasMoveAfterSkippedIds() ? new RangeSet() : skippedIds.positions());
+  }
+
+  private boolean hasMoveAfterSkippedIds() {
+    if (skippedIds.positions().isEmpty()) {
+      return false;
+    }
+    if (checkedMembershipVersion != ledger.getMembershipVersion()) {
+      checkedMembershipVersion = ledger.getMembershipVersion();
+      lastMovedPosition =
+          ledger.listBanks().stream()
+              .filter(bank -> bank.homeClusterId() == chains.getOwnClusterId())
+              .mapToLong(Bank::movedPosition)
+              .reduce(Entry.NO_POSITION, Math::max);
+    }
+    return skippedIds.precedesMove(lastMovedPosition);
   }
 
   /**
    * Calls {@link EntryStore#quarantineConflicts} on a worker. A diverged execution may have indexed
-   * other positions, so the coverage is durably discarded before the conflict disappears.
+   * other positions, so all that is not certified is durably discarded before the conflict
+   * disappears.
    */
   public boolean quarantineConflicts(
       Consumer<MerkleFrontier.NodeVisitor> nodes, Runnable verifier) {
@@ -129,9 +178,10 @@ public final class HistoryIndexer implements IndexCoverage {
         () -> {
           verifier.run();
           startQuarantine();
-          storage.idIndex().replaceCoverage(new IndexGaps().encode(0));
+          store.suspendIndexing(certifiedRuns);
+          store.replaceState(IndexState.createVerified(0).toBytes());
         };
-    boolean hasConflict = storage.entries().quarantineConflicts(nodes, invalidateIndex);
+    boolean hasConflict = entries.quarantineConflicts(nodes, invalidateIndex);
     if (hasConflict) {
       finishQuarantine();
     }
@@ -149,57 +199,54 @@ public final class HistoryIndexer implements IndexCoverage {
 
   /** Waits for the last backfill, since each can refute the entries around it. */
   private synchronized void startRebuildIfReady() {
-    if (runningQuarantineCount == 0
-        && taskCount == 0
-        && storage.entries().getMissingRanges().isEmpty()) {
-      gaps = new IndexGaps();
-      coveredSourceIds = List.of();
-      updateSources();
+    if (runningQuarantineCount == 0 && taskCount == 0 && entries.getMissingRanges().isEmpty()) {
+      skippedIds = SkippedIds.NONE;
+      store.resumeIndexing();
       isInvalid = false;
-      // Only an insert after a flush replaces a position.
-      flush(() -> {});
     }
   }
 
-  /** Reads the stored coverage, and returns the ledger size up to which it describes the index. */
-  public long loadCoverage() {
-    gaps = IndexGaps.decode(storage.idIndex().readCoverage());
-    return gaps.getStoredSize();
+  /** Reads the stored state, and returns the ledger size up to which it describes the entries. */
+  public long loadState() {
+    IndexState state = IndexState.readState(store);
+    unverifiedPositions = state.unverifiedPositions();
+    skippedIds = state.skippedIds();
+    return state.ledgerSize();
   }
 
-  /** Restores the stored skipped IDs, unless the snapshot of this start has left another gap. */
-  public void loadSkippedIds() {
-    SkippedIds stored = SkippedIds.decodeFromCoverage(storage.idIndex().readCoverage());
-    if (storage.entries().getSize() <= gaps.getStoredSize()
-        && !stored.sourceClusterIds().stream().allMatch(gaps::isComplete)
-        && skippedIds.tryAddSkipped(stored.keys())) {
-      coveredSourceIds = stored.sourceClusterIds();
+  /** Fills the tables that the previous process had in memory, after the first restore. Blocks. */
+  public void restoreTables() {
+    long remainingCount = (long) MAX_START_RANGE_COUNT * store.getRangeEntryCount();
+    RangeSet indexable = store.getUnindexedPositions().computeDifference(unverifiedPositions);
+    entries.getMissingRanges().forEach(indexable::remove);
+    for (PositionRange range : streamRunRanges(indexable).toList().reversed()) {
+      remainingCount -= range.end() - range.start();
+      if (remainingCount < 0) {
+        return;
+      }
+      var _ = store.indexEntries(range);
     }
   }
 
-  /** Returns whether the gaps are from jumps that skipped only own batches that were held. */
+  /** Returns whether the gaps are from snapshots that skipped only own batches that were held. */
   public boolean hasCoveredGaps() {
-    return !coveredSourceIds.isEmpty();
+    return !skippedIds.positions().isEmpty() && isOwnClusterComplete();
   }
 
-  /** Returns whether the own chain has every batch that a jump to {@code point} would skip. */
+  /** Returns whether the own chain has every batch that a snapshot at {@code point} would skip. */
   public boolean holdsOwnBatches(ExecutionPoint point) {
     Long height = point.getHeights().get(chains.getOwnClusterId());
     return height != null && chains.getHeight(chains.getOwnClusterId()) >= height;
   }
 
-  /**
-   * Keeps the IDs of the own batches that a jump to {@code point} is about to skip. No other batch
-   * can add to a source that is complete now, since the other sources are retired.
-   */
-  public void retainSkippedIds(CutExecutor executor, ExecutionPoint point) {
-    long executedHeight = executor.getExecutedHeight(chains.getOwnClusterId());
-    coveredSourceIds = listSources().stream().filter(this::holdsAllIds).toList();
-    if (coveredSourceIds.isEmpty()
-        || !holdsOwnBatches(point)
-        || !skippedIds.tryAddSkipped(listSkippedKeys(executedHeight, point))) {
-      // The IDs of earlier jumps stay, since a look-up that has begun relies on them.
-      coveredSourceIds = List.of();
+  /** Keeps the IDs of the own batches that a snapshot of {@code ledgerSize} is about to skip. */
+  public void retainSkippedIds(CutExecutor executor, ExecutionPoint point, long ledgerSize) {
+    if (holdsOwnBatches(point)) {
+      long executedHeight = executor.getExecutedHeight(chains.getOwnClusterId());
+      skippedIds =
+          skippedIds.addRange(
+              new PositionRange(entries.getSize(), ledgerSize),
+              listSkippedKeys(executedHeight, point));
     }
   }
 
@@ -209,7 +256,7 @@ public final class HistoryIndexer implements IndexCoverage {
     long lastHeight = point.getHeights().getOrDefault(chain.getClusterId(), 0L);
     List<TransferKey> keys = new ArrayList<>();
     for (long height = executedHeight + 1;
-        height <= lastHeight && keys.size() <= SkippedIdIndex.MAX_SKIPPED_ID_COUNT;
+        height <= lastHeight && keys.size() <= SkippedIds.MAX_KEY_COUNT;
         height++) {
       RequestKeys.forEachNewKey(
           chains.loadPayload(chain.getLink(height)), (key, _) -> keys.add(key));
@@ -217,110 +264,99 @@ public final class HistoryIndexer implements IndexCoverage {
     return keys;
   }
 
-  /**
-   * Records that the ledger was restored to {@code newSize}, with IDs indexed to {@code oldSize}.
-   */
-  public void recordJump(long oldSize, long newSize) {
-    gaps.recordJump(oldSize, newSize);
-    updateSources();
-  }
-
-  /** Starts to index the IDs of the retired clusters whose banks are now here. */
-  public void updateSources() {
-    List<Integer> sources = listSources();
-    gaps.retainSources(sources);
-    sources.forEach(clusterId -> gaps.addSourceIfAbsent(clusterId, storage.entries().getSize()));
-  }
-
-  /** Makes the index and its coverage durable. Not valid while a cut is executing. */
-  public synchronized void flush(Runnable onDurable) {
-    long ledgerSize = storage.entries().getSize();
-    byte[] coverage =
-        isInvalid
-            ? new IndexGaps().encode(ledgerSize)
-            : new SkippedIds(coveredSourceIds, skippedIds.getSkippedKeys())
-                .encodeCoverage(gaps.encode(ledgerSize));
-    storage.idIndex().flush(coverage, onDurable);
-  }
-
-  /**
-   * Starts tasks for the gaps whose entries are stored, which are all but the live set {@code
-   * missing}.
-   */
-  public void indexStoredEntries(RangeSet missing) {
-    if (isInvalid && missing.isEmpty()) {
-      startRebuildIfReady();
+  /** Continues at the restored {@code newSize}, with entries verified up to {@code oldSize}. */
+  public void recordRestore(long oldSize, long newSize) {
+    unverifiedPositions.add(new PositionRange(oldSize, newSize));
+    // A restart goes back to a snapshot. What follows it is executed or skipped again.
+    PositionRange following = new PositionRange(newSize, Long.MAX_VALUE);
+    unverifiedPositions.remove(following);
+    if (skippedIds.positions().overlapsRange(following)) {
+      skippedIds = SkippedIds.NONE;
     }
-    backfillPositions.addAll(missing);
-    while (!isInvalid && taskCount < MAX_TASK_COUNT) {
-      RangeSet indexable = gaps.computeUnion();
-      if (!missing.isEmpty()) {
-        indexable.removeAll(computeUnverifiedPositions());
+    store.reset(newSize);
+  }
+
+  /** Makes the {@link IndexState} durable. Not valid while a cut is executing. */
+  public synchronized void flush(Runnable onDurable) {
+    IndexState state =
+        isInvalid
+            ? IndexState.createVerified(0)
+            : new IndexState(entries.getSize(), unverifiedPositions, skippedIds);
+    store.writeState(state.toBytes(), onDurable);
+  }
+
+  /**
+   * Notes the progress of the backfill, which will fetch the {@code missing} entries with proofs.
+   */
+  public void recordMissing(RangeSet missing) {
+    certifiedRuns = ledger.getCertifiedRuns().runs();
+    unverifiedPositions.removeAll(missing);
+    if (missing.isEmpty()) {
+      unverifiedPositions.clear();
+      if (isInvalid) {
+        startRebuildIfReady();
       }
-      indexable.removeAll(missing);
-      indexable.removeAll(runningPositions);
-      if (indexable.isEmpty()) {
+    }
+    RangeSet required = hasMoveAfterSkippedIds() ? store.getGaps() : store.getUnindexedPositions();
+    if (skippedIds.positions().listRanges().stream().noneMatch(required::overlapsRange)) {
+      skippedIds = SkippedIds.NONE;
+    }
+  }
+
+  /** Starts tasks for verified entries, which are stored unless in the live set {@code missing}. */
+  public void indexStoredEntries(RangeSet missing, BooleanSupplier isPaused) {
+    while (!isInvalid && taskCount < MAX_TASK_COUNT && !isPaused.getAsBoolean()) {
+      RangeSet blocked = missing.copy();
+      blocked.addAll(unverifiedPositions);
+      // Duplicate checks wait for the gaps, and not for what remote runs cover.
+      PositionRange range =
+          Stream.of(store.getGaps(), store.getUnindexedPositions())
+              .map(
+                  positions ->
+                      positions.computeDifference(runningPositions).computeDifference(blocked))
+              .flatMap(this::streamRunRanges)
+              .filter(candidate -> !continuesInto(candidate, blocked))
+              .findFirst()
+              .orElse(null);
+      if (range == null) {
         return;
       }
-      PositionRange first = indexable.listRanges().getFirst();
-      long end = Math.min(first.end(), first.start() + MAX_TASK_ENTRY_COUNT);
-      startTask(new PositionRange(first.start(), end), missing);
+      taskCount++;
+      runningPositions.add(range);
+      workers.submit(
+          Workers.Pool.MAINTENANCE,
+          () -> store.indexEntries(range),
+          isIndexed -> {
+            taskCount--;
+            runningPositions.remove(range);
+            // A failure means damage, which has to become a missing range before a retry.
+            if (isIndexed) {
+              indexStoredEntries(missing, isPaused);
+            }
+          });
     }
   }
 
-  /** The backfill may yet refute these, as entries of a backup, and the index deletes no ID. */
-  private RangeSet computeUnverifiedPositions() {
-    RangeSet positions = gaps.copyGaps(chains.getOwnClusterId());
-    positions.removeAll(backfillPositions);
-    return positions;
+  /** Returns whether {@code range} may still grow within its run, and so would need two tables. */
+  private boolean continuesInto(PositionRange range, RangeSet blocked) {
+    long length = store.getRangeEntryCount();
+    return blocked.overlapsRange(
+        new PositionRange(
+            range.start() - Long.signum(range.start() % length),
+            range.end() + Long.signum(range.end() % length)));
   }
 
-  private List<Integer> listSources() {
-    int ownClusterId = chains.getOwnClusterId();
-    List<Integer> sources = new ArrayList<>(List.of(ownClusterId));
-    ledger.listPredecessors(ownClusterId).forEach(cluster -> sources.add(cluster.getClusterId()));
-    return sources;
-  }
-
-  private void startTask(PositionRange range, RangeSet missing) {
-    List<Integer> sources = gaps.listIncompleteSources();
-    taskCount++;
-    runningPositions.add(range);
-    workers.submit(
-        Workers.Pool.MAINTENANCE,
-        () -> indexRange(range, sources),
-        indexed -> {
-          taskCount--;
-          runningPositions.remove(range);
-          gaps.recordIndexed(sources, indexed);
-          if (coveredSourceIds.stream().allMatch(gaps::isComplete)) {
-            coveredSourceIds = List.of();
-          }
-          if (gaps.isComplete(chains.getOwnClusterId())) {
-            skippedIds.clearSkipped();
-          }
-          // A short result means damage, which has to become a missing range before a retry.
-          if (indexed.equals(range)) {
-            indexStoredEntries(missing);
-          }
-        });
-  }
-
-  /** Runs on a worker, and returns the prefix of {@code range} that it could read. */
-  private PositionRange indexRange(PositionRange range, List<Integer> sourceClusterIds) {
-    IdCollector ids = new IdCollector(range, sourceClusterIds);
-    while (ids.getPosition() < range.end()) {
-      PackedEntries entries =
-          storage
-              .entries()
-              .readPackedEntries(
-                  new PositionRange(ids.getPosition(), range.end()), READ_SIZE_BYTES);
-      if (entries.isEmpty()) {
-        break;
-      }
-      entries.visitEntries(0, entries.size(), ids);
-    }
-    ids.insertInto(storage.idIndex());
-    return new PositionRange(range.start(), ids.getPosition());
+  /** Returns the ranges of {@code positions} in ascending order, split where runs end. */
+  private Stream<PositionRange> streamRunRanges(RangeSet positions) {
+    long length = store.getRangeEntryCount();
+    return positions.listRanges().stream()
+        .flatMap(
+            range ->
+                LongStream.rangeClosed(range.start() / length, (range.end() - 1) / length)
+                    .mapToObj(
+                        index ->
+                            new PositionRange(
+                                Math.max(range.start(), index * length),
+                                Math.min(range.end(), (index + 1) * length))));
   }
 }

@@ -1,44 +1,52 @@
 package io.kestrel.core.sync.index;
 
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RangeSet;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
- * The IDs in the index's gaps, which are stored after the {@link IndexGaps} of the same coverage.
- *
- * @param sourceClusterIds the sources whose gaps have no ID other than {@code keys}
+ * The IDs that the own chain recorded in the {@code positions} that installed snapshots skipped.
+ * Nothing modifies its components. docs/protocol.md has the argument.
  */
-record SkippedIds(List<Integer> sourceClusterIds, Collection<TransferKey> keys) {
-  private static final int VERSION = 1;
+record SkippedIds(RangeSet positions, Set<TransferKey> keys) implements Encodable {
+  /** Above what a cluster certifies before it refuses writes; about 40 MB. */
+  static final int MAX_KEY_COUNT = 500_000;
 
-  static SkippedIds decodeFromCoverage(byte[] coverage) {
-    ByteReader reader = new ByteReader(coverage);
-    IndexGaps.decode(reader);
-    if (reader.getRemaining() == 0) {
-      return new SkippedIds(List.of(), List.of());
-    }
-    reader.expectVersion("skipped IDs", VERSION);
+  static final SkippedIds NONE = new SkippedIds(new RangeSet(), Set.of());
+
+  static SkippedIds decode(ByteReader reader) {
     return new SkippedIds(
-        reader.readList(Short.MAX_VALUE, ByteReader::readShort),
-        reader.readList(
-            SkippedIdIndex.MAX_SKIPPED_ID_COUNT,
-            key -> new TransferKey(key.readInt(), key.readLong(), key.readLong())));
+        RangeSet.decode(reader),
+        new HashSet<>(reader.readList(MAX_KEY_COUNT, TransferKey::decode)));
   }
 
-  /** Returns the coverage that consists of {@code encodedGaps} and these IDs. */
-  byte[] encodeCoverage(byte[] encodedGaps) {
-    if (sourceClusterIds.isEmpty()) {
-      return encodedGaps;
+  /** Returns these IDs and those of {@code range}, or only these if the sum is too large. */
+  SkippedIds addRange(PositionRange range, Collection<TransferKey> rangeKeys) {
+    if (keys.size() + rangeKeys.size() > MAX_KEY_COUNT) {
+      return this;
     }
-    ByteWriter writer = new ByteWriter().writeRaw(encodedGaps).writeByte(VERSION);
-    writer.writeInt(sourceClusterIds.size());
-    sourceClusterIds.forEach(writer::writeShort);
-    writer.writeInt(keys.size());
-    keys.forEach(
-        key -> writer.writeInt(key.bankId()).writeLong(key.idHigh()).writeLong(key.idLow()));
-    return writer.toByteArray();
+    SkippedIds union = new SkippedIds(positions.copy(), new HashSet<>(keys));
+    union.positions.add(range);
+    union.keys.addAll(rangeKeys);
+    return union;
+  }
+
+  /** Returns whether another cluster may have recorded a moved bank's IDs in the positions. */
+  boolean precedesMove(long movedPosition) {
+    return movedPosition != Entry.NO_POSITION
+        && positions.overlapsRange(new PositionRange(0, movedPosition + 1));
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.write(positions).writeList(List.copyOf(keys));
   }
 }

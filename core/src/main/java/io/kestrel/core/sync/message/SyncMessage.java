@@ -15,13 +15,21 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     CONFIRM_EPOCH_STORED,
     SIGN_ADDITION,
     GET_ADDITIONS,
+    GET_RUN_MANIFEST,
+    GET_RUN_FILTERS,
+    GET_RUN_BLOCKS,
+    SIGN_RUNS,
     PROOFS,
     OFFER,
     CHUNK,
     ENTRIES,
     STORED,
     UNAVAILABLE,
-    ADDITIONS;
+    ADDITIONS,
+    RUN_MANIFEST,
+    RUN_FILTERS,
+    RUN_BLOCKS,
+    RUN_SIGNATURE;
 
     public boolean isRequest() {
       return compareTo(PROOFS) < 0;

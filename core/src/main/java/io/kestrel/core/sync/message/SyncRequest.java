@@ -4,6 +4,10 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.command.IdRunStatement;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.List;
 
 /** What a replica that is behind asks of a peer. */
 public sealed interface SyncRequest extends SyncMessage {
@@ -84,6 +88,84 @@ public sealed interface SyncRequest extends SyncMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeLong(sequence).writeInt(chunkIndex);
+    }
+  }
+
+  /** Asks for the manifest of an ID run. */
+  record GetRunManifest(IdRun run) implements SyncRequest {
+
+    static GetRunManifest decode(ByteReader reader) {
+      return new GetRunManifest(IdRun.decode(reader));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_RUN_MANIFEST;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(run);
+    }
+  }
+
+  /** Asks for the filters of consecutive partitions of an ID run. */
+  record GetRunFilters(IdRun run, int firstPartition, int partitionCount) implements SyncRequest {
+    public static final int MAX_PARTITION_COUNT = 8;
+
+    static GetRunFilters decode(ByteReader reader) {
+      return new GetRunFilters(
+          IdRun.decode(reader),
+          reader.readShort(),
+          Math.min(reader.readByte(), MAX_PARTITION_COUNT));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_RUN_FILTERS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(run).writeShort(firstPartition).writeByte(partitionCount);
+    }
+  }
+
+  /** Asks for the blocks of an ID run in which {@code keys} belong. */
+  record GetRunBlocks(IdRun run, List<TransferKey> keys) implements SyncRequest {
+    public static final int MAX_KEY_COUNT = 16;
+
+    static GetRunBlocks decode(ByteReader reader) {
+      return new GetRunBlocks(
+          IdRun.decode(reader), reader.readList(MAX_KEY_COUNT, TransferKey::decode));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_RUN_BLOCKS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(run).writeList(keys);
+    }
+  }
+
+  /** Asks a voter for its signature on {@code statement}. */
+  record SignRuns(IdRunStatement statement) implements SyncRequest {
+
+    static SignRuns decode(ByteReader reader) {
+      return new SignRuns(IdRunStatement.decode(reader));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.SIGN_RUNS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(statement);
     }
   }
 

@@ -1,7 +1,9 @@
 package io.kestrel.core.sync.message;
 
+import io.kestrel.core.runtime.Network;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RunManifest;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.ConfigurationProof;
@@ -143,6 +145,79 @@ public sealed interface SyncResponse extends SyncMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.write(entries).write(proof);
+    }
+  }
+
+  /** The encoded manifest of an ID run. */
+  record Manifest(byte[] bytes) implements SyncResponse {
+
+    static Manifest decode(ByteReader reader) {
+      return new Manifest(reader.readBytes(RunManifest.MAX_SIZE_BYTES));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.RUN_MANIFEST;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeBytes(bytes);
+    }
+  }
+
+  /** The requested filters of an ID run. */
+  record RunFilters(byte[] bytes) implements SyncResponse {
+
+    static RunFilters decode(ByteReader reader) {
+      return new RunFilters(reader.readBytes(Network.MAX_MESSAGE_BYTES));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.RUN_FILTERS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeBytes(bytes);
+    }
+  }
+
+  /** One block of an ID run per requested key. */
+  record RunBlocks(List<RunManifest.ProvedBlock> blocks) implements SyncResponse {
+
+    static RunBlocks decode(ByteReader reader) {
+      return new RunBlocks(
+          reader.readList(SyncRequest.GetRunBlocks.MAX_KEY_COUNT, RunManifest.ProvedBlock::decode));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.RUN_BLOCKS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeList(blocks);
+    }
+  }
+
+  /** The voter's signature on the requested statement about ID runs. */
+  record RunSignature(Signature signature) implements SyncResponse {
+
+    static RunSignature decode(ByteReader reader) {
+      return new RunSignature(Signature.decode(reader));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.RUN_SIGNATURE;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(signature);
     }
   }
 

@@ -44,6 +44,7 @@ public final class ResponseQueue {
   private static final int RESERVED_PENDING_COUNT = 16;
 
   private final Environment environment;
+  private final Workers.Pool pool;
   private final long bytesPerSecond;
   private final TokenBucket budget;
   private final int maxPendingCount;
@@ -61,6 +62,12 @@ public final class ResponseQueue {
   private record BuiltResponse(Recipient recipient, byte[] frame) {}
 
   public ResponseQueue(Environment environment, long bytesPerSecond, int maxPendingCount) {
+    this(environment, Workers.Pool.MAINTENANCE, bytesPerSecond, maxPendingCount);
+  }
+
+  public ResponseQueue(
+      Environment environment, Workers.Pool pool, long bytesPerSecond, int maxPendingCount) {
+    this.pool = pool;
     this.environment = environment;
     this.bytesPerSecond = bytesPerSecond;
     this.budget = new TokenBucket(environment.scheduler(), bytesPerSecond, BURST_NANOS);
@@ -78,7 +85,7 @@ public final class ResponseQueue {
     environment
         .workers()
         .submit(
-            Workers.Pool.MAINTENANCE,
+            pool,
             () -> recipient.encodeFrame(responseBuilder.get()),
             frame -> sendWithinBudget(recipient, frame));
   }

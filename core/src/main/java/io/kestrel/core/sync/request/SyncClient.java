@@ -88,7 +88,9 @@ public final class SyncClient {
           environment
               .workers()
               .submit(
-                  Workers.Pool.MAINTENANCE,
+                  request instanceof SyncRequest.GetRunBlocks
+                      ? Workers.Pool.READS
+                      : Workers.Pool.MAINTENANCE,
                   () -> verifyResponse(request, message, responseTimeNanos, verifier),
                   outcome -> reportOutcome(peer, outcome, onOutcome));
         };

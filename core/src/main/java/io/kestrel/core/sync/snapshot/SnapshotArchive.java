@@ -63,6 +63,11 @@ public final class SnapshotArchive {
     listener = newListener;
   }
 
+  /** Returns the ledger size of the newest snapshot; 0 if there is none. */
+  public long getNewestLedgerSize() {
+    return snapshots.isEmpty() ? 0 : snapshots.lastEntry().getValue().manifest.ledgerSize();
+  }
+
   /** Returns the cut up to which this process has pruned the log. */
   CutId getPrunedCut() {
     return prunedCut;

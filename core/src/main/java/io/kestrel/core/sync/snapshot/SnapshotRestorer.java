@@ -45,7 +45,7 @@ public final class SnapshotRestorer {
 
   /** Restores the newest intact snapshot, or else starts from {@code initialPoint}. Blocks. */
   public void restoreAtStart(ExecutionPoint initialPoint) {
-    long indexedSize = indexer.loadCoverage();
+    long indexedSize = indexer.loadState();
     for (long sequence : storage.snapshots().listSequences().reversed()) {
       if (sequence == Snapshot.BACKUP_SEQUENCE) {
         break;
@@ -56,15 +56,15 @@ public final class SnapshotRestorer {
         restore(
             snapshot,
             SnapshotManifest.compute(sequence, snapshot.frontier().getSize(), bytes, bytes.length),
-            indexedSize);
-        indexer.loadSkippedIds();
+            indexedSize,
+            indexer::restoreTables);
         archive.addPredecessorIfOverdue(sequence);
         return;
       }
       environment.diagnostics().recordEvent("snapshot_damaged", "sequence=%d", sequence);
     }
     storage.entries().reset(new MerkleFrontier());
-    indexer.recordJump(indexedSize, 0);
+    indexer.recordRestore(indexedSize, 0);
     executor.restore(initialPoint);
   }
 
@@ -115,9 +115,9 @@ public final class SnapshotRestorer {
             },
             manifest -> {
               if (snapshot.sequence() > schedule.getSequence()) {
-                indexer.retainSkippedIds(executor, snapshot.point());
-                restore(snapshot, manifest, storage.entries().getSize());
-                indexer.flush(() -> {});
+                indexer.retainSkippedIds(executor, snapshot.point(), snapshot.frontier().getSize());
+                restore(
+                    snapshot, manifest, storage.entries().getSize(), () -> indexer.flush(() -> {}));
                 environment
                     .diagnostics()
                     .recordEvent(
@@ -138,13 +138,15 @@ public final class SnapshotRestorer {
     }
   }
 
-  private void restore(Snapshot snapshot, SnapshotManifest manifest, long indexedSize) {
+  private void restore(
+      Snapshot snapshot, SnapshotManifest manifest, long indexedSize, Runnable indexStep) {
     long ledgerSize = snapshot.frontier().getSize();
     storage.entries().reset(snapshot.frontier());
     ledger.restore(snapshot.ledgerState());
     schedule.resetTo(snapshot.sequence(), snapshot.timestampMillis(), ledgerSize);
     // Before the executor's listeners run, so that none takes the index to be complete.
-    indexer.recordJump(indexedSize, ledgerSize);
+    indexer.recordRestore(indexedSize, ledgerSize);
+    indexStep.run();
     executor.restore(snapshot.point());
     archive.add(manifest, snapshot.point());
   }

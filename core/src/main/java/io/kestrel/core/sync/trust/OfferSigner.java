@@ -6,6 +6,7 @@ import io.kestrel.core.sync.message.SnapshotOffer;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.command.IdRunStatement;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -18,7 +19,10 @@ import io.kestrel.protocol.receipt.Certified;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Signs snapshot offers and additions as a voter of the own cluster's executed configuration. */
+/**
+ * Signs snapshot offers, additions and ID runs as a voter of the own cluster's executed
+ * configuration.
+ */
 public record OfferSigner(
     SigningContext signing,
     int clusterId,
@@ -37,6 +41,20 @@ public record OfferSigner(
     }
     SnapshotOffer offer = new SnapshotOffer(clusterId, configuration.epoch(), manifests);
     return () -> new SyncResponse.Offer(offer, signing.sign(key, Domain.SNAPSHOT, offer));
+  }
+
+  /** Does the same for {@code statement}, which the caller knows to be true. */
+  public Supplier<SyncResponse> prepareRunSignature(IdRunStatement statement) {
+    if (!ledger.getTopology().clusterIds().contains(clusterId)) {
+      return SyncResponse.Unavailable::new;
+    }
+    Configuration configuration = ledger.getConfiguration(clusterId);
+    PrivateKey key = epochKeys.findSigningKey(configuration);
+    if (key == null || !statement.matchesConfiguration(configuration)) {
+      return SyncResponse.Unavailable::new;
+    }
+    return () ->
+        new SyncResponse.RunSignature(signing.sign(key, Domain.ID_RUN_STATEMENT, statement));
   }
 
   /** Does the same for a statement that {@code addedClusterId} was added. */

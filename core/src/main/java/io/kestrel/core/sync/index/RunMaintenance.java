@@ -1,0 +1,138 @@
+package io.kestrel.core.sync.index;
+
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.IdStore;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.ledger.CertifiedRuns;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.command.IdRun;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Has workers write, merge and delete the runs of the {@link IdStore}. Used on the replica thread.
+ */
+public final class RunMaintenance {
+  /** All replicas merge the same runs at the same time, so each uses about a tenth of a core. */
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A run stays this long after its merge, and after its certificate's end, for peers that lag. */
+  private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Bounds the open files while a history is indexed at full speed. */
+  private static final int MAX_UNCERTIFIED_RETAINED_COUNT = 64;
+
+  /** Bounds the unmerged runs of a network whose snapshots are rare. */
+  private static final int MAX_UNMERGED_RANGE_COUNT = 64;
+
+  private final IdStore store;
+  private final Ledger ledger;
+  private final LongSupplier snapshotSize;
+  private final Environment environment;
+  private final Map<IdRun, Long> expiryNanosByRun = new HashMap<>();
+  private IdStore.Backlog backlog = IdStore.Backlog.NONE;
+  private boolean isRunning;
+  private int reportedDamageCount;
+
+  /**
+   * Creates the scheduler of the steps.
+   *
+   * @param snapshotSize the ledger size of the newest durable snapshot. A restart deletes the runs
+   *     that end above it, so those are not merged.
+   */
+  public RunMaintenance(
+      IdStore store, Ledger ledger, LongSupplier snapshotSize, Environment environment) {
+    this.store = store;
+    this.ledger = ledger;
+    this.snapshotSize = snapshotSize;
+    this.environment = environment;
+  }
+
+  /** Returns whether further runs would be added faster than they are merged. */
+  public boolean isOverdue() {
+    return isRunning && backlog == IdStore.Backlog.OVERDUE;
+  }
+
+  public void startNextStep() {
+    if (isRunning) {
+      return;
+    }
+    if (reportedDamageCount < store.getDamagedRunCount()) {
+      reportedDamageCount = store.getDamagedRunCount();
+      environment
+          .diagnostics()
+          .recordEvent(
+              "id_run_damaged", "damagedRunCount=%d; each is built again", reportedDamageCount);
+    }
+    List<IdRun> localRuns = store.listLocalRuns();
+    Set<IdRun> retainedRuns = updateRetainedRuns(localRuns);
+    List<IdRun> refutedRuns = listRefutedRuns(localRuns);
+    long mergeLimit =
+        Math.max(
+            snapshotSize.getAsLong(),
+            ledger.getSize() - (long) MAX_UNMERGED_RANGE_COUNT * store.getRangeEntryCount());
+    if (refutedRuns.isEmpty() && !store.isMaintenanceDue(mergeLimit, retainedRuns)) {
+      return;
+    }
+    for (IdRun run : refutedRuns) {
+      environment
+          .diagnostics()
+          .recordRejection(
+              "id_run_diverged", "%s differs from the certified run, and is built again", run);
+    }
+    isRunning = true;
+    environment
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> {
+              refutedRuns.forEach(store::deleteRun);
+              return store.runMaintenanceStep(mergeLimit, retainedRuns);
+            },
+            this::finishStep);
+  }
+
+  private void finishStep(IdStore.Backlog remaining) {
+    backlog = remaining;
+    environment
+        .scheduler()
+        .schedule(
+            remaining == IdStore.Backlog.OVERDUE ? 0 : STEP_DELAY_NANOS,
+            () -> {
+              isRunning = false;
+              startNextStep();
+            });
+  }
+
+  private Set<IdRun> updateRetainedRuns(List<IdRun> localRuns) {
+    long nowNanos = environment.scheduler().getMonotonicNanos();
+    CertifiedRuns certified = ledger.getCertifiedRuns();
+    long firstRecentPosition =
+        Math.max(
+            certified.getEnd(),
+            ledger.getSize() - (long) MAX_UNCERTIFIED_RETAINED_COUNT * store.getRangeEntryCount());
+    expiryNanosByRun.values().removeIf(expiryNanos -> expiryNanos < nowNanos);
+    Stream.concat(
+            certified.runs().stream(),
+            localRuns.stream().filter(run -> run.end() > firstRecentPosition))
+        .forEach(run -> expiryNanosByRun.put(run, nowNanos + RETENTION_NANOS));
+    return Set.copyOf(expiryNanosByRun.keySet());
+  }
+
+  private List<IdRun> listRefutedRuns(List<IdRun> localRuns) {
+    Map<PositionRange, IdRun> certifiedByRange = new HashMap<>();
+    ledger
+        .getCertifiedRuns()
+        .runs()
+        .forEach(run -> certifiedByRange.put(PositionRange.fromRun(run), run));
+    return localRuns.stream()
+        .filter(run -> !run.equals(certifiedByRange.getOrDefault(PositionRange.fromRun(run), run)))
+        .toList();
+  }
+}

@@ -1,0 +1,338 @@
+package io.kestrel.storage.index;
+
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.IdRows;
+import io.kestrel.core.store.IdStore;
+import io.kestrel.core.store.PackedEntries;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RangeSet;
+import io.kestrel.core.store.RunManifest;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.merkle.MerkleNodeSource;
+import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileReplacement;
+import io.kestrel.storage.disk.Frames;
+import io.kestrel.storage.disk.StorageThreads;
+import io.kestrel.storage.disk.WriteQueue;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link IdStore} of a directory. Its tables are not stored: a start reads their entries again.
+ */
+public final class FileIdStore implements IdStore, AutoCloseable {
+  private static final String STATE_FILE_NAME = "state";
+  private static final int READ_SIZE_BYTES = 256 << 10;
+
+  /** With closed tables for more ranges than this, an append waits for the disk. */
+  private static final int MAX_CLOSED_RANGE_COUNT = 4;
+
+  private static final int MAX_CLOSED_TABLE_COUNT = 32;
+  private static final int MAX_PENDING_MERGE_COUNT = 2;
+
+  /** Reads stored entries as {@link EntryStore#readPackedEntries} does. */
+  public interface EntryReader {
+    PackedEntries readEntries(PositionRange range, int maxBytes);
+  }
+
+  private final Directory directory;
+  private final RunLayout layout;
+  private final EntryReader entries;
+  private final IndexCatalog catalog;
+  private final RunBuilder builder;
+  private final WriteQueue stateQueue;
+  private final Executor replicaThread;
+
+  /** The position of the next append. Only the replica thread uses it. */
+  private long size;
+
+  /** Opens the runs of {@code directory}. {@link #reset} precedes any append or look-up. */
+  public FileIdStore(
+      Directory directory,
+      RunLayout layout,
+      EntryReader entries,
+      MerkleNodeSource nodes,
+      StorageThreads threads,
+      long hashSeed) {
+    this.directory = directory;
+    this.layout = layout;
+    this.entries = entries;
+    catalog =
+        new IndexCatalog(directory, new IdTable(Long.MAX_VALUE, Long.MAX_VALUE, hashSeed, null));
+    builder = new RunBuilder(catalog, layout, nodes, hashSeed);
+    stateQueue = threads.createQueue("id-index");
+    replicaThread = threads.replicaThread();
+  }
+
+  @Override
+  public void reset(long ledgerSize) {
+    size = ledgerSize;
+    if (ledgerSize < catalog.getView().openTable.getRange().end()) {
+      catalog.suspendAndDelete(run -> run.getRange().end() > ledgerSize);
+      resumeIndexing();
+    } else {
+      catalog.rotateTable(builder.createTable(size));
+      limitTables();
+    }
+  }
+
+  @Override
+  public void append(byte[] buffer, int offset, int length) {
+    appendAll(buffer, new int[] {offset, offset + length}, 1);
+  }
+
+  @Override
+  public void appendAll(byte[] buffer, int[] offsets, int count) {
+    for (int first = 0; first < count; ) {
+      long rangeEnd = layout.getBaseRange(size).end();
+      int end = (int) Math.min(count, first + rangeEnd - size);
+      catalog.getView().openTable.appendEntries(buffer, offsets, first, end);
+      size += end - first;
+      first = end;
+      if (size == rangeEnd) {
+        catalog.rotateTable(builder.createTable(size));
+        limitTables();
+      }
+    }
+  }
+
+  @Override
+  public Lookup findKeys(List<TransferKey> keys, RangeSet excluded, int maxReadCount) {
+    KeyLookup lookup = new KeyLookup(keys, maxReadCount);
+    Lookup result = catalog.readView(view -> lookup.searchView(view, excluded));
+    lookup.getDamagedRuns().forEach(catalog::deleteDamagedRun);
+    return result;
+  }
+
+  @Override
+  public RangeSet getUnindexedPositions() {
+    return catalog.getView().unindexedPositions;
+  }
+
+  @Override
+  public RangeSet getGaps() {
+    return catalog.getView().gaps;
+  }
+
+  @Override
+  public int getDamagedRunCount() {
+    return catalog.getDamagedRunCount();
+  }
+
+  @Override
+  public int getRangeEntryCount() {
+    return 1 << layout.getBaseLevel();
+  }
+
+  @Override
+  public boolean indexEntries(PositionRange range) {
+    long generation = catalog.getGeneration();
+    IdTable table = builder.createTable(range.start());
+    for (long position = range.start(); position < range.end(); position = table.getRange().end()) {
+      PackedEntries packed =
+          entries.readEntries(new PositionRange(position, range.end()), READ_SIZE_BYTES);
+      if (packed.isEmpty()) {
+        return false;
+      }
+      packed.visitEntries(0, packed.size(), table);
+    }
+    catalog.addTable(table, generation);
+    var _ = builder.writeNextRun();
+    limitTables();
+    return true;
+  }
+
+  @Override
+  public boolean isMaintenanceDue(long mergeLimit, Set<IdRun> retainedRuns) {
+    IndexView view = catalog.getView();
+    return measureBacklog(mergeLimit) != Backlog.NONE
+        || catalog.hasRemovedRuns()
+        || (view.runs.size() > view.localRuns.size()
+            && !view.listObsoleteRuns(retainedRuns).isEmpty());
+  }
+
+  @Override
+  public Backlog runMaintenanceStep(long mergeLimit, Set<IdRun> retainedRuns) {
+    List<RunFile> obsolete = catalog.getView().listObsoleteRuns(retainedRuns);
+    if (!obsolete.isEmpty()) {
+      catalog.deleteRuns(obsolete::contains);
+    }
+    if (!builder.findWholeRange().isEmpty()) {
+      var _ = builder.writeNextRun();
+    }
+    builder.continueMerge(mergeLimit);
+    return measureBacklog(mergeLimit);
+  }
+
+  @Override
+  public List<IdRun> listLocalRuns() {
+    return catalog.getView().localRuns.stream().map(RunFile::getRun).toList();
+  }
+
+  @Override
+  public @Nullable RunManifest findManifest(IdRun run) {
+    RunFile file = catalog.getView().findFile(run);
+    return file == null ? null : file.manifest;
+  }
+
+  @Override
+  public byte @Nullable [] readFilters(IdRun run, int firstPartition, int endPartition) {
+    return readRun(
+        run,
+        file -> endPartition <= file.manifest.getHeader().getPartitionCount(),
+        file -> file.readFilters(firstPartition, endPartition));
+  }
+
+  @Override
+  public @Nullable List<RunManifest.ProvedBlock> readBlocks(IdRun run, List<TransferKey> keys) {
+    long[] rows = IdRows.encodeKeys(keys);
+    return readRun(
+        run,
+        file -> file.isLocal() && file.manifest.getHeader().rowCount() > 0,
+        file -> {
+          List<RunManifest.ProvedBlock> blocks = new ArrayList<>();
+          for (int offset = 0; offset < rows.length; offset += IdRows.WORD_COUNT) {
+            blocks.add(file.readBlock(rows, offset));
+            var _ = file.manifest.findPosition(rows, offset, blocks.getLast());
+          }
+          return blocks;
+        });
+  }
+
+  @Override
+  public void writeFilters(RunManifest manifest, int firstPartition, byte[] filters) {
+    RunFileLayout fileLayout = new RunFileLayout(manifest.getHeader());
+    try (DiskFile file =
+        directory.openForWriting(fileLayout.formatName(RunFileLayout.TEMPORARY_SUFFIX))) {
+      file.write(
+          fileLayout.filtersOffset() + manifest.getHeader().getFilterOffset(firstPartition),
+          filters,
+          filters.length);
+      file.startWriteback();
+    }
+  }
+
+  @Override
+  public void addRemoteRun(RunManifest manifest) {
+    RunFileLayout fileLayout = new RunFileLayout(manifest.getHeader());
+    String temporaryName = fileLayout.formatName(RunFileLayout.TEMPORARY_SUFFIX);
+    try (DiskFile file = directory.openForWriting(temporaryName)) {
+      RunWriter.writeManifest(file, manifest);
+    }
+    catalog.addRun(temporaryName, fileLayout.formatName(RunFileLayout.REMOTE_SUFFIX));
+  }
+
+  @Override
+  public void discardFilters(RunManifest manifest) {
+    directory.delete(
+        new RunFileLayout(manifest.getHeader()).formatName(RunFileLayout.TEMPORARY_SUFFIX));
+  }
+
+  @Override
+  public void deleteRun(IdRun run) {
+    catalog.deleteRuns(file -> file.getRun().equals(run));
+  }
+
+  @Override
+  public void suspendIndexing(Collection<IdRun> retainedRuns) {
+    catalog.suspendAndDelete(file -> !retainedRuns.contains(file.getRun()));
+  }
+
+  @Override
+  public void resumeIndexing() {
+    catalog.restartTables(builder.createTable(size));
+  }
+
+  @Override
+  public void writeState(byte[] state, Runnable onDurable) {
+    submitState(state);
+    stateQueue.submit(() -> replicaThread.execute(onDurable));
+  }
+
+  @Override
+  public void replaceState(byte[] state) {
+    submitState(state);
+    stateQueue.drain();
+  }
+
+  @Override
+  public byte[] readState() {
+    byte[] bytes = directory.readFile(STATE_FILE_NAME);
+    ByteReader body = bytes == null ? null : Frames.decode(bytes, 0, 0);
+    return body == null ? new byte[0] : body.readRaw(body.getRemaining());
+  }
+
+  @Override
+  public void close() {
+    try (catalog;
+        builder) {
+      stateQueue.drain();
+    }
+  }
+
+  private void submitState(byte[] state) {
+    stateQueue.submit(
+        () ->
+            FileReplacement.replaceFile(
+                directory,
+                STATE_FILE_NAME,
+                STATE_FILE_NAME + RunFileLayout.TEMPORARY_SUFFIX,
+                file -> file.write(0, Frames.encode(0, writer -> writer.writeRaw(state)))));
+  }
+
+  private Backlog measureBacklog(long mergeLimit) {
+    int mergeCount = builder.listMerges(mergeLimit).size();
+    if (mergeCount > MAX_PENDING_MERGE_COUNT) {
+      return Backlog.OVERDUE;
+    }
+    return mergeCount > 0 || !builder.findWholeRange().isEmpty() ? Backlog.PENDING : Backlog.NONE;
+  }
+
+  /**
+   * Writes runs while the closed tables exceed their limits. Parts of ranges become gaps instead.
+   */
+  private void limitTables() {
+    while (exceedsLimits(catalog.getView().closedTables)) {
+      if (!builder.writeNextRun()) {
+        List<IdTable> tables = catalog.getView().closedTables;
+        if (exceedsLimits(tables)) {
+          catalog.removeTables(List.of(tables.getFirst()));
+        }
+      }
+    }
+  }
+
+  private boolean exceedsLimits(List<IdTable> tables) {
+    return tables.size() > MAX_CLOSED_TABLE_COUNT
+        || tables.stream().mapToLong(IdTable::getRowCapacity).sum()
+            > (long) MAX_CLOSED_RANGE_COUNT * getRangeEntryCount();
+  }
+
+  /** Returns null if the run is absent or damaged, or does not meet {@code condition}. */
+  private <T> @Nullable T readRun(
+      IdRun run, Predicate<RunFile> condition, Function<RunFile, T> reader) {
+    RunFile file = catalog.getView().findFile(run);
+    if (file == null || !condition.test(file)) {
+      return null;
+    }
+    try {
+      return catalog
+          .readView(view -> Optional.of(file).filter(view.runs::contains).map(reader))
+          .orElse(null);
+    } catch (VerificationException _) {
+      catalog.deleteDamagedRun(file);
+      return null;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.kestrel.storage.index;
+
+import io.kestrel.core.store.IdRows;
+import io.kestrel.core.store.IdStore;
+import io.kestrel.core.store.RangeSet;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/**
+ * One look-up in an {@link IndexView}. A key is absent only if every position has been excluded.
+ */
+final class KeyLookup {
+  private final List<TransferKey> keys;
+  private final long[] rows;
+  private final long[] positions;
+  private final int maxReadCount;
+  private final Map<Integer, Integer> readCountsByBankId = new HashMap<>();
+  private final List<IdStore.RemoteRead> remoteReads = new ArrayList<>();
+  private final List<RunFile> damagedRuns = new ArrayList<>();
+
+  KeyLookup(List<TransferKey> keys, int maxReadCount) {
+    this.keys = keys;
+    this.maxReadCount = maxReadCount;
+    rows = IdRows.encodeKeys(keys);
+    positions = new long[keys.size()];
+    Arrays.fill(positions, TransferIdIndex.ABSENT);
+  }
+
+  IdStore.Lookup searchView(IndexView view, RangeSet excluded) {
+    view.openTable.findKeys(rows, positions);
+    view.closedTables.forEach(table -> table.findKeys(rows, positions));
+    RunFile.Probe probe = new RunFile.Probe(rows);
+    for (RunFile run : view.localRuns) {
+      probeRun(run, probe, index -> readPosition(run, index));
+    }
+    if (!view.remoteRuns.isEmpty()) {
+      RangeSet required = view.unindexedPositions.computeDifference(excluded);
+      for (RunFile run : view.remoteRuns) {
+        if (required.overlapsRange(run.getRange())) {
+          probeRun(
+              run, probe, index -> remoteReads.add(new IdStore.RemoteRead(run.manifest, index)));
+        }
+      }
+    }
+    if (!damagedRuns.isEmpty() || !excluded.containsAll(view.gaps)) {
+      Arrays.setAll(
+          positions, index -> positions[index] < 0 ? TransferIdIndex.UNRESOLVED : positions[index]);
+    }
+    remoteReads.removeIf(read -> positions[read.keyIndex()] != TransferIdIndex.ABSENT);
+    remoteReads.forEach(read -> positions[read.keyIndex()] = TransferIdIndex.UNRESOLVED);
+    return new IdStore.Lookup(positions, remoteReads);
+  }
+
+  List<RunFile> getDamagedRuns() {
+    return damagedRuns;
+  }
+
+  private void probeRun(RunFile run, RunFile.Probe probe, IntConsumer onMatch) {
+    try {
+      run.probeFilters(probe, onMatch);
+    } catch (VerificationException _) {
+      damagedRuns.add(run);
+    }
+  }
+
+  private void readPosition(RunFile run, int index) {
+    if (positions[index] == TransferIdIndex.ABSENT) {
+      int offset = index * IdRows.WORD_COUNT;
+      positions[index] =
+          readCountsByBankId.merge(keys.get(index).bankId(), 1, Integer::sum) > maxReadCount
+              ? TransferIdIndex.UNRESOLVED
+              : run.manifest.findPosition(rows, offset, run.readBlock(rows, offset));
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.kestrel.storage.index;
+
+import io.kestrel.core.store.PackedEntries;
+import io.kestrel.ledger.EntrySink;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.StorageThreads;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Builds the ID runs of a ledger from its entries in order, without a replica. Not thread-safe. */
+public final class OfflineIndexer implements EntrySink, AutoCloseable {
+  private final FileIdStore store;
+  private final long mergeLimit;
+  private final Consumer<IdRun> onRun;
+  private final Set<IdRun> reportedRuns = new HashSet<>();
+
+  /** The tree of the current range's entries. */
+  private MerkleFrontier frontier = new MerkleFrontier();
+
+  private long size;
+
+  /**
+   * Continues after the runs that {@code directory} has from position 0.
+   *
+   * @param mergeLimit the highest end of a merged run
+   * @param onRun receives each run once, also those that are merged later
+   */
+  public OfflineIndexer(
+      Directory directory, RunLayout layout, long mergeLimit, Consumer<IdRun> onRun) {
+    this.mergeLimit = mergeLimit;
+    this.onRun = onRun;
+    store =
+        new FileIdStore(
+            directory,
+            layout,
+            (_, _) -> PackedEntries.copyOf(List.of()),
+            (_, _) -> frontier.getRoot(),
+            new StorageThreads(_ -> Runnable::run, Runnable::run),
+            /* hashSeed= */ 0);
+    size = store.getUnindexedPositions().listRanges().getFirst().start();
+    store.reset(size);
+  }
+
+  /** Returns the position of the next entry to append. */
+  public long getSize() {
+    return size;
+  }
+
+  @Override
+  public void append(byte[] buffer, int offset, int length) {
+    frontier.append(buffer, offset, length);
+    store.append(buffer, offset, length);
+    size++;
+    if (frontier.getSize() == store.getRangeEntryCount()) {
+      // The first step merges nothing, so that the range's own run is reported.
+      for (long limit = 0; store.isMaintenanceDue(limit, Set.of()); limit = mergeLimit) {
+        var _ = store.runMaintenanceStep(limit, Set.of());
+        store.listLocalRuns().stream().filter(reportedRuns::add).forEach(onRun);
+      }
+      frontier = new MerkleFrontier();
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}
