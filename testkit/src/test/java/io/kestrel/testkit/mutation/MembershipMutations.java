@@ -41,14 +41,14 @@ final class MembershipMutations {
             "next configuration that was not decided"),
         new Mutation(
             "activation of an unproven replacement key",
-            "core.ledger.ConfigurationRules",
+            "ledger.ConfigurationRules",
             "&& !awaitsRenewal",
             "",
             createDetector("keysOfATemporaryDiskDoNotReplaceTheKeyOfTheRealOne"),
             VOTE_TAKEN),
         new Mutation(
             "activation without a key for a voter that is down",
-            "core.ledger.ConfigurationRules",
+            "ledger.ConfigurationRules",
             "return voter == null ? null : voter.signingKey();",
             "return null;",
             createDetector("returningVoterErasesTheKeyThatItKeptThroughItsOutage"),

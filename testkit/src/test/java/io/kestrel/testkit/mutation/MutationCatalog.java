@@ -75,7 +75,7 @@ final class MutationCatalog {
         new Mutation(
             "read confirmed by a voter without a lease",
             "core.api.read.ProgressReads",
-            "&& holdsLease(callNanos) && nextEpoch",
+            "&& holdsLease(callTime) && nextEpoch",
             "&& nextEpoch",
             Detector.create("simulator.ApiProgressTest", "isNotMonotonicWithoutALease"),
             "monotonic without a lease"),
@@ -394,7 +394,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
             "P4: "),
         new Mutation(
             "credit limit skipped",
-            "core.ledger.TransferExecutor",
+            "ledger.TransferRules",
             "!accounts.canDebit(payerRow, amount)",
             "false",
             FALSE_REPLIES,
