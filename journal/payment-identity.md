@@ -14,7 +14,8 @@ A user who then took the documented next step, a new ID, paid twice. A refusal a
 
 A voter abstains on a wrong version instead of rejecting the batch, since it may not have executed the migration yet.
 
-The refusal of an old request is `PERMISSION_DENIED`. Clients of 0.3.0 treat an unknown code as transient.
+The refusal of an old request is `PERMISSION_DENIED`. Clients of 0.3.0 treat an unknown code as transient. On an upgraded sandbox, 0.3.0's command line then reported a new ID as refused,
+and an ID from before the migration as saved, each after the request's lifetime of 10 s. For a cancelled ID it could not decode the entry, and reported unknown.
 
 ## How the SDK learns the version
 
@@ -29,6 +30,7 @@ It is now unknown at once, with that cause.
 - **Two UETRs.** The first rule was "equal alternate IDs with different IDs". It misses a second UETR that is later sent alone, so the rule covers every entry on the path. It also took `--id PAY-1`, whose
   alternate key is that text as a `TxId`, for a second UETR. A UUID's version bits cannot tell, since 1 in 64 hashes has them. The transfer has a flag, `hasDerivedId`.
 - **A limit.** If the first entry has only a `TxId`, two resends that add different UETRs both get its outcome. Neither path has the other's entry. Nothing is paid twice. A bank that reuses `TxId`s needs `UETR_ONLY`.
+- **Another.** A cancellation stores no content. If it adds a UETR to a payment that has only a `TxId`, a later look-up of that UETR shows that payment, whatever the caller meant to cancel.
 - **A look-up of a key that was in a conflict** does not return the first entry. An unpaid recurring payment would look settled. `findTransfer` gives the duplicate entry, and `findOutcomes` the conflict.
 - **Saved needs an entry for every key.** After an expiry, one key may lead to an equal payment while the other is absent. Reporting that as saved would leave the other key payable, so the transfer is sent again.
 - **No new variant of `Outcome`.** It is sealed, and switches written for 0.3.0 must compile. A cancelled payment is saved with the result `CANCELLED`.
