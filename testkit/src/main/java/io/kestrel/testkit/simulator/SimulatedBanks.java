@@ -357,8 +357,10 @@ public final class SimulatedBanks {
     for (Entry entry : simulation.getOrderChecker().getEntries().subList(0, (int) size)) {
       if (entry instanceof TransferEntry recorded && recorded.result() == ResultCode.OK) {
         Transfer transfer = recorded.transfer();
-        balance += transfer.payeeAccount() == account ? transfer.amount() : 0;
-        balance -= transfer.payerAccount() == account ? transfer.amount() : 0;
+        balance +=
+            transfer.payeeAccount() == account && !recorded.hasCreditCopy() ? transfer.amount() : 0;
+        balance -=
+            transfer.payerAccount() == account && !recorded.isCreditCopy() ? transfer.amount() : 0;
       }
     }
     return balance;
