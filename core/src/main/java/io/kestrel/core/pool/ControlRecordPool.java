@@ -162,8 +162,21 @@ public final class ControlRecordPool implements ChainListener {
     if (!dropped.isEmpty()) {
       commands.removeAll(dropped);
       // A voter that learns of the restart a little later may forward them once more.
-      scheduler.schedule(NONCE_RETRY_NANOS, () -> commands.removeAll(dropped));
+      scheduler.schedule(
+          NONCE_RETRY_NANOS,
+          () ->
+              commands.removeIf(
+                  command -> dropped.stream().anyMatch(other -> isSameReport(command, other))));
     }
+  }
+
+  /** Ignores the expiry, which differs between the retries of one report. */
+  private static boolean isSameReport(EncodedCommand first, EncodedCommand second) {
+    Command firstCommand = SignedCommand.fromEncodedCommand(first).command();
+    Command secondCommand = SignedCommand.fromEncodedCommand(second).command();
+    return firstCommand.scope().equals(secondCommand.scope())
+        && firstCommand.sequence() == secondCommand.sequence()
+        && firstCommand.operations().equals(secondCommand.operations());
   }
 
   /** Returns the records for the next batch, whose header will have {@code networkEpoch}. */
