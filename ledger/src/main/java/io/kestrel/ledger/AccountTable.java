@@ -49,8 +49,9 @@ final class AccountTable {
     return (int) rows.getValue(row, ATTRIBUTES) & ((1 << STATE_SHIFT) - 1);
   }
 
-  boolean isOpen(int row) {
-    return (rows.getValue(row, ATTRIBUTES) & STATE_MASK) == 0;
+  /** Returns whether the account is open and has {@code currencyCode}, in one read. */
+  boolean isOpenIn(int row, int currencyCode) {
+    return (int) (rows.getValue(row, ATTRIBUTES) & ~HAS_HOLDS) == currencyCode;
   }
 
   AccountState getState(int row) {
@@ -112,8 +113,8 @@ final class AccountTable {
   void applyChanges(int payerRow, int payeeRow, BalanceChanges changes) {
     long amount = changes.movedAmount();
     if (amount != 0) {
-      rows.setValue(payerRow, BALANCE, Math.subtractExact(getBalance(payerRow), amount));
-      rows.setValue(payeeRow, BALANCE, Math.addExact(getBalance(payeeRow), amount));
+      rows.addToValue(payerRow, BALANCE, -amount);
+      rows.addToValue(payeeRow, BALANCE, amount);
     }
     if (changes.heldChange() != 0) {
       changeHold(payerRow, HELD_AMOUNT, changes.heldChange());
@@ -125,13 +126,13 @@ final class AccountTable {
    * Debits the payer, and keeps room for {@link #finishMove}, which must follow in the same batch.
    */
   void beginMove(int payerRow, int payeeRow, long amount) {
-    rows.setValue(payerRow, BALANCE, Math.subtractExact(getBalance(payerRow), amount));
+    rows.addToValue(payerRow, BALANCE, -amount);
     changeHold(payeeRow, INCOMING_AMOUNT, amount);
   }
 
   void finishMove(int payeeRow, long amount) {
     changeHold(payeeRow, INCOMING_AMOUNT, -amount);
-    rows.setValue(payeeRow, BALANCE, Math.addExact(getBalance(payeeRow), amount));
+    rows.addToValue(payeeRow, BALANCE, amount);
   }
 
   long getLastPosition(int row) {
@@ -149,7 +150,7 @@ final class AccountTable {
 
   private void changeHold(int row, int column, long change) {
     int holdRow = holds.findOrAddRow(row);
-    holds.setValue(holdRow, column, Math.addExact(holds.getValue(holdRow, column), change));
+    holds.addToValue(holdRow, column, change);
     boolean isEmpty =
         holds.getValue(holdRow, HELD_AMOUNT) == 0 && holds.getValue(holdRow, INCOMING_AMOUNT) == 0;
     if (isEmpty) {

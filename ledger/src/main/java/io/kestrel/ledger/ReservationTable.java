@@ -104,7 +104,7 @@ final class ReservationTable {
 
   private void changeBankCount(int row, int change) {
     int countRow = bankCounts.findOrAddRow(accounts.getBankRow(getPayerRow(row)));
-    bankCounts.setValue(countRow, BANK_COUNT, bankCounts.getValue(countRow, BANK_COUNT) + change);
+    bankCounts.addToValue(countRow, BANK_COUNT, change);
   }
 
   private void siftUp(int firstRow) {

@@ -86,18 +86,31 @@ public final class RowTable {
   }
 
   public void setValue(int row, int column, long value) {
+    getWritablePage(row)[computeOffset(row, column, columnCount)] = value;
+  }
+
+  /** Adds {@code change} to a value, which must not overflow. */
+  void addToValue(int row, int column, long change) {
+    long[] page = getWritablePage(row);
+    int offset = computeOffset(row, column, columnCount);
+    page[offset] = Math.addExact(page[offset], change);
+  }
+
+  private long[] getWritablePage(int row) {
     int page = row >>> PAGE_SHIFT;
     if (pageGenerations[page] <= sharedGeneration) {
       pages[page] = pages[page].clone();
       pageGenerations[page] = generation;
     }
-    pages[page][computeOffset(row, column, columnCount)] = value;
+    return pages[page];
   }
 
   /** Sets a value, and returns by how much it grew. */
   long advanceValue(int row, int column, long value) {
-    long difference = value - getValue(row, column);
-    setValue(row, column, value);
+    long[] page = getWritablePage(row);
+    int offset = computeOffset(row, column, columnCount);
+    long difference = value - page[offset];
+    page[offset] = value;
     return difference;
   }
 

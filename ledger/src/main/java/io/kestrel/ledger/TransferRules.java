@@ -42,6 +42,9 @@ final class TransferRules {
     if (payeeRow == RowTable.NO_ROW) {
       return ResultCode.UNKNOWN_PAYEE_ACCOUNT;
     }
+    if (accounts.isOpenIn(payerRow, currencyCode) && accounts.isOpenIn(payeeRow, currencyCode)) {
+      return ResultCode.OK;
+    }
     boolean isSameCurrency =
         accounts.getCurrencyCode(payerRow) == currencyCode
             && accounts.getCurrencyCode(payeeRow) == currencyCode;
@@ -63,9 +66,7 @@ final class TransferRules {
   }
 
   ResultCode checkStates(int payerRow, int payeeRow) {
-    if (accounts.isOpen(payerRow) && accounts.isOpen(payeeRow)) {
-      return ResultCode.OK;
-    }
+
     AccountState payerState = accounts.getState(payerRow);
     if (!payerState.allowsDebits()) {
       return payerState == AccountState.CLOSED

@@ -9,13 +9,17 @@ import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.command.RegistryOperation.OpenAccounts;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +54,50 @@ class ExecutionBenchmark {
     }
     assertThat(ledger.getSize())
         .isEqualTo(BANK_COUNT + (long) ROUND_COUNT * REQUEST_COUNT * TRANSFERS_PER_REQUEST);
+  }
+
+  /** Opens the most reservations that a network allows, all with one deadline, and expires them. */
+  @Test
+  void measureExpiry() {
+    int bankCount = Reservation.MAX_COUNT / Reservation.MAX_COUNT_PER_BANK + 1;
+    for (int bankId = 0; bankId < bankCount; bankId++) {
+      driver.runCommand(
+          Scope.NETWORK,
+          createAdmission(bankId, 0),
+          new OpenAccounts(bankId, 1000L * bankId, 1000, "EUR", 1L << 40));
+    }
+    Ledger ledger = new Ledger(driver.genesis, LedgerDriver.SCHEME, (_, _, _) -> {});
+    ledger.restore(driver.ledger.captureSnapshot());
+    SplittableRandom random = new SplittableRandom(1);
+    for (int count = 0; count <= Reservation.MAX_COUNT / 1024; count++) {
+      int bankId = count % bankCount;
+      List<Transfer> transfers =
+          Stream.generate(
+                  () ->
+                      driver
+                          .createTransfer(
+                              1000L * bankId + random.nextInt(500), 500L + random.nextInt(500), 1)
+                          .withAction(new Action.Reservation(driver.timestampMillis)))
+              .limit(1024)
+              .toList();
+      MarkedRequest request =
+          new MarkedRequest(driver.signRequest(0, bankId, 0, transfers), new BitSet());
+      ledger.executeBatch(
+          driver.createHeader(0),
+          new Payload(List.of(request), List.of(), List.of(), List.of(), null),
+          driver.timestampMillis);
+    }
+    assertThat(ledger.getReservationCount()).isEqualTo(Reservation.MAX_COUNT);
+
+    driver.timestampMillis++;
+    LongSummaryStatistics cutMicros = new LongSummaryStatistics();
+    while (ledger.getReservationCount() > 0) {
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      ledger.executeBatch(driver.createHeader(0), Payload.EMPTY, driver.timestampMillis);
+      ledger.finishCut();
+      cutMicros.accept((THREADS.getCurrentThreadCpuTime() - startNanos) / 1000);
+    }
+    System.out.println("microseconds per cut of expiries: " + cutMicros);
   }
 
   private void measureRound(Ledger ledger, Payload payload, int accountCount) {
