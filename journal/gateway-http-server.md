@@ -25,3 +25,13 @@ Jetty was chosen, from reading; Netty was not built. The jars are in `lib/gatewa
 - Its connection limit stops accepting, so a caller would wait in the backlog. The gateway still closes the excess at once, so that a load balancer moves on.
 - Its graceful stop lowers every connection's idle timeout. The gateway instead closes the listener, and waits for the open requests alone.
 - It refuses `%2F` in a path by default, but an identifier may have a slash. Routes match the undecoded path, so no decoding can bypass the token.
+
+## Cost
+
+`GatewayBenchmark` sent 1,500 single transfers a second for 6 s, after 10 s of warm-up. It shared 4 cores with the gateway and 4 replicas of 0.3.0. The runs alternated, and no call failed.
+The new gateway also has the SDK of 0.4.0, so the difference is not Jetty's alone.
+
+| gateway | p50, ms | p99, ms | CPU seconds, with start and compilation |
+| --- | --- | --- | --- |
+| 0.3.0 | 47, 41, 24 | 126, 84, 62 | 26.7, 29.3, 25.4 |
+| Jetty, at 8a1212f8 | 48, 31, 28 | 149, 67, 75 | 29.9, 29.7, 29.8 |

@@ -62,3 +62,9 @@ A later model-run review repeated the socket tests in one JVM, 19 to 111 times e
 The CLI's tests of operators, banks, the gateway and backups passed 2 or 3 runs with random delays of up to 30 ms in threads and 150 ms in syncs. The unseeded properties passed with 100 times their tries.
 
 **What remains.** `conformance.test.ts` failed its one run with such delays, on 4 overloaded cores: no quorum confirmed the read of a feed in time, so it was stale.
+
+## Version 0.4.0: the conformance test
+
+`assertSaved` repeated a refusal if the client's start had taken over 7 s, so the result depended on the wall clock. It now repeats nothing, and runs one payment at a time, so five clients no longer start at once.
+The paused command could finish before its signal on a busy machine, and the test then checked nothing. It now runs until the pause precedes the outcome.
+One run of the whole file on 2 cores, beside builds, passed in about 15 minutes. A machine that stalls one client for over 7 s still fails it, since the SDK then refuses.
