@@ -19,7 +19,8 @@ A look-up in conflict gets 409, because an old caller would take the other payme
 **A text is every key that it can mean.** A look-up asks for all of them at once. Taking the first hit would report the CSV row `42` for the `TxId` `042`, so two different payments are a conflict.
 32 hexadecimal digits have three readings, and a cancellation has two keys. The first version therefore left the `TxId` reading uncancelled, and now sends two cancellations.
 
-**An unrecorded `TxId` does not always mean unpaid.** A bank may key on UETRs alone, and old releases omitted some `TxId`s. Such a bank cannot cancel, or submit, by a `TxId` alone; the error gives the derived UUID for an explicit decision.
+**An unrecorded `TxId` does not always mean unpaid.** A bank may key on UETRs alone, and old releases omitted some `TxId`s. Such a bank cannot cancel, or submit, by an unrecorded `TxId` alone; the error gives the derived UUID for an explicit decision.
+The first version exempted a name in a submission, although it also means that `TxId`, and refused even recorded keys. An independent, model-run test paid twice through the first, and reported the second.
 Refusing its look-ups too would have removed `not_recorded` for CSV names from every upgraded bank for ever, so those only carry a note.
 
 ## The TypeScript client

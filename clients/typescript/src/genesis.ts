@@ -1,5 +1,5 @@
 import { parse } from "smol-toml";
-import { encodeI64, encodeList, encodeString, VERSION } from "./codec.js";
+import { encodeI64, encodeList, encodeString, encodeUnsigned, VERSION } from "./codec.js";
 import type { Configuration } from "./configuration.js";
 import { computeHash, Domain } from "./crypto.js";
 
@@ -19,6 +19,8 @@ interface VoterTable {
 interface GenesisTable {
   name: string;
   network_id: string;
+  /** Absent before rules version 4. */
+  rules_version?: number;
   snapshot_interval: { entries: number; ms: number };
   operators: OperatorsTable;
   regions: { name: string; engine: string; operators: OperatorsTable; voters: VoterTable[] }[];
@@ -86,7 +88,9 @@ function encodeGenesis(table: GenesisTable): Buffer {
     ]),
   );
   return Buffer.concat([
-    VERSION,
+    table.rules_version === undefined
+      ? VERSION
+      : Buffer.concat([Buffer.of(2), encodeUnsigned(table.rules_version, 2)]),
     encodeString(table.name),
     encodeI64(BigInt(table.snapshot_interval.entries)),
     encodeI64(BigInt(table.snapshot_interval.ms)),

@@ -7,6 +7,7 @@ import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.GatewayProcess.Reply;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment's identifiers across the gateway and the command line, on real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -165,9 +167,42 @@ class PaymentIdentityTest {
             submission,
             "transfer get --id DAILY",
             "transfer cancel --id DAILY",
+            submission.replace("--tx-id", "--id"),
             "transfer cancel --tx-id DAILY")) {
       assertCommand(3, command, 2, "pass the payment's UETR");
     }
+    assertCommand(
+        3, SUBMIT.replace("100", "300") + "--id " + PaymentKeys.findId("ROW-1"), 0, "Saved");
+    assertCommand(3, "transfer cancel --id ROW-1", 1, "Not cancelled");
+  }
+
+  @Test
+  void findsAndDoesNotCancelAUuidThatTheFirstReleasePaidWithoutHyphens() throws IOException {
+    UUID id = payUuidAsName();
+
+    assertCommand(1, "transfer get --id " + id, 0, "result ok");
+    assertCommand(1, "transfer cancel --id " + id, 1, "Not cancelled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A plain transfer has one key, and no look-up precedes it",
+      withExceptions = AssertionError.class)
+  void doesNotPayAUuidThatTheFirstReleasePaidWithoutHyphens() throws IOException {
+    UUID id = payUuidAsName();
+
+    Reply reply = submitPayment("'transfer_id':'" + id + "'");
+
+    assertThat(reply.getJson().at("/transfer/transfer_id").stringValue())
+        .isNotEqualTo(id.toString());
+  }
+
+  /** Pays a new UUID as release 0.1.0 did for a CSV row without the hyphens. */
+  private UUID payUuidAsName() throws IOException {
+    UUID id = UUID.fromString("a" + UUID.randomUUID().toString().substring(1));
+    UUID key = PaymentKeys.deriveKey("id", id.toString().replace("-", "").toUpperCase(Locale.ROOT));
+    callSdk(1, bank -> bank.submit(new Transfer(key, 100, 200, 100, "EUR", new byte[0])));
+    return id;
   }
 
   private void callSdk(int bankId, Function<BankClient, CompletableFuture<?>> call)

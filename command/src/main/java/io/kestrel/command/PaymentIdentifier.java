@@ -80,6 +80,14 @@ public record PaymentIdentifier(
         .withDerivedId(keys.hasDerivedId());
   }
 
+  /** Returns the key under which release 0.1.0 paid this UUID if a CSV row omitted its hyphens. */
+  @Nullable UUID findLegacyKey() {
+    String digits = keys.id().toString().replace("-", "");
+    return hasUuid && Character.isLetter(digits.charAt(0))
+        ? PaymentKeys.parseId(digits).alternateId()
+        : null;
+  }
+
   /** Returns why a payment with this identifier may be recorded under none of its keys, or null. */
   @Nullable String findCoverageGap(BankIdentity identity) {
     if (hasUuid) {

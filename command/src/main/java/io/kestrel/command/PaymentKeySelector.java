@@ -8,6 +8,8 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,8 @@ public final class PaymentKeySelector {
       if (identity.keyPolicy() == KeyPolicy.UETR_ONLY) {
         return null;
       }
+    } else if (!identifier.hasUuid()) {
+      requireCoverage(identifier);
     }
     return identifier.keys().alternateId();
   }
@@ -58,20 +62,25 @@ public final class PaymentKeySelector {
    */
   public Outcome cancelPayment(PaymentIdentifier identifier) {
     PaymentKeys keys = identifier.keys();
-    if (!identifier.hasUuid()) {
-      requireCoverage(identifier);
-    }
+    UUID alternateId = selectAlternateId(identifier);
     // A cancellation has two keys, but 32 hexadecimal digits can be a UUID, a name or a TxId.
-    UUID lastKey = identifier.possibleKeys().getLast();
-    if (!keys.toList().contains(lastKey)) {
-      Outcome outcome = bank.cancelTransfer(new PaymentKeys(keys.id(), lastKey, true)).join();
+    List<UUID> furtherKeys = new ArrayList<>(identifier.possibleKeys());
+    furtherKeys.removeAll(keys.toList());
+    UUID legacyKey = identifier.findLegacyKey();
+    if (legacyKey != null && isAnyKeyRecorded(List.of(legacyKey))) {
+      furtherKeys.addFirst(legacyKey);
+    }
+    for (UUID key : furtherKeys) {
+      Outcome outcome = bank.cancelTransfer(new PaymentKeys(keys.id(), key, true)).join();
       if (!isNeverPaid(outcome)) {
         return outcome;
       }
     }
-    return bank.cancelTransfer(
-            new PaymentKeys(keys.id(), selectAlternateId(identifier), keys.hasDerivedId()))
-        .join();
+    return bank.cancelTransfer(new PaymentKeys(keys.id(), alternateId, keys.hasDerivedId())).join();
+  }
+
+  private boolean isAnyKeyRecorded(List<UUID> keys) {
+    return !awaiter.awaitCall(bank.findOutcomes(keys)).value().isEmpty();
   }
 
   private BankIdentity requireCoverage(PaymentIdentifier identifier) {
@@ -83,7 +92,13 @@ public final class PaymentKeySelector {
       }
     }
     String gap = identifier.findCoverageGap(identity);
-    if (gap != null) {
+    // A recorded key closes the gap. The TxId's, which is the last, does not if the bank reuses
+    // TxIds.
+    List<UUID> keys = identifier.possibleKeys();
+    if (identity.keyPolicy() == KeyPolicy.UETR_ONLY) {
+      keys = keys.subList(0, keys.size() - 1);
+    }
+    if (gap != null && (keys.isEmpty() || !isAnyKeyRecorded(keys))) {
       throw identifier.createCoverageError(gap);
     }
     return identity;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,11 @@ public record PaymentLookup(
    */
   public static Verified<PaymentLookup> findPayment(
       AccountReader reader, int bankId, PaymentIdentifier identifier, CallAwaiter awaiter) {
-    List<UUID> keys = identifier.possibleKeys();
+    List<UUID> keys =
+        Stream.concat(
+                identifier.possibleKeys().stream(), Stream.ofNullable(identifier.findLegacyKey()))
+            .distinct()
+            .toList();
     Verified<Map<UUID, Outcome>> answer =
         awaiter.awaitCall(
             switch (reader) {
@@ -77,7 +82,7 @@ public record PaymentLookup(
       return new PaymentLookup(
           receipts.getFirst(),
           true,
-          "as an ID and as a TxId, the text names different payments, at positions " + positions);
+          "the text can name different payments, at positions " + positions);
     }
     if (outcomes.stream().anyMatch(Outcome.Conflict.class::isInstance)) {
       return new PaymentLookup(

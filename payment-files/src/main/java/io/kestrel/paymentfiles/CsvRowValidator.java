@@ -2,7 +2,7 @@ package io.kestrel.paymentfiles;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.command.TransferIdConverter;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.paymentfiles.CsvHeader.Column;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -135,7 +135,9 @@ final class CsvRowValidator {
     boolean isTruncatable =
         column != null
             && TRUNCATABLE_COLUMNS.contains(column)
-            && !(column == Column.ID && TransferIdConverter.isUuid(cells.getLast()));
+            && !(column == Column.ID
+                && cells.getLast().contains("-")
+                && PaymentKeys.findUuid(cells.getLast()) != null);
     if (cells.size() < header.names().size() && (isTruncatable || !isTerminated)) {
       throw new IllegalArgumentException(
           "the last row has %d cells, expected the header's %d, so the file may be truncated; get the complete file, or add the empty cells"
