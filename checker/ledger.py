@@ -73,7 +73,9 @@ class Ledger:
         cluster = self.clusters.clusters.get(entry.cluster_id)
         if cluster is None:
             raise FormatError(f"cluster={entry.cluster_id} was never part of the network")
-        cells = (str(position), entry.kind, cluster.region, str(entry.epoch))
+        is_expiry = entry.kind == "transfer" and entry.body.kind == "expiry"
+        kind = "expiry" if is_expiry else entry.kind
+        cells = (str(position), kind, cluster.region, str(entry.epoch))
         # A topology entry repeats the origin of an earlier command.
         if entry.kind != "topology":
             self.clusters.check_origin(position, entry)

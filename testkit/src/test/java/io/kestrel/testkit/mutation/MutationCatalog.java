@@ -31,6 +31,7 @@ final class MutationCatalog {
             MembershipMutations.listMutations(),
             HandoverMutations.listMutations(),
             TimeoutMutations.listMutations(),
+            SettlementMutations.listMutations(),
             CommandMutations.listMutations(),
             IndexMutations.listMutations(),
             IdentityMutations.listMutations(),

@@ -99,6 +99,12 @@ public record SettlementLookups(
     }
 
     private void findLastReturn(TransferEntry original) {
+      if (original.hasCreditCopy()) {
+        throw new CallException(
+            ErrorCode.NOT_FOUND,
+            "the payment at position=%d went to a bank that had not migrated; its returns name the position of its credit in that bank's feed"
+                .formatted(namedPosition));
+      }
       int bankId = original.getPayeeBankId();
       if (!Returns.isReturnable(original, bankId)) {
         throw createWrongEntry(original, "a payment, commit or leg with result=ok");

@@ -1,0 +1,57 @@
+package io.kestrel.testkit.mutation;
+
+import java.util.List;
+
+/** The injected bugs in reservations, groups and returns. */
+final class SettlementMutations {
+  private static final Detector SEEDS =
+      Detector.create("campaign.CampaignTest", "runSettlementSeeds", 20);
+
+  private SettlementMutations() {}
+
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "settlement: a commit leaves its reservation open",
+            "ledger.ReservationRules",
+            "endReservation(row, reservation, isCommit ? answer.amount() : 0);",
+            "",
+            SEEDS,
+            "ends a reservation that is not open"),
+        new Mutation(
+            "settlement: a commit ignores the deadline",
+            "ledger.ReservationRules",
+            "request.getTimeMillis() > reservation.deadlineMillis()",
+            "false",
+            SEEDS,
+            "succeeded, expected a failure"),
+        new Mutation(
+            "settlement: the legs before a failed one settle",
+            "ledger.GroupExecution",
+            "result : ResultCode.GROUP_FAILED",
+            "result : legIndex < failedLegIndex ? ResultCode.OK : ResultCode.GROUP_FAILED",
+            SEEDS,
+            "settles a group in part"),
+        new Mutation(
+            "settlement: voters do not check returns",
+            "core.verification.RequestChecker",
+            "!ReturnChecker.hasReturns(check.request)",
+            "true",
+            SEEDS,
+            "returns more than its original paid"),
+        new Mutation(
+            "settlement: one voter decides a look-up",
+            "client.SettlementReader",
+            "answer.getThreshold(session.getConfiguration())",
+            "1",
+            SEEDS,
+            "P3"),
+        new Mutation(
+            "settlement: a balance includes a part of a group",
+            "core.api.read.StatementReads",
+            "entry.getEffectivePosition(position) < size",
+            "false",
+            SEEDS,
+            "the closing funds"));
+  }
+}
