@@ -61,14 +61,17 @@ final class PendingRequestTable {
   }
 
   private void setOwner(PendingRequest pending, FairQuota.@Nullable Owner owner) {
+    // A group counts as a transfer for each leg, and as a request for each signature.
+    int transferCount = pending.keys.size() + pending.request.getLegCount();
+    int signatureCount = pending.request.countSignatures();
     if (pending.owner != null) {
-      transferQuota.addUsage(pending.owner, -pending.keys.size());
-      requestQuota.addUsage(pending.owner, -1);
+      transferQuota.addUsage(pending.owner, -transferCount);
+      requestQuota.addUsage(pending.owner, -signatureCount);
     }
     pending.owner = owner;
     if (owner != null) {
-      transferQuota.addUsage(owner, pending.keys.size());
-      requestQuota.addUsage(owner, 1);
+      transferQuota.addUsage(owner, transferCount);
+      requestQuota.addUsage(owner, signatureCount);
     }
   }
 }

@@ -16,6 +16,7 @@ public final class CheckCost {
   }
 
   public static int estimateMicros(Request request) {
-    return SIGNATURE_MICROS + TRANSFER_MICROS * request.getTransferCount();
+    return SIGNATURE_MICROS * request.countSignatures()
+        + TRANSFER_MICROS * (request.getTransferCount() + request.getLegCount());
   }
 }

@@ -138,6 +138,13 @@ public final class Request implements Encodable, Comparable<Request> {
     return getKind(0) == TransferKind.MIGRATION;
   }
 
+  /** Returns the number of signatures that {@link #isSignedBy} verifies. */
+  public int countSignatures() {
+    return getKind(0) == TransferKind.GROUP
+        ? 1 + ((Group) getTransfer(0).action()).coSignatures().size()
+        : 1;
+  }
+
   /** Returns the number of legs if the request holds a group, otherwise 0. */
   public int getLegCount() {
     return TransferLayout.getLegCount(buffer, transferOffsets[0]);

@@ -40,6 +40,7 @@ import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
@@ -52,6 +53,7 @@ import io.kestrel.testkit.simulator.SimulationLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +64,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -226,6 +229,28 @@ class RequestPoolTest {
     }
 
     assertThat(submit(createRequest(BANK, transfersPerRequest)).code).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1024, 0, 32", "1, 256, 8"})
+  void groupsUseTheQuotaOfTheirLegsAndSignatures(int legCount, int signerCount, int expectedCount) {
+    Signature signature = signing.sign(ChainHarness.KEYS.getBankKey(BANK), Domain.GROUP, peer);
+    Group group =
+        new Group(
+            EXPIRY_MILLIS,
+            Collections.nCopies(legCount, new Group.Leg(1, 2, 3, "EUR", new byte[0])),
+            IntStream.range(0, signerCount)
+                .mapToObj(bankId -> new Group.CoSignature(bankId, peer, signature))
+                .toList());
+
+    long acceptedCount =
+        Stream.generate(
+                () ->
+                    signRequest(BANK, List.of(Transfer.createGroup(createTransfer().id(), group))))
+            .takeWhile(request -> submit(request).code == null)
+            .count();
+
+    assertThat(acceptedCount).isEqualTo(expectedCount);
   }
 
   @Test
