@@ -91,7 +91,14 @@ final class ReturnChecker {
       workers.submit(
           Workers.Pool.READS,
           () -> index.findPositions(keys),
-          positions -> compareOnWorker(transfer, positions[0]));
+          positions -> {
+            Runnable compare = () -> compareOnWorker(transfer, positions[0]);
+            if (TransferIdIndex.hasUnresolved(positions)) {
+              index.resolvePositions(keys, positions, () -> true, compare);
+            } else {
+              compare.run();
+            }
+          });
     }
 
     private void compareOnWorker(Transfer transfer, long previousPosition) {

@@ -197,16 +197,27 @@ public record SettlementLookups(
 
     /** Passes on the position of {@code key}, or {@link TransferIdIndex#ABSENT}. */
     private void findPosition(TransferKey key, LongConsumer onFound) {
-      // The index lacks the keys of other regions so far.
-      requireIndexed(false);
+
       requireIndexed(coverage.isComplete(key.bankId()));
       List<TransferKey> keys = List.of(key);
+      Consumer<long[]> finish =
+          positions -> {
+            requireIndexed(positions[0] >= 0 || positions[0] == TransferIdIndex.ABSENT);
+            onFound.accept(positions[0]);
+          };
       steps.runOnWorker(
           call,
           () -> index.findPositions(keys),
           positions -> {
-            requireIndexed(positions[0] >= 0 || positions[0] == TransferIdIndex.ABSENT);
-            onFound.accept(positions[0]);
+            if (TransferIdIndex.hasUnresolved(positions)) {
+              index.resolvePositions(
+                  keys,
+                  positions,
+                  call::isOpen,
+                  () -> call.runStep(() -> finish.accept(positions)));
+            } else {
+              finish.accept(positions);
+            }
           });
     }
 
