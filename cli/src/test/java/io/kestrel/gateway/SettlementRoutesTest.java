@@ -169,11 +169,14 @@ class SettlementRoutesTest {
     assertReply(gateway.sendFile("/v1/groups/status", file), 200, "/state", "pending");
     assertReply(gateway.sendFile("/v1/groups/submit", signed), 400, "/code", "malformed");
 
-    submitAsOtherBank("group", "submit", signed);
+    long position = submitAsOtherBank("group", "submit", signed);
 
     Reply state = gateway.sendFile("/v1/groups/status", file);
     assertReply(state, 200, "/state", "settled");
     assertSchema(state, "GroupStatus");
+    Reply leg = gateway.sendGet("/v1/entries/" + (position + 1));
+    assertReply(leg, 200, "/transfer/result", "ok");
+    assertThat(leg.getJson().at("/transfer/transfer_id").isNull()).isTrue();
   }
 
   /** Returns the position of the command's entry. */

@@ -55,7 +55,7 @@ final class StatementTable {
           Amounts.format(change, currency),
           isInsideGroup ? "-" : Amounts.format(balance, currency),
           entry.result().getName(),
-          transfer.id(),
+          transfer.getKind() == TransferKind.LEG ? "-" : transfer.id(),
           transfer.getKind().getName(),
           heldChange == 0 ? "" : Amounts.format(heldChange, currency));
     }

@@ -20,6 +20,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * A recorded transfer as commands print it.
  *
  * @param time the chain time of its batch
+ * @param transferId null for a leg, which no bank can look up or cancel by an ID of its own
  * @param amount a decimal string, since JSON readers round large numbers
  * @param reference the reference as UTF-8, with anything unprintable replaced
  * @param kind the name of its {@link TransferKind}, or {@code claim} for a {@link LegacyClaims
@@ -30,7 +31,7 @@ public record TransferView(
     long position,
     String time,
     int bankId,
-    UUID transferId,
+    @Nullable UUID transferId,
     @JsonSerialize(using = AccountNumberSerializer.class) long payerAccount,
     @JsonSerialize(using = AccountNumberSerializer.class) long payeeAccount,
     String amount,
@@ -55,7 +56,7 @@ public record TransferView(
         receipt.getPosition(),
         Instant.ofEpochMilli(entry.origin().timestampMillis()).toString(),
         entry.bankId(),
-        transfer.id(),
+        transfer.getKind() == TransferKind.LEG ? null : transfer.id(),
         transfer.payerAccount(),
         transfer.payeeAccount(),
         Amounts.format(transfer.amount(), transfer.currency()),
@@ -87,7 +88,7 @@ public record TransferView(
   public String formatLine() {
     boolean hasAccounts =
         payerAccount != 0 || payeeAccount != 0 || !currency.equals(Transfer.NO_CURRENCY);
-    return "position %d: %s, result %s, id %s%s%s%s%s"
+    return "position %d: %s, result %s%s%s%s%s%s"
         .formatted(
             position,
             hasAccounts
@@ -95,7 +96,7 @@ public record TransferView(
                     .formatted(amount, currency, payerAccount, payeeAccount)
                 : kind,
             result,
-            transferId,
+            transferId == null ? "" : ", id " + transferId,
             alternateId == null ? "" : ", alternate id " + alternateId,
             duplicateOf == null ? "" : ", duplicate of " + duplicateOf,
             action == null ? "" : ", " + action.formatClause(),

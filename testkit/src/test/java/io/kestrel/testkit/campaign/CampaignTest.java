@@ -95,6 +95,32 @@ class CampaignTest {
     assertThat(result.seedCountByEvent()).containsKeys("id_filters_fetched", "id_blocks_requested");
   }
 
+  @Test
+  void settlementKeepsItsInvariantsUnderFaults() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.SETTLEMENT, 1, 20, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario settlement --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys(
+            "commit_ok",
+            "commit_reservation_not_open",
+            "reservation_read_expired",
+            "group_group_settled",
+            "group_insufficient_funds",
+            "group_read_expired",
+            "return_ok",
+            "return_return_exceeds_original");
+  }
+
+  /** Detects the mutations of settlement, and stops at the first failure. */
+  void runSettlementSeeds(int seedCount) {
+    for (long seed = 1; seed <= seedCount; seed++) {
+      ScenarioKind.SETTLEMENT.createScenario(seed).run();
+    }
+  }
+
   /** A detector of {@code MutationTest}, which stops at the first failure. */
   void runHandoverSeeds(int seedCount) {
     for (long seed = 1; seed <= seedCount; seed++) {
