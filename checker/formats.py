@@ -172,11 +172,15 @@ def read_rules_report(reader):
 
 
 def read_id_runs(reader):
-    return reader.read_list(lambda run: (run.read_u63(), run.read_u63(), run.read_bytes(HASH_BYTES)))
+    return reader.read_list(
+        lambda run: (run.read_u63(), run.read_u63(), run.read_bytes(HASH_BYTES))
+    )
 
 
 def read_run_signatures(reader):
-    return reader.read_list(lambda signature: (signature.read_u16(), signature.read_bytes(SIGNATURE_BYTES)))
+    return reader.read_list(
+        lambda signature: (signature.read_u16(), signature.read_bytes(SIGNATURE_BYTES))
+    )
 
 
 U8, U16, U31, U63 = Reader.read_u8, Reader.read_u16, Reader.read_u31, Reader.read_u63

@@ -31,7 +31,9 @@ class Settlement:
     def check_leg_order(self, position, is_leg):
         """Takes every entry of the ledger, since nothing may come between a group's legs."""
         if is_leg != bool(self.expected_legs):
-            self.report_violation(position, f"{len(self.expected_legs)} legs are due, and {is_leg=}")
+            self.report_violation(
+                position, f"{len(self.expected_legs)} legs are due, and {is_leg=}"
+            )
             self.expected_legs.clear()
 
     def apply_transfer(self, position, entry):
