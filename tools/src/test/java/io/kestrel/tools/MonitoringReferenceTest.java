@@ -35,7 +35,7 @@ class MonitoringReferenceTest {
   void listsExactlyTheMetrics() throws IOException {
     assertThat(listDocumentedNames("Metrics"))
         .isNotEmpty()
-        .hasSameElementsAs(findMatches('"' + METRIC + '"', readSource("server", "cli")));
+        .hasSameElementsAs(findMatches('"' + METRIC + '"', readSource("server", "gateway", "cli")));
   }
 
   @ParameterizedTest
