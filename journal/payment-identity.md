@@ -23,7 +23,7 @@ A verified read before the first transfer would add a freshness check to every n
 and its transfers are signed again. `NOT_MIGRATED` reaches the application only from f + 1 voters.
 
 The first campaign of `identity` failed 4 of 120 seeds. An unmigrated bank's extended transfer that shared a key with another submission could not be refused, and was retried until its deadline.
-It is now unknown at once, with that cause.
+It is now unknown at once, with that cause. Seeds 1 to 2,000 then passed, once the simulator's expected balances counted a copied credit only once.
 
 ## The comparison
 
