@@ -197,8 +197,8 @@ final class BatchPlanner {
     matches.readPayments(this::readLabels);
     matches.matchRows(
         row -> listLabels(row.transfer(), FileTag.createForRow(row, 0)).subList(0, 1));
-    // A spreadsheet drops trailing zeros and adds none, so a file with some may state other
-    // details.
+    // A spreadsheet drops trailing zeros. If a file has some, they count unless all its rows match
+    // without them.
     TransferIdMap undecidedRows = new TransferIdMap();
     matches.matchRows(
         row -> {

@@ -516,6 +516,16 @@ class MigratedBankTest extends FileScenario {
     assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 pending");
   }
 
+  @Test
+  void recognizesUetrThatTheFirstReleasePaidAsACsvIdWithoutHyphens() {
+    UUID uetr = UUID.fromString("ac9e6679-7425-40de-944b-e07fc1f90ae7");
+    UUID nameKey = PaymentKeys.deriveKey("id", "AC9E6679742540DE944BE07FC1F90AE7");
+    nextClient.submitLegacyTransfer(new Transfer(nameKey, 1, 3, 5_00, "EUR", new byte[0]));
+    assertThat(submitTransaction(null, uetr, "rent")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-1", uetr, "rent")).isEqualTo("1 already_settled");
+    assertThat(submitTransaction("TX-1", null, "rent")).isEqualTo("1 already_settled");
+  }
+
   private void assertPaidOnlyAfterDecision(String transactionId, UUID uetr, String note) {
     String message =
         SimulatedRun.formatMessage(

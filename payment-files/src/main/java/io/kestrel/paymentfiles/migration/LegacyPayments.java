@@ -86,10 +86,7 @@ public final class LegacyPayments implements EarlierPayments {
     if (id == null) {
       return List.of(row.transfer().id());
     }
-    String digits = id.toString().replace("-", "");
-    return Character.isLetter(digits.charAt(0))
-        ? PaymentKeys.parseId(digits).toList()
-        : List.of(id);
+    return new PaymentKeys(id, LegacyFormat.findNameKey(id)).toList();
   }
 
   private Instruction selectSpelling(Instruction row, Map<UUID, LegacyLedger.Target> targets) {

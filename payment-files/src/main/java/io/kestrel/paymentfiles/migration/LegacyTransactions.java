@@ -93,8 +93,7 @@ final class LegacyTransactions {
 
   List<RowPlan> planRows(List<Instruction> rows) {
     LegacyIndex openIndex = index.get();
-    Map<UUID, LegacyLedger.Target> targets =
-        ledger.followClaims(rows.stream().flatMap(row -> row.listKeys().stream()).toList());
+    Map<UUID, LegacyLedger.Target> targets = findTargets(rows);
     List<Candidates> candidateLists = new ArrayList<>();
     Map<String, List<Candidates>> listsByContent = new HashMap<>();
     for (Instruction row : rows) {
@@ -114,6 +113,28 @@ final class LegacyTransactions {
     return candidateLists.stream()
         .map(candidates -> planRow(candidates, targets, entries))
         .toList();
+  }
+
+  /** An unrecorded UETR leads to the CSV row that had it without hyphens, if there is one. */
+  private Map<UUID, LegacyLedger.Target> findTargets(List<Instruction> rows) {
+    Map<UUID, UUID> nameKeys = new HashMap<>();
+    rows.stream()
+        .flatMap(row -> Stream.ofNullable(getIdentifiers(row).findUetr()))
+        .forEach(uetr -> nameKeys.computeIfAbsent(uetr, LegacyFormat::findNameKey));
+    Map<UUID, LegacyLedger.Target> targets =
+        ledger.followClaims(
+            Stream.concat(
+                    rows.stream().flatMap(row -> row.listKeys().stream()),
+                    nameKeys.values().stream())
+                .toList());
+    nameKeys.forEach(
+        (uetr, nameKey) -> {
+          LegacyLedger.Target name = requireNonNull(targets.get(nameKey));
+          if (name.entry() != null && requireNonNull(targets.get(uetr)).entry() == null) {
+            targets.put(uetr, name);
+          }
+        });
+    return targets;
   }
 
   /** Under the policy {@code uetr_only}, the TxId no longer makes such a resend a conflict. */
