@@ -58,3 +58,29 @@ Most of those entries are single transfers. Their IDs are counters or generated 
 An edited batch of 0.1.0 is missed only if all of these hold: its run was interrupted, no recorded row is the first with its content, every recorded ID looks generated, and the edit changed all those rows. The index has at least two such contents then, too.
 
 Leaving generated IDs out altogether would make the cost constant, but would miss 5 in 64 edited one-row batches.
+
+## Tests
+
+| test | what it runs | what it found |
+| --- | --- | --- |
+| `ReleasedFileTest` | The files of all three released programs, after the feed that those recorded, and after each prefix of it. `payment-files/src/test/releases/record` wrote both. | The salt of a UUID without hyphens was taken from the wrong spelling. |
+| `PaymentFileModelTest` | Seeded edits, kills and delayed requests on a simulated ledger, also after an earlier release. | A sorted copy of a batch of 0.1.0 matched other rows with the old payments, yet passed for the file that had the name. The name's hash now covers which rows are matched. |
+| `PaymentIdentityModelTest` | Files, gateway, CLI and SDK on two machines, against real replicas with outages and kills. | Its own check for open answers showed that its outages had no effect: suspensions are counted, and it resumed too often. |
+
+On 0.3.0, without the calls that that release lacks, the last fails at its second invoice: a row that a file had paid is a conflict for `transfer submit`.
+Neither model found the race of two batches with equal rows, since their rows all differ.
+
+On real processes, each released program was also killed during a batch of 30,000 rows. After an interrupted and repeated migration, a second machine finished all three, each with exactly 30,000 payments. New files of the released programs then added no entry.
+
+## Time
+
+Wall time of `kestrel transfer submit --file` with one row, JVM start included, at commit `cabf5b01`: the median and the range of five alternating runs. The client and both sandboxes shared 4 cores of a busy machine, with a real disk.
+The comparison is not clean: by mistake, the empty ledger had three regions of 4 replicas, and the large one had one.
+
+| file | new bank, empty ledger | migrated bank, 20 million entries of 0.3.0's files |
+| --- | --- | --- |
+| CSV | 2.20 s (1.84–3.59) | 2.27 s (2.12–3.28) |
+| `--batch` | 2.05 s (1.95–2.83) | 2.58 s (2.10–3.89) |
+| pacs.008 | 2.94 s (2.50–4.01) | 3.44 s (2.71–4.25) |
+
+The batch misses the goal of 20%. That bank's index had 32 KiB, so the likely cause is the constant cost of loading RocksDB and of a few more look-ups; this was not measured separately. The migration took 155 s.

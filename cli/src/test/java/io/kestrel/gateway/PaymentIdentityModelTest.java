@@ -98,7 +98,9 @@ class PaymentIdentityModelTest {
                     Math.max(0, payments.size() - RECENT_PAYMENT_COUNT), payments.size()));
 
     List<ModelPayment> finalPayments = payments.stream().filter(ModelPayment::isFinal).toList();
-    setOutage(fault == Fault.OUTAGE);
+    if (fault == Fault.OUTAGE) {
+      setOutage(true);
+    }
     List<Future<List<Observation>>> calls = new ArrayList<>();
     for (int count = 0; count < CALLS_PER_ROUND; count++) {
       calls.add(executor.submit(drawCall(random.nextInt(8) == 0 ? payments : candidates)));
