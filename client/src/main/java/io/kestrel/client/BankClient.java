@@ -53,6 +53,8 @@ public final class BankClient extends AccountReader {
    * Submits a transfer, and retries it until it has an outcome or the deadline passes. The future
    * never fails, and cancelling it does not stop the transfer. Transfers that are open at the same
    * time may be recorded in any order.
+   *
+   * @throws IllegalArgumentException if no request can hold {@code transfer}, as for a leg
    */
   public CompletableFuture<Outcome> submit(Transfer transfer) {
     return submitTransfer(transfer, /* isResubmission= */ false);
@@ -157,8 +159,17 @@ public final class BankClient extends AccountReader {
   }
 
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
-    return core.getSubmitter()
-        .submit(bank, requireNonNull(transfer, "transfer"), timeoutNanos, isResubmission);
+    requireSubmittable(requireNonNull(transfer, "transfer"));
+    return core.getSubmitter().submit(bank, transfer, timeoutNanos, isResubmission);
+  }
+
+  /** A transfer that no request can hold would fail the transfers that share its request. */
+  private static void requireSubmittable(Transfer transfer) {
+
+    if (!transfer.getKind().isSubmitted()) {
+      throw new IllegalArgumentException(
+          "kind=" + transfer.getKind().getName() + ", expected one that banks submit");
+    }
   }
 
   /**

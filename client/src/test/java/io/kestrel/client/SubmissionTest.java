@@ -14,11 +14,14 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
@@ -278,5 +281,20 @@ class SubmissionTest extends ScriptedTestBase {
   void rejectsSettingOutOfRange() {
     assertThatThrownBy(() -> ClientSettings.DEFAULT.withMaxTransfersPerRequest(1025))
         .hasMessage("maxTransfersPerRequest=1025, expected 1 to 1024");
+  }
+
+  @Test
+  void transferThatNoRequestCanHoldIsRejectedAndBlocksNoOther() {
+    BankClient bank = openActiveBank();
+
+    for (Action action :
+        List.of(
+            new Action.Leg(BANK_ID, new UUID(0, 1), 0, 1),
+            new Action.Expiry(new ReservationRef(0, new UUID(0, 1), 1)))) {
+      assertThatThrownBy(() -> bank.submit(createTransfer(1).withAction(action)))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(1));
   }
 }
