@@ -58,6 +58,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Telling a torn write from damage in the log](write-ahead-log.md)
 - [Storing entries as facts that never change](segment-store.md)
 - [The transfer ID index](id-index.md)
+- [Certified ID runs](id-runs.md)
 - [Writing a payload twice](writing-payloads-twice.md)
 - [Bursts on the disk](disk-bursts.md)
 - [A replica that distrusts its own state](divergence.md)
@@ -173,7 +174,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A held-back transaction named only one of its possible payments](bugs/result-names-one-candidate.md)
 - [A joiner serves the ledger to a retired region](bugs/joiner-serves-retired-region.md)
 - [A large file stayed pending on a slow link](bugs/slow-link-file-stays-pending.md)
-- [A liar beside two backfilling voters delays other regions (open)](bugs/withheld-attestations-delay-regions.md)
+- [A liar beside two backfilling voters delays other regions](bugs/withheld-attestations-delay-regions.md)
 - [A liar can get a correct peer penalized (open)](bugs/liar-gets-correct-peer-penalized.md)
 - [A log can hold a genuine batch that no peer can prove](bugs/unprovable-logged-batch.md)
 - [A long statement timed out on a link that could carry it](bugs/slow-link-statement-times-out.md)
@@ -199,7 +200,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A process read behind a receipt of another process of its state file](bugs/shared-state-read-behind.md)
 - [A profile that had listed a retirement still trusted the retired keys](bugs/retirement-not-kept.md)
 - [A proposed activation of rules stopped a region that had been rolled back](bugs/activation-after-rollback.md)
-- [A quorum with two backfilling voters refuses writes (open)](bugs/two-returning-voters-stall.md)
+- [A quorum with two backfilling voters refuses writes](bugs/two-returning-voters-stall.md)
 - [A read through another region was current without the bank's own payment](bugs/other-region-read-current.md)
 - [A read with a valid key failed after another key was revoked](bugs/rotated-key-read.md)
 - [A recorded change ended with the error of a command that was never sent](bugs/recorded-change-plain-error.md)

@@ -1,5 +1,7 @@
 # The transfer ID index
 
+This is the index of releases up to 0.3.0. [Certified ID runs](id-runs.md) replaced it.
+
 Every voter looks up and inserts each ID of its own region. With 38 replicas on one machine at
 40,000 transfers/s, that is 400,000 a second, so each microsecond costs 0.4 core.
 

@@ -1,4 +1,4 @@
-# A quorum with two backfilling voters refuses writes (open)
+# A quorum with two backfilling voters refuses writes
 
 **Found by** an independent, model-run test of the core.
 
@@ -12,4 +12,6 @@ with the bounds of its gap. A voter counted another's toward the f + 1 if their 
 
 That saved new transfers in this case, and rejected a leader's missing or false marks. But it [halted the region's chain](partial-attestations-halt-region.md) in other cases, which is worse than a refusal, so we removed it.
 
-**Tests.** `ReturningVoterTest.quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveAnIndexGap` and its variant with overlapping gaps are expected to fail.
+**Fix.** With [certified ID runs](../id-runs.md), a returning voter knows every ID once it has the filters and the newest entries.
+
+**Tests.** `ReturningVoterTest.quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveAnIndexGap` and its variant with overlapping gaps.

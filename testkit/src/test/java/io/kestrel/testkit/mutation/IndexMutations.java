@@ -43,7 +43,7 @@ final class IndexMutations {
             "unresolved IDs that count as new",
             "core.sync.index.IdResolver",
             "if (found == null) {",
-            "if (found == null) { Arrays.fill(positions, ABSENT);",
+            "if (found == null) { java.util.Arrays.fill(positions, ABSENT);",
             Detector.create(
                 "simulator.CertifiedRunTest",
                 "retryWhoseBlockNoPeerServesIsNotRecordedAgainAndDelaysNoOtherBank"),
