@@ -129,7 +129,7 @@ class Ledger:
             self.settlement.apply_transfer(position, entry)
         return (
             str(transfer.bank),
-            transfer_id,
+            "" if transfer.kind == "leg" else transfer_id,
             str(transfer.payer),
             str(transfer.payee),
             str(transfer.amount),

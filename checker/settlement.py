@@ -41,7 +41,8 @@ class Settlement:
         if transfer.kind not in ("expiry", "leg"):
             self.accounts.check_home(position, entry.cluster_id, transfer.bank)
         success = SUCCESS_BY_KIND[transfer.kind]
-        is_allowed = self.check_rules(transfer, max(transfer.network_time_ms, entry.timestamp_ms))
+        lead_ms = min(max(entry.timestamp_ms - transfer.network_time_ms, 0), 2000)
+        is_allowed = self.check_rules(transfer, transfer.network_time_ms + lead_ms)
         if is_allowed != (transfer.result == success):
             self.report_violation(
                 position, f"kind={transfer.kind} result={transfer.result}, but {is_allowed=}"

@@ -3,19 +3,20 @@ package io.kestrel.auditor;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.transfer.Group;
 import io.kestrel.storage.entries.SegmentScanner;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Ends a replica's entries at the last whole request. Above its newest snapshot, a crash may cut
- * them anywhere, and the log holds the rest.
+ * Ends a replica's entries at the last whole request, with its legs and credit copies. Above its
+ * newest snapshot, a crash may cut them anywhere, and the log holds the rest.
  */
 final class CrashTailFilter implements SegmentScanner.EntryVisitor {
   private final long snapshotSize;
   private final SegmentScanner.EntryVisitor output;
   private final List<byte[]> requestEntries = new ArrayList<>();
-  private int requestEntryCount;
+  private int missingEntryCount;
 
   CrashTailFilter(long snapshotSize, SegmentScanner.EntryVisitor output) {
     this.snapshotSize = snapshotSize;
@@ -33,11 +34,9 @@ final class CrashTailFilter implements SegmentScanner.EntryVisitor {
       output.visitEntry(position, entry);
       return;
     }
-    if (requestEntries.isEmpty()) {
-      requestEntryCount = countRequestEntries(entry);
-    }
+    missingEntryCount = Math.max(0, missingEntryCount + countAnnouncedEntries(entry) - 1);
     requestEntries.add(entry);
-    if (requestEntries.size() >= requestEntryCount) {
+    if (missingEntryCount == 0) {
       long firstPosition = position + 1 - requestEntries.size();
       for (int index = 0; index < requestEntries.size(); index++) {
         output.visitEntry(firstPosition + index, requestEntries.get(index));
@@ -63,9 +62,16 @@ final class CrashTailFilter implements SegmentScanner.EntryVisitor {
     }
   }
 
-  private static int countRequestEntries(byte[] firstEntry) {
-    RequestSignature request =
-        Entry.fromBytes(firstEntry) instanceof TransferEntry transfer ? transfer.request() : null;
-    return request == null ? 1 : request.getEntryCount();
+  /**
+   * Counts the entries of the request that {@code bytes} begin, their legs, and their credit copy.
+   */
+  private static int countAnnouncedEntries(byte[] bytes) {
+    if (!(Entry.fromBytes(bytes) instanceof TransferEntry entry)) {
+      return 0;
+    }
+    RequestSignature request = entry.request();
+    return (request == null ? 0 : request.getEntryCount())
+        + (entry.transfer().action() instanceof Group group ? group.legs().size() : 0)
+        + (entry.hasCreditCopy() ? 1 : 0);
   }
 }

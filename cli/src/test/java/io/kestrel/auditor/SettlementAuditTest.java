@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,20 @@ class SettlementAuditTest {
             "transfer reserved reservation",
             "expiry expired expiry");
     assertThat(rows.getLast()[13]).contains("reservation_position=15", "reserved_amount=5");
+    assertThat(rows.get(9)[7]).as("the leg's transfer_id").isEmpty();
+  }
+
+  @Test
+  void withholdsAGroupWhoseLegsAreNotStoredYet() {
+    sample.addTransfer(Transfer.createGroup(createId(), createGroup()));
+    List<Long> positions = new ArrayList<>();
+    CrashTailFilter filter = new CrashTailFilter(0, (position, _) -> positions.add(position));
+
+    filter.visitEntry(0, sample.entries.get(0));
+    filter.visitEntry(1, sample.entries.get(1));
+    assertThat(positions).containsExactly(0L);
+    filter.visitEntry(2, sample.entries.get(2));
+    assertThat(positions).containsExactly(0L, 1L, 2L);
   }
 
   @Test

@@ -19,12 +19,16 @@ record RequestContext(
     int bankRow,
     boolean isLegacy,
     ResultCode result) {
+  /** The most by which one region's fast clocks can shorten a deadline. */
+  private static final long MAX_LEAD_MILLIS = 2000;
+
   /**
-   * Returns the time against which deadlines are checked. The network time stops the batches of a
-   * region that returns from an outage, and the batch's own time is the more recent otherwise.
+   * Returns the time against which deadlines are checked: the network time, which lags while other
+   * regions are idle, or the batch's own time within {@link #MAX_LEAD_MILLIS} after it.
    */
   long getTimeMillis() {
-    return Math.max(origin.timestampMillis(), networkTimeMillis);
+    return Math.clamp(origin.timestampMillis() - networkTimeMillis, 0, MAX_LEAD_MILLIS)
+        + networkTimeMillis;
   }
 
   RequestContext withBank(int newBankId, int newBankRow) {

@@ -9,15 +9,12 @@ import io.kestrel.protocol.transfer.CurrencyCodes;
 import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Opens and ends reservations. One ends exactly once, because each end removes its row and needs
  * it. The held amounts follow from the results, in {@link TransferRules#recordOutcome}.
  */
 final class ReservationRules {
-  /** How far the network time may be behind a batch's without shortening the longest duration. */
-  private static final long MAX_TIME_LAG_MILLIS = TimeUnit.DAYS.toMillis(30);
 
   private final BankTable banks;
   private final AccountTable accounts;
@@ -44,10 +41,7 @@ final class ReservationRules {
     if (request.getTimeMillis() > deadlineMillis) {
       return ResultCode.DEADLINE_PASSED;
     }
-    // The network time bounds it too, or a home with fast clocks could hold funds for years.
-    if (deadlineMillis - request.networkTimeMillis()
-            > Action.Reservation.MAX_DURATION_MILLIS + MAX_TIME_LAG_MILLIS
-        || deadlineMillis - request.getTimeMillis() > Action.Reservation.MAX_DURATION_MILLIS) {
+    if (deadlineMillis - request.getTimeMillis() > Action.Reservation.MAX_DURATION_MILLIS) {
       return ResultCode.DEADLINE_TOO_LATE;
     }
     if (!reservations.hasCapacity(request.bankRow())) {

@@ -97,7 +97,11 @@ class ReservationTest {
         .containsExactly(
             ResultCode.DEADLINE_PASSED, ResultCode.RESERVED, ResultCode.DEADLINE_TOO_LATE);
 
+    Transfer timely = banks.createReservation(0, 10, 1, 2000);
     driver.timestampMillis += TimeUnit.DAYS.toMillis(365);
+    assertThat(banks.runTransfer(0, timely))
+        .as("under fast clocks of one region")
+        .isEqualTo(ResultCode.RESERVED);
     assertThat(banks.runTransfer(0, banks.createReservation(0, 10, 1, 1)))
         .isEqualTo(ResultCode.DEADLINE_TOO_LATE);
   }

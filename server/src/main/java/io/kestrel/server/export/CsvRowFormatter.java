@@ -76,7 +76,11 @@ final class CsvRowFormatter {
   private void appendTransfer(TransferEntry entry) {
     Transfer transfer = entry.transfer();
     rows.append(entry.result().getName()).append(',').append(entry.bankId()).append(',');
-    rows.append(transfer.id()).append(',').append(transfer.payerAccount()).append(',');
+    // A leg's ID is no key of its bank, so no look-up finds it.
+    rows.append(transfer.getKind() == TransferKind.LEG ? "" : transfer.id())
+        .append(',')
+        .append(transfer.payerAccount())
+        .append(',');
     rows.append(transfer.payeeAccount()).append(',').append(transfer.amount()).append(',');
     rows.append(transfer.currency()).append(',');
     HexFormat.of().formatHex(rows, transfer.reference()).append(',');

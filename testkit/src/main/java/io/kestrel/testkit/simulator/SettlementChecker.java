@@ -220,7 +220,10 @@ final class SettlementChecker {
   }
 
   private static long getTimeMillis(TransferEntry entry) {
-    return Math.max(entry.networkTimeMillis(), entry.origin().timestampMillis());
+    return Math.clamp(
+        entry.origin().timestampMillis(),
+        entry.networkTimeMillis(),
+        entry.networkTimeMillis() + 2000);
   }
 
   private void moveAmount(Transfer transfer) {
