@@ -82,7 +82,7 @@ class BankAdministrationTest extends OperatorTestBase {
                 .replaceAll(" +", " ")
                 .lines()
                 .skip(1))
-        .containsExactly("1 7 EUR 100.00", "2 7 EUR 250.00", "3 7 JPY 250");
+        .containsExactly("1 7 EUR 100.00 open", "2 7 EUR 250.00 open", "3 7 JPY 250 open");
     assertThat(runCommand(network.addProfile("bank", "accounts")).lines().distinct().count())
         .isEqualTo(1 + 140_003);
     assertFailure(2, "bankId=9 is unknown", network.addProfile("bank", "accounts", 9));
