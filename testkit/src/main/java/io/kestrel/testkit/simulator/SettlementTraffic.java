@@ -323,7 +323,7 @@ final class SettlementTraffic {
         answer -> {
           AccountStatement statement = answer.value();
           checkAnswer(
-              "the closing funds",
+              "the closing funds before position=%d of %s".formatted(endPosition, answer),
               checker.getFunds(account, Math.min(endPosition, answer.checkpoint().size())),
               new SettlementChecker.Funds(
                   statement.closingBalance(), statement.closingHeldAmount()));
