@@ -14,6 +14,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -131,7 +132,7 @@ final class BankQueue {
     long sharingCount =
         submissions.stream()
             .limit(maxCount)
-            .takeWhile(submission -> !submission.getTransfer().getKind().requiresOwnRequest())
+            .takeWhile(submission -> sharesRequest(submission.getTransfer().getKind()))
             .count();
     return takeSubmissions(Math.max((int) sharingCount, 1));
   }
@@ -297,5 +298,10 @@ final class BankQueue {
       }
       return isMigrated;
     }
+  }
+
+  /** A return's check can delay or invalidate its whole request. */
+  private static boolean sharesRequest(TransferKind kind) {
+    return !kind.requiresOwnRequest() && kind != TransferKind.RETURN;
   }
 }

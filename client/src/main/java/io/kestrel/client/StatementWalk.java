@@ -108,7 +108,7 @@ final class StatementWalk {
               }
               RangeReceipt.detachSparseEntries(entries.subList(previousCount, entries.size()));
               return isComplete()
-                  ? Optional.of(page.withValue(createStatement()))
+                  ? Optional.of(new Verified<>(createStatement(), checkpoint))
                   : Optional.empty();
             });
   }

@@ -87,6 +87,7 @@ final class FalseReplies {
         if (frame.hasGetBalance()
             || frame.hasGetBalances()
             || frame.hasFindTransfers()
+            || frame.hasFindSettlement()
             || frame.hasConfirmProgress()) {
           openReads.put(frame.getCallId(), frame);
         }

@@ -44,8 +44,9 @@ final class SettlementMutations {
             "client.SettlementReader",
             "answer.getThreshold(session.getConfiguration())",
             "1",
-            SEEDS,
-            "P3"),
+            Detector.create(
+                "simulator.FalseSettlementRepliesTest", "noVoterCanReportAPendingGroupAsExpired"),
+            "but was: EXPIRED"),
         new Mutation(
             "settlement: a balance includes a part of a group",
             "core.api.read.StatementReads",

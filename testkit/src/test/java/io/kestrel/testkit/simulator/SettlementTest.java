@@ -229,6 +229,17 @@ class SettlementTest {
         ResultCode.RETURN_CONFLICT);
   }
 
+  @Test
+  void settlesPaymentsThatAreSubmittedWithAnInvalidReturn() {
+    BankClient bank = getBank(PAYER);
+    CompletableFuture<Outcome> earlier = bank.submit(createPayment(1));
+    var _ = bank.submit(createPayment(2).withAction(new Action.Return(0, 100, 0, 0)));
+    CompletableFuture<Outcome> later = bank.submit(createPayment(3));
+
+    assertResult(earlier, ResultCode.OK);
+    assertResult(later, ResultCode.OK);
+  }
+
   private Transfer createReturn(Action.Return action) {
     return new Transfer(createId(), getAccount(PAYEE), getAccount(PAYER), 60, "EUR", NO_REFERENCE)
         .withAction(action);
