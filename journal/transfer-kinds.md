@@ -25,11 +25,24 @@ With 1,048,576 reservations due at once, a cut's 1,024 expiries took 2.9 ms of C
 
 The first design forgot the payee. A migrated payer's entry lands in the feed of a bank whose programs of 0.3.0 cannot decode it. Such a payment now takes two entries.
 The first attempt put the copy directly after its payment, which broke invariant 2: whether a payment settles depends on state. The copies therefore follow the batch's requests, and the payee is credited there, so that its statement never shows it spending the money first.
+On an upgraded sandbox, the `kestrel` of 0.3.0 paid, read such a credit in its feed, statement and balance, and verified its receipt. No automated test runs that program.
 
 ## The audit of returns
 
 The audit reads each entry once. Records in the duplicate finder would have doubled its temporary files. A file with one keyed 64-bit digest per position adds 8 bytes to the 28 per entry.
 The audit checks that recorded network times never fall. It cannot check their values, since empty batches leave no entry.
+
+## Cost for plain transfers
+
+`ExecutionBenchmark` of 0.3.0 and of commit `014c327f`, alternating in one JVM on 4 cores of a busy machine, 24 rounds each, in ns of CPU per transfer:
+
+| accounts | 0.3.0, best and median | version 4, best and median |
+| --- | --- | --- |
+| 4,000 | 74, 95 | 84, 134 |
+| 1,000,000 | 175, 300 | 143, 249 |
+
+With all accounts in the cache, execution misses the goal of 3%: it is 10 to 40 ns slower, under 1% of a home transfer's 4.5 µs. The second row shows the noise.
+A later change reads each account's page less often, and is not measured. Repeat the comparison on an idle machine.
 
 ## Tests
 
