@@ -29,6 +29,8 @@ For the same reason, the loser of a race between two different files can use up 
 The first design accepted that as a true `conflict`, and chose the row with the lowest ID. An independent, model-run test showed worse: if both first rows are occurrences of one content, the used-up ID resolves to the winner's first payment, and an unpaid row was `settled`.
 The first row is now the lowest occurrence of its content, so such an ID is always a conflict, and the winner pays that row under a replacement ID.
 
+A pending result used to show the IDs of a batch whose name was not bound. The same test cancelled one, and an edited file then paid that row under another occurrence. Such a result now has no IDs.
+
 A row of another file is a `conflict` only once the first file is finished. Otherwise its next step, a new name, would pay a row that the first file pays later. The last row therefore waits for all others, and carries an end key.
 
 ## The migration
@@ -84,3 +86,5 @@ The comparison is not clean: by mistake, the empty ledger had three regions of 4
 | pacs.008 | 2.94 s (2.50–4.01) | 3.44 s (2.71–4.25) |
 
 The batch misses the goal of 20%. That bank's index had 32 KiB, so the likely cause is the constant cost of loading RocksDB and of a few more look-ups; this was not measured separately. The migration took 155 s.
+
+A CSV file of a million rows with `-Xmx192m`, on one region of 4 replicas, took 60.6 s and 60.5 s, and 52.8 s with 0.3.0 between those runs. The client used 52, 51 and 48 s of CPU time. Other tests shared the 4 cores, so this needs a clean repeat.

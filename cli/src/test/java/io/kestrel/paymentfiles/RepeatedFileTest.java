@@ -51,7 +51,6 @@ class RepeatedFileTest {
   private Path directory;
   private BankNetwork network;
   private int bankId = 1;
-  private volatile String lastResultText = "";
 
   @BeforeAll
   void startNetwork(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
@@ -331,7 +330,7 @@ class RepeatedFileTest {
                     Stream.of(options))
                 .toArray());
     assertThat(result.errorOutput()).doesNotContain("\tat ");
-    lastResultText = Files.readString(resultFile);
+
     return result.exitCode()
         + STATUS
             .matcher(Files.readString(resultFile))

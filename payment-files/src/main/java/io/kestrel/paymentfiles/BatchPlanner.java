@@ -165,9 +165,14 @@ final class BatchPlanner {
     return tag != null && tag.rowsHash() == rowsHash;
   }
 
-  private Function<Instruction, RowPlan> planUnboundFile(String detail) {
+  /**
+   * The result shows no IDs, since another file may still take the name, and give them to other
+   * rows.
+   */
+  private static Function<Instruction, RowPlan> planUnboundFile(String detail) {
     return row ->
-        new RowPlan.Withhold(assignment.applyId(row), InstructionResult.Status.PENDING, detail);
+        new RowPlan.Withhold(
+            row.withKeys(TransferIds.NO_ID, null), InstructionResult.Status.PENDING, detail);
   }
 
   private Function<Instruction, RowPlan> planOwnFile(RowPlan.@Nullable Sent sent, boolean hasEndKey)

@@ -409,11 +409,12 @@ class EditedFileTest extends FileScenario {
 
   @Test
   void resumesSortedPeriodsWithTheIdsOfTheKilledRun() {
-    killBeforePayment(1);
+    killBeforePayment(2);
     submitBatch(",2027.1", ",2027.10");
     List<UUID> ids = lastRun.rows().stream().map(SimulatedRun.Row::transferId).toList();
 
-    assertThat(submitBatch(",2027.10", ",2027.1")).isEqualTo("0 settled settled");
+    assertThat(submitBatch(",2027.10", ",2027.1"))
+        .isIn("0 settled already_settled", "0 already_settled settled");
     assertThat(lastRun.rows()).extracting(SimulatedRun.Row::transferId).isEqualTo(ids.reversed());
   }
 
@@ -571,7 +572,7 @@ class EditedFileTest extends FileScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void bindsAndFinishesBatchWhicheverRowIsCancelled(int rowIndex) {
-    killBeforePayment(1);
+    nextClient = new SimulatedLedger().createClient();
     submitBatch(",Anna", ",Mei", ",Zoe");
     cancelPayment(lastRun.rows().get(rowIndex).transferId());
 
@@ -614,7 +615,18 @@ class EditedFileTest extends FileScenario {
     assertThat(ledger.listPayments()).hasSize(2);
   }
 
+  @Test
+  void showsTheIdsOfABatchOnlyOnceItsNameIsBound() {
+    killBeforePayment(1);
+    submitBatch(",Anna", ",Mei");
+    assertThat(lastRun.rows()).extracting(SimulatedRun.Row::transferId).containsOnlyNulls();
+    killBeforePayment(2);
+    submitBatch(",Anna", ",Mei");
+    assertThat(lastRun.rows()).extracting(SimulatedRun.Row::transferId).doesNotContainNull();
+  }
+
   private void cancelPayment(UUID key) {
+    assertThat(nextClient.readStatus().migrationPosition()).hasValue(0);
     nextClient.submit(Transfer.createCancellation(key, null)).join();
   }
 

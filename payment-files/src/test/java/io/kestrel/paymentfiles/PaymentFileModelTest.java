@@ -1,11 +1,16 @@
 package io.kestrel.paymentfiles;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +76,25 @@ class PaymentFileModelTest {
     @Override
     public String toString() {
       return "id=%s for %s by %s".formatted(entry.getTransfer().id(), row, run);
+    }
+  }
+
+  /** A batch's result has no IDs while the outcome of its first row is unknown. */
+  private static int findBatchRowIndex(String text, Transfer recorded) {
+    try (InstructionSpool spool = new InstructionSpool()) {
+      new CsvReader(new NamedBatch("payroll"), null, false)
+          .readInstructions(
+              new RecordLimitInputStream(new ByteArrayInputStream(text.getBytes(UTF_8))), spool);
+      spool.startReading();
+      return spool.readPage().stream()
+          .map(
+              row ->
+                  FileTag.createForRow(row, FileTag.findTag(recorded).rowsHash())
+                      .matchTransfer(row.transfer(), recorded))
+          .toList()
+          .indexOf(Match.SAME_FILE);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -228,7 +252,14 @@ class PaymentFileModelTest {
       for (TransferReceipt entry : ledger.listPayments()) {
         Run run = runs.get(ledger.getSender(entry));
         List<UUID> ids = run.result.rows().stream().map(SimulatedRun.Row::transferId).toList();
-        ModelFile.Row row = run.version.rows().get(ids.indexOf(entry.getTransfer().id()));
+        int rowIndex = ids.indexOf(entry.getTransfer().id());
+        ModelFile.Row row =
+            run.version
+                .rows()
+                .get(
+                    rowIndex < 0
+                        ? findBatchRowIndex(run.version.text(), entry.getTransfer())
+                        : rowIndex);
         assertThat(payments.put(row.payment(), new Payment(entry, run, row)))
             .as("earlier payment of %s", row)
             .isNull();
