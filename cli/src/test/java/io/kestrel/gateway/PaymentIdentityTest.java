@@ -9,8 +9,10 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.GatewayProcess.Reply;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
@@ -186,7 +188,7 @@ class PaymentIdentityTest {
 
   @Test
   @ExpectedToFail(
-      value = "A plain transfer has one key, and no look-up precedes it",
+      value = "Only a network that began under rules 1 looks the legacy key up",
       withExceptions = AssertionError.class)
   void doesNotPayAUuidThatTheFirstReleasePaidWithoutHyphens() throws IOException {
     UUID id = payUuidAsName();
@@ -195,6 +197,23 @@ class PaymentIdentityTest {
 
     assertThat(reply.getJson().at("/transfer/transfer_id").stringValue())
         .isNotEqualTo(id.toString());
+  }
+
+  @Test
+  void resolvesSuchAUuidInANetworkThatBeganUnderTheFirstRules() throws IOException {
+    Transfer paid = new Transfer(payUuidAsName(), 100, 200, 100, "EUR", new byte[0]);
+    Transfer unpaid = new Transfer(new UUID(-1, 1), 100, 200, 100, "EUR", new byte[0]);
+
+    callSdk(
+        1,
+        bank -> {
+          List<Transfer> resolved =
+              new LegacyIdResolver(bank, CompletableFuture::join, Rules.V1)
+                  .resolveIds(List.of(paid, unpaid));
+          assertThat(resolved.getLast()).isEqualTo(unpaid);
+          return bank.findTransfer(resolved.getFirst().id())
+              .thenAccept(found -> assertThat(found.value()).isPresent());
+        });
   }
 
   /** Pays a new UUID as release 0.1.0 did for a CSV row without the hyphens. */

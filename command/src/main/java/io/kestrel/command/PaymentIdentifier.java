@@ -82,10 +82,7 @@ public record PaymentIdentifier(
 
   /** Returns the key under which release 0.1.0 paid this UUID if a CSV row omitted its hyphens. */
   @Nullable UUID findLegacyKey() {
-    String digits = keys.id().toString().replace("-", "");
-    return hasUuid && Character.isLetter(digits.charAt(0))
-        ? PaymentKeys.parseId(digits).alternateId()
-        : null;
+    return hasUuid ? LegacyIdResolver.findLegacyKey(keys.id()) : null;
   }
 
   /** Returns why a payment with this identifier may be recorded under none of its keys, or null. */

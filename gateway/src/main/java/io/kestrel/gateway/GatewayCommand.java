@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.command.AddressConverter;
+import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
@@ -66,7 +67,7 @@ public final class GatewayCommand implements Callable<Integer> {
       BankClient bank = connection.getBank();
       Path file =
           requireNonNullElse(tokenFile, Path.of(connection.getProfile().keyFile() + ".token"));
-      try (Gateway gateway = createGateway(AccessToken.readOrCreate(file), bank)) {
+      try (Gateway gateway = createGateway(AccessToken.readOrCreate(file), connection)) {
         startListening(gateway, address);
         if (tlsOptions == null && !address.getAddress().isLoopbackAddress()) {
           output.printProgress(
@@ -83,14 +84,19 @@ public final class GatewayCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private Gateway createGateway(AccessToken token, BankClient bank) throws IOException {
+  private Gateway createGateway(AccessToken token, ProfileConnection connection)
+      throws IOException {
     AccessToken readToken = readTokenFile == null ? null : AccessToken.readOrCreate(readTokenFile);
     if (readToken != null && readToken.hasSameValue(token)) {
       throw new InputException(
           "--read-token-file=%s has the token that permits payments, expected another"
               .formatted(readTokenFile));
     }
-    return new Gateway(token, readToken, bank);
+    return new Gateway(
+        token,
+        readToken,
+        connection.getBank(),
+        LegacyIdResolver.create(connection, HttpError::awaitAnswer));
   }
 
   private void startListening(Gateway gateway, InetSocketAddress address) {

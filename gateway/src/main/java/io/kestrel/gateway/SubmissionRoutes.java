@@ -9,6 +9,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.command.PaymentKeySelector;
 import io.kestrel.command.view.OutcomeView;
@@ -33,6 +34,7 @@ final class SubmissionRoutes {
 
   private final BankClient bank;
   private final PaymentKeySelector keySelector;
+  private final LegacyIdResolver legacyIds;
   private final BodyReader bodyReader;
   private final ResponseWriter responseWriter;
   private final GatewayMetrics metrics;
@@ -42,6 +44,7 @@ final class SubmissionRoutes {
 
   SubmissionRoutes(
       BankClient bank,
+      LegacyIdResolver legacyIds,
       GatewayMetrics metrics,
       BodyReader bodyReader,
       ResponseWriter responseWriter) {
@@ -49,6 +52,7 @@ final class SubmissionRoutes {
     this.responseWriter = responseWriter;
     this.metrics = metrics;
     this.bank = bank;
+    this.legacyIds = legacyIds;
     this.keySelector = new PaymentKeySelector(bank, HttpError::awaitAnswer);
   }
 
@@ -119,7 +123,7 @@ final class SubmissionRoutes {
     // The limit may have been reached while the body arrived.
     responseWriter.requireCapacity();
     try (var _ = openTransfers.reserveUnits(transferCount)) {
-      Stream<Transfer> submissions = transfers.get().stream();
+      Stream<Transfer> submissions = legacyIds.resolveIds(transfers.get()).stream();
       long startNanos = System.nanoTime();
       metrics.startSubmission(transferCount);
       List<CompletableFuture<Answer>> futures = submissions.map(this::startTransfer).toList();

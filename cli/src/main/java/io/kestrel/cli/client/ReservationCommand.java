@@ -5,6 +5,7 @@ import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.command.Amounts;
+import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.command.PaymentKeySelector;
@@ -17,6 +18,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +86,7 @@ public final class ReservationCommand {
     }
 
     @Override
-    Submission startSubmission(ProfileConnection connection) {
+    Submission startSubmission(ProfileConnection connection) throws IOException {
       long minorUnits = Amounts.parse(amount, currency);
       byte[] referenceBytes = PaymentIdOptions.encodeText("--reference", reference);
       Instant deadlineTime = deadline.computeDeadline();
@@ -97,6 +99,11 @@ public final class ReservationCommand {
                       .selectAlternateId(identifier));
       if (idOptions.isEmpty()) {
         output.printProgress("Submitting with --id " + payment.id());
+      } else {
+        payment =
+            LegacyIdResolver.create(connection, connection::await)
+                .resolveIds(List.of(payment))
+                .getFirst();
       }
       return new Submission(
           payment.id(), connection.getBank().createReservation(payment, deadlineTime));

@@ -5,6 +5,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.FieldParser;
+import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.command.PaymentKeySelector;
@@ -141,6 +142,11 @@ final class TransferSubmitCommand implements Callable<Integer> {
       if (idOptions.isEmpty()) {
         // If this process dies, the ID is the only way to learn the outcome.
         output.printProgress("Submitting with --id " + transfer.id());
+      } else {
+        transfer =
+            LegacyIdResolver.create(connection, connection::await)
+                .resolveIds(List.of(transfer))
+                .getFirst();
       }
       // The submission has its own deadline. A second timer could end the command with no outcome.
       Outcome outcome = bank.submit(transfer.withAlternateId(alternateId)).join();
