@@ -93,7 +93,11 @@ public final class ReadinessProver {
       addedMembers.addAll(decision.configuration().listMembersNotIn(cluster.getConfiguration()));
       Voter listed = decision.configuration().findVoter(self.getIdentityKey());
       // The limit of f incomplete voters does not count a learner that is listed as complete.
+      // The next decision lists one so too, with the same key, until its retraction has executed.
+      boolean awaitsRetraction =
+          !historyComplete && self.isComplete() && self.getRole() == MemberRole.LEARNER;
       if (listed != null
+          && !awaitsRetraction
           && (historyComplete || !listed.complete() || self.getRole() != MemberRole.LEARNER)) {
         addClaim(claims, decision.configuration(), self, listed.member());
       }

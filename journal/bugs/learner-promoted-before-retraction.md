@@ -1,0 +1,10 @@
+# Two of four voters were promoted without the history
+
+**Symptom.** Four learners had reported themselves complete, missed 150,000 entries, and returned together on real processes that were short of CPU. In one of three runs two were promoted during their backfill, although f was 1. Nothing was lost.
+
+**Probable cause, from reading.** A learner that reports ready before complete gets a decision that lists it as incomplete. It proved that decision after its return, before its retraction had executed.
+The ledger still counted it as complete, so it promoted a second learner.
+
+**Change.** A learner that lacks history proves no key while the ledger counts it as complete.
+
+**Test.** None yet: the failing run's logs were not kept, and the schedule has not been reproduced in the simulator.
