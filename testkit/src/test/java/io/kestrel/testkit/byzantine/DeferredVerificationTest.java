@@ -69,11 +69,20 @@ class DeferredVerificationTest {
 
   @Test
   void appendsNoForgedBatchOfAFetch() {
+    // The outage's duration decides whether a cut or a child is the first to expose a forgery.
+    for (int outageMillis = 2_000; outageMillis <= 4_100; outageMillis += 700) {
+      lying = false;
+      simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 7, 4));
+      checkForgedFetch(Duration.ofMillis(outageMillis));
+    }
+  }
+
+  private void checkForgedFetch(Duration outageDuration) {
     rewriteLocalDeliveries(Delivery.FETCH, 2, genuine -> forgeBatch(genuine, 16));
     startTraffic();
     SimulatedReplica lagging = simulation.getReplicas(LAGOS).getLast();
     lagging.kill();
-    simulation.runFor(Duration.ofSeconds(2));
+    simulation.runFor(outageDuration);
 
     lagging.start();
     simulation.runFor(Duration.ofSeconds(3));

@@ -58,8 +58,8 @@ final class HandoverMutations {
             "a learner relies on its old flag",
             "core.membership.MembershipAgent",
             "history = syncStatus.get();",
-            "history = member.isComplete() ? new io.kestrel.core.sync.SyncStatus(0, false, 0, 0, 0,"
-                + " true) : syncStatus.get();",
+            "history = member.isComplete() ? new io.kestrel.core.sync.SyncStatus(0, false, 0, 0,"
+                + " false, 0, true) : syncStatus.get();",
             CAMPAIGN,
             "promoted as complete"),
         new Mutation(
