@@ -54,6 +54,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What a signed command may still do](pending-commands.md)
 - [A lower bound on chain time](chain-time.md)
 - [What a transfer entry holds](entry-format.md)
+- [One format for every kind of transfer](transfer-kinds.md)
 - [Accounts in copy-on-write pages](ledger-state-layout.md)
 - [Telling a torn write from damage in the log](write-ahead-log.md)
 - [Storing entries as facts that never change](segment-store.md)
@@ -70,6 +71,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the SDK concludes from replicas that may lie](client-trust.md)
 - [Reads that are current](current-reads.md)
 - [What a refusal says of an ID](refusals-and-retries.md)
+- [One outcome under all of a payment's keys](payment-identity.md)
+- [Payment identity in the gateway, the command line and the TypeScript client](identity-in-interfaces.md)
+- [Reservations, groups and returns outside execution](settlement-interfaces.md)
 - [Addresses that outlive the replicas](bootstrap-addresses.md)
 - [What the TypeScript client trusted](typescript-trust.md)
 - [How long a transfer waits for others](client-batching.md)
@@ -89,6 +93,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Where a payment file's transfer IDs come from](payment-file-ids.md)
 - [Payment files without claims, and the migration of a bank](bank-migration.md)
 - [Telling a repeated payment from another one](repeated-payments.md)
+- [Paying only what a pacs.008 orders](pacs008-terms.md)
+- [The gateway's HTTP server](gateway-http-server.md)
 - [Receipts of one transfer and of constant size](compact-receipts.md)
 - [The audit runs the replicas' state machine](audit.md)
 - [What a backup holds](backup.md)
@@ -115,6 +121,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [What rules version 4 costs plain transfers](cost-of-version-4.md)
 - [BFT-SMaRt on the same machine](peer-bft-smart.md)
 
 ## Tests and reviews
@@ -129,6 +136,22 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
+
+## Bugs found after release 0.3.0
+
+- [`kestrel bootstrap` took a closed connection for an answer](bugs/bootstrap-closed-connection.md)
+- [Clock skew stopped the catch-up through a third region](bugs/clock-skew-stops-catch-up.md)
+- [A moved bank's daily limit did not reset](bugs/daily-limit-after-retirement.md)
+- [One region's fast clocks failed its banks' reservations](bugs/deadlines-under-fast-clocks.md)
+- [An export ended inside a group](bugs/export-ends-inside-group.md)
+- [A UUID that 0.1.0 paid without hyphens is paid again by a single transfer](bugs/first-release-uuid-without-hyphens.md)
+- [A region that was retired while frozen confirmed stale reads](bugs/frozen-region-confirms-reads.md)
+- [Two of four voters were promoted without the history](bugs/learner-promoted-before-retraction.md)
+- [A restored ledger checks no keys of a next configuration (ruled out)](bugs/restored-ledger-accepts-any-keys.md)
+- [Two machines could share a state file](bugs/state-file-on-several-machines.md)
+- [A voter with a truncated segment reported a complete history](bugs/truncated-segment-reported-complete.md)
+- [A single transfer pays an old TxId again after `--uetr-only`](bugs/uetr-only-resend-of-old-txid.md)
+- [One transfer stopped all submissions of a connection (fixed)](bugs/unsubmittable-transfer-blocks-connection.md)
 
 ## Bugs of release 0.2.0
 
@@ -183,7 +206,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A lying leader blocked its own replacement while another region's clocks were ahead](bugs/key-reports-block-replacement.md)
 - [A lying leader can ignore the back-pressure windows (open)](bugs/leader-ignores-windows.md)
 - [A lying leader has correct voters charge each other](bugs/late-leader-vote-unverified.md)
-- [A lying voter can replay the command of an ended process (open)](bugs/replayed-command-of-ended-process.md)
+- [A lying voter could replay the command of an ended process](bugs/replayed-command-of-ended-process.md)
 - [A member that floods its peers slows them](bugs/flooding-member-slows-peers.md)
 - [A member's identity key was accepted for a bank or an auditor](bugs/member-key-as-bank-key.md)
 - [A mistyped currency was recorded if the limit was 0](bugs/unknown-currency-accepted-with-zero-limit.md)
@@ -338,7 +361,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Replaced replicas made an alert accuse healthy voters](bugs/alert-after-replacements.md)
 - [Resends that use another payment's TxId were rejected as duplicates](bugs/shared-txid-resend-rejected.md)
 - [Six fixes had no test](bugs/untested-fixes.md)
-- [Slow clocks of the coordinator fail a backup in another region (open)](bugs/slow-coordinator-fails-backups.md)
+- [Slow clocks of the coordinator failed a backup in another region](bugs/slow-coordinator-fails-backups.md)
 - [The SDK could retire the last region with the whole history](bugs/retired-region-holds-last-copy.md)
 - [The SDK refused an ID, and then paid its earlier submission](bugs/refused-then-saved.md)
 - [The SDK trusted damaged files of sent IDs](bugs/damaged-sent-files-refuse-saved.md)
@@ -350,7 +373,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The TypeScript client trusted the shape and the size of its input](bugs/typescript-unchecked-input.md)
 - [The balance index kept the sums of refuted entries](bugs/diverged-balance-index.md)
 - [The command line of 0.2.0 still released a disk early in an upgraded network](bugs/old-tool-skips-handover.md)
-- [The dashboard shows a cut-off region's replicas as in sync (open)](bugs/dashboard-ignores-other-regions.md)
+- [The dashboard called a cut-off region in sync, and omitted an outage](bugs/dashboard-ignores-other-regions.md)
 - [The details 2027.1 and 2027.10 compared as equal](bugs/period-details-compare-equal.md)
 - [The divergence test compared the disk with a stale root](bugs/divergence-test-stale-root.md)
 - [The durability checker forgot a batch's synced copy](bugs/checker-forgets-synced-copy.md)
