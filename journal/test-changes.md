@@ -90,3 +90,28 @@ Each of these tests was run. The two marked with * also fail on a checker withou
 | 8ad78ac3 | The disks are lost, or return without their logs. | `SavedDataTest.checkerRejectsACutWhoseDisksAreLostBeforeItsFirstExecution`, `checkerRejectsACutWhoseDetachedDisksReturnEmpty`* |
 | 9dd50bbd | A snapshot has its peers' sequence and a shorter ledger. The test checks the size that is credited, not a whole run. | `SavedDataTest.checkerDoesNotCreditASnapshotWithTheSizeOfAnotherOfItsSequence`* |
 | a0139a9c | A joiner never gets the history. | `ReconfigurationSimulationTest.indexCheckRejectsAJoinerWithoutTheHistory` |
+
+## Version 0.4.0
+
+A model-run review compared these tests at 1b473371 with 98dc7eed, by reading. It ran none, and matched the payment files' cases by name only.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ReturningVoterTest` | Two former expected failures withhold only certified entries, not all. A third passes unchanged. | A milder fault, which follows from [ID runs](id-runs.md). **Both known issues remain** until the voters have the filters and the newest entries, so the README's rows should have been narrowed, not removed. No test keeps the liar's delay. |
+| `StateTransferSimulationTest`, the other gap tests | They also drop the manifests of runs. | Accepted; that keeps the gap open, with the same assertions. |
+| `FileStorageTest` | It no longer looks up an ID in the linked index. | **Weakened:** no run file is linked. Only preloading calls `linkIdIndex`. |
+| `EntryChecker` | A duplicate must name its recorded key. Settlement entries go to `SettlementChecker`. | As strict for payments. **Entries of groups and settlement accounts skip the checks for a repeated ID and a bank's signature**; migrations skip the latter. |
+| `IndexChecker` | It checks every key, and accepts `UNRESOLVED`. | Accepted; that never counts as new. Only `IdRunScenario` checks the second stage of every look-up. |
+| `ThinLinkTest`, `LyingMemberCommandTest` | An expected failure must pass. | Stricter |
+| `RegionReturnTest` | An expected failure has five seeds, not one. A gap comes from a truncated index. | Accepted; same deadline and assertions. |
+| `FailureDetectorTest` | In `LeaderTimeoutTest`, a step is between 375 ms and a doubling, not exactly 375 ms. | Accepted; the backoff is now unlimited, and new tests bound the recovery. |
+| `CommandExpiryTest` | The case of fast clocks passes under rules version 4. | Accepted; the README keeps the bug of version 3, which has lost its expected failure. |
+| `EditedFileTest`, `MigratedBankTest`, `RepeatedFileTest` | 41 of 136 cases were renamed or removed, mostly on claims, extended batches, shared `TxId`s and which run paid. | Accepted; those rules changed. `ReleasedFileTest` has the recorded feeds of the releases. |
+| `PaymentFileModelTest` | Overlapping runs may both report `settled`, and an inserted batch row may conflict. | Accepted by design; each payment still occurs once, and a later run may not report it as `settled`. |
+| `GatewayTest` | The parsing budget is 31.5 MiB, not 24. | Accepted; still four bodies. |
+| `conformance.test.ts` | `assertSaved` repeats no refusal, but its payments run one at a time. The pause repeats until it precedes the outcome. | Stricter assertions, **weakened workload:** clients no longer pay concurrently, even after every voter was replaced. |
+| `SentIdsTest`, `WithdrawalAfterUpgradeTest` | The cases with running processes of 0.2.0 are gone. | Accepted; that support was dropped. |
+| `DatagramTransportTest`, `HandoverTest`, `PartialPartitionTest`, `JumpMutations` | Injected ticks; no undated proof; skewed clocks; both mutants are in `IndexMutations`. | As strict or stricter |
+
+Commit 9e0c1873 (`ReadinessProver`) only withholds proofs, so it cannot admit a voter. It has no test, and [its cause](bugs/learner-promoted-before-retraction.md) is unconfirmed.
+Rules version 1 has no retraction, so there a decision that lists such a learner as incomplete now waits for its whole backfill.
