@@ -98,6 +98,9 @@ public final class BankClient extends AccountReader {
     return readBankIdentity(getBankId())
         .thenApply(
             identity -> {
+              if (identity.value().migrationPosition() != 0) {
+                bank.enableClaimCheck();
+              }
               if (identity.value().isMigrated()) {
                 bank.markMigrationVerified();
               }

@@ -7,6 +7,7 @@ import io.kestrel.client.session.FailoverCall;
 import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.Principal;
 import io.kestrel.client.session.Router;
+import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
@@ -50,6 +51,9 @@ final class BankQueue {
 
   /** What voters have said. If it is wrong, they refuse the request, which is signed again. */
   private boolean migrationHint;
+
+  /** Whether any voter has said that the bank did not start migrated. Set on any thread. */
+  private volatile boolean mayHaveClaims;
 
   private long minTimeoutNanos = Long.MAX_VALUE;
 
@@ -100,6 +104,23 @@ final class BankQueue {
     migrationHint = isMigrated;
   }
 
+  void enableClaimCheck() {
+    mayHaveClaims = true;
+  }
+
+  /** Requires a queue that is not empty. */
+  boolean isBlockedByClaimCheck() {
+    return needsClaimCheck(submissions.element());
+  }
+
+  List<Submission> listUncheckedSubmissions(int maxCount) {
+    return submissions.stream().filter(this::needsClaimCheck).limit(maxCount).toList();
+  }
+
+  private boolean needsClaimCheck(Submission submission) {
+    return mayHaveClaims && submission.hasUncheckedAlternateId();
+  }
+
   void addSubmission(Submission submission) {
     isOverloaded &= !submissions.isEmpty();
     submissions.add(submission);
@@ -133,6 +154,7 @@ final class BankQueue {
         submissions.stream()
             .limit(maxCount)
             .takeWhile(submission -> sharesRequest(submission.getTransfer().getKind()))
+            .takeWhile(submission -> !needsClaimCheck(submission))
             .count();
     return takeSubmissions(Math.max((int) sharingCount, 1));
   }
@@ -261,13 +283,16 @@ final class BankQueue {
             FailoverCall.READ_TIMEOUT_NANOS,
             new AdmissionCheck(bankId, needsMigration))
         .whenComplete(
-            (isMigrated, failure) -> {
+            (acknowledgement, failure) -> {
               if (check.isFinished()) {
                 return;
               }
               if (failure == null) {
                 runningCheck = null;
-                migrationHint = isMigrated;
+                migrationHint = acknowledgement.getBankMigrated();
+                if (acknowledgement.getBankStartedUnmigrated()) {
+                  enableClaimCheck();
+                }
                 onAdmitted.run();
               } else {
                 onRejected.accept(Failures.fromThrowable(failure));
@@ -276,16 +301,16 @@ final class BankQueue {
     return false;
   }
 
-  /** Its result is whether the voter says that the bank has migrated. */
+  /** Its result has the voter's hints on the bank's migration. */
   private record AdmissionCheck(int bankId, boolean needsMigration)
-      implements FailoverCall.Exchange<Boolean> {
+      implements FailoverCall.Exchange<Acknowledgement> {
     @Override
     public ClientFrame.Builder createFrame(ClusterSession session) {
       return ClientFrame.newBuilder().setAuthenticate(Authenticate.getDefaultInstance());
     }
 
     @Override
-    public Boolean verifyReply(ClusterSession session, ServerFrame reply) {
+    public Acknowledgement verifyReply(ClusterSession session, ServerFrame reply) {
       if (reply.getAcknowledgement().hasWriteRefusal()) {
         throw new CallFailedException(reply.getAcknowledgement().getWriteRefusal());
       }
@@ -296,7 +321,7 @@ final class BankQueue {
             "bankId=%d has not migrated, so it can submit only plain transfers; run 'kestrel bank migrate' once the network has rules version 4"
                 .formatted(bankId));
       }
-      return isMigrated;
+      return reply.getAcknowledgement();
     }
   }
 

@@ -131,6 +131,7 @@ final class ConnectionCore {
             sentIdRecorder,
             refusals,
             follower,
+            new ClaimCheck(scheduler, trustedState),
             settings);
     reads =
         new LedgerReads(

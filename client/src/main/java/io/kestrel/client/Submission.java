@@ -17,7 +17,7 @@ final class Submission {
   private static final int STORE_GRACE_TICK_COUNT = 3;
 
   private final BankQueue bank;
-  private final Transfer transfer;
+  private Transfer transfer;
 
   /** What the outcome describes: {@link #transfer}, or the payment that it cancels. */
   private final Transfer payment;
@@ -34,6 +34,7 @@ final class Submission {
   private int readGapCount;
   private int storeTickCount;
   private boolean isWithdrawn;
+  private boolean isClaimChecked;
   private boolean isSent;
   private boolean isResubmission;
   private boolean isFinished;
@@ -90,6 +91,20 @@ final class Submission {
 
   boolean needsMigratedBank() {
     return !transfer.isPlain() && transfer.getKind() != TransferKind.MIGRATION;
+  }
+
+  /** Returns whether {@link ClaimCheck} has yet to look up the alternate ID. */
+  boolean hasUncheckedAlternateId() {
+    return transfer.alternateId() != null && !isClaimChecked && !isSent;
+  }
+
+  void markClaimChecked() {
+    isClaimChecked = true;
+  }
+
+  /** Omits the alternate ID from requests. Its entry must have been added. */
+  void omitAlternateId() {
+    transfer = transfer.withDerivedId(false).withAlternateId(null);
   }
 
   void addEntry(UUID id, TransferReceipt entry) {

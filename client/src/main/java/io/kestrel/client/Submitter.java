@@ -54,6 +54,7 @@ final class Submitter {
   private final SentIdRecorder sentIds;
   private final RefusalCheck refusals;
   private final PaymentFollower follower;
+  private final ClaimCheck claimCheck;
   private final ClientSettings settings;
 
   // Shared with the application's threads.
@@ -84,6 +85,7 @@ final class Submitter {
       SentIdRecorder sentIds,
       RefusalCheck refusals,
       PaymentFollower follower,
+      ClaimCheck claimCheck,
       ClientSettings settings) {
     this.scheduler = scheduler;
     this.connectionExecutor = connectionExecutor;
@@ -93,6 +95,7 @@ final class Submitter {
     this.sentIds = sentIds;
     this.refusals = refusals;
     this.follower = follower;
+    this.claimCheck = claimCheck;
     this.settings = settings;
     tracker.setCapacityListener(this::scheduleSend);
     follower.setSubmitter(this);
@@ -254,7 +257,9 @@ final class Submitter {
                     failure -> refuseQueue(bank, failure))
             ? RequestTracker.selectLink(session, bank)
             : null;
-    if (session == null || link == null) {
+    if (session == null
+        || link == null
+        || !claimCheck.checkQueue(session, bank, () -> flushBank(bank))) {
       blockedBanks.add(bank);
       return;
     }

@@ -67,6 +67,11 @@ public record Bank(
     return migrationPosition != Entry.NO_POSITION;
   }
 
+  /** Returns whether the bank was migrated from its registration on. */
+  public boolean hasStartedMigrated() {
+    return isMigrated() && migrationPosition != keyPolicyPosition;
+  }
+
   /**
    * Returns whether a request whose first transfer has {@code firstKind} has this bank's format.
    */

@@ -23,6 +23,7 @@ import io.kestrel.core.api.session.Credential;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.api.submission.Submissions;
 import io.kestrel.core.api.submission.TransferLookups;
+import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ClientFrame;
@@ -122,8 +123,9 @@ record CallRouter(
     Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
     if (credential instanceof Credential.BankCredential bank) {
       Failure refusal = LedgerLookups.findWriteRefusal(ledger, bank.bankId(), state.getClusterId());
-      acknowledgement.setBankMigrated(
-          LedgerLookups.requireBank(ledger, bank.bankId()).isMigrated());
+      Bank registeredBank = LedgerLookups.requireBank(ledger, bank.bankId());
+      acknowledgement.setBankMigrated(registeredBank.isMigrated());
+      acknowledgement.setBankStartedUnmigrated(!registeredBank.hasStartedMigrated());
       if (refusal != null) {
         acknowledgement.setWriteRefusal(refusal);
       }

@@ -139,13 +139,43 @@ final class BankMigrationTest extends PaymentScenario {
   }
 
   @Test
-  void claimIsNeverAnOutcome() {
+  void claimWithoutItsPaymentIsPaidWithBothKeys() {
     recordClaim(TX_ID, "alias/" + UETR);
+    migrateBank();
+    simulation.getBanks().recordSigned(createPayment(UETR, null));
+    BankClient other = openOtherClient();
+
+    CompletableFuture<Outcome> unclaimed =
+        startSubmission(other, createPayment(OTHER_UETR, OTHER_TX_ID));
+    long position = assertSaved(await(startSubmission(other, createPayment(UETR, TX_ID))), OK);
+
+    assertSaved(await(unclaimed), OK);
+    assertSaved(findOutcome(OTHER_TX_ID), OK);
+    assertThat(assertSaved(findOutcome(TX_ID), OK)).isEqualTo(position);
+    assertThat(assertSaved(submitTransfer(createPayment(UETR, TX_ID)), OK)).isEqualTo(position);
+    assertThat(assertSaved(cancelKeys(UETR, TX_ID), OK)).isEqualTo(position);
+    assertThat(getPaidAmount()).isEqualTo(20);
+  }
+
+  @Test
+  void claimWithoutItsPaymentIsCancelledWithBothKeys() {
+    recordClaim(TX_ID, "alias/" + UETR);
+    migrateBank();
+    simulation.getBanks().recordSigned(Transfer.createCancellation(UETR, null));
+
+    assertSaved(cancelKeys(UETR, TX_ID), CANCELLED);
+
+    assertSaved(submitTransfer(createPayment(UETR, TX_ID)), CANCELLED);
+    assertThat(getPaidAmount()).isZero();
+  }
+
+  @Test
+  void claimIsNeverAnOutcome() {
     recordClaim(OTHER_TX_ID, "conflict");
     recordClaim(OTHER_UETR, "alias/" + OTHER_TX_ID);
     migrateBank();
 
-    assertThat(assertConflict(submitTransfer(createPayment(UETR, TX_ID))).getResult())
+    assertThat(assertConflict(submitTransfer(createPayment(UETR, OTHER_TX_ID))).getResult())
         .isEqualTo(ResultCode.DUPLICATE_ALTERNATE_ID);
     assertRefused(submitTransfer(createPayment(OTHER_UETR, null)), ErrorCode.ID_UNUSABLE);
     assertThat(findOutcome(OTHER_UETR)).isNull();

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PaymentIdentityTest extends PaymentScenario {
   PaymentIdentityTest() {
@@ -39,6 +40,17 @@ final class PaymentIdentityTest extends PaymentScenario {
           .isEqualTo(position);
     }
     assertThat(getPaidAmount()).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No entry leads from a TxId to the UETR that a resend added",
+      withExceptions = AssertionError.class)
+  void secondUetrOfAPaymentWithOnlyATxIdIsAConflict() {
+    submitTransfer(createPayment(TX_ID, null));
+    submitTransfer(createPayment(UETR, TX_ID));
+
+    assertConflict(submitTransfer(createPayment(OTHER_UETR, TX_ID)));
   }
 
   @Test

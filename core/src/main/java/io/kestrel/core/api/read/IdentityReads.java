@@ -15,8 +15,7 @@ public record IdentityReads(ExecutedState state, Ledger ledger, StatementReads s
     permissions.requireBankReader(bankId);
     Bank bank = LedgerLookups.requireBank(ledger, bankId);
     // A migration sets both positions, and an admission only the first.
-    boolean startedMigrated =
-        bank.isMigrated() && bank.migrationPosition() != bank.keyPolicyPosition();
+    boolean startedMigrated = bank.hasStartedMigrated();
     statements.replySigned(
         call,
         new IdentityStatement(
