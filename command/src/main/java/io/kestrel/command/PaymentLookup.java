@@ -94,7 +94,7 @@ public record PaymentLookup(
     return createSaved(receipts.getFirst());
   }
 
-  private static TransferReceipt getReceipt(Outcome outcome) {
+  static TransferReceipt getReceipt(Outcome outcome) {
     return outcome instanceof Outcome.Saved saved
         ? saved.receipt()
         : ((Outcome.Conflict) outcome).receipt();

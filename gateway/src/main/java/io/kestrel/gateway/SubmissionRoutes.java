@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that submit and cancel transfers. Thread-safe. */
 final class SubmissionRoutes {
@@ -91,7 +93,16 @@ final class SubmissionRoutes {
   }
 
   private List<Answer> submitPayments(List<TransferParser.Payment> payments) {
-    return submitAll(payments.size(), () -> payments.stream().map(this::applyKeyPolicy).toList());
+    return submitAll(payments.size(), () -> applyKeyPolicyToBatch(payments));
+  }
+
+  private List<Transfer> applyKeyPolicyToBatch(List<TransferParser.Payment> payments) {
+    List<@Nullable UUID> alternateIds =
+        keySelector.selectAlternateIds(
+            payments.stream().map(TransferParser.Payment::identifier).toList());
+    return IntStream.range(0, payments.size())
+        .mapToObj(index -> payments.get(index).transfer().withAlternateId(alternateIds.get(index)))
+        .toList();
   }
 
   Transfer applyKeyPolicy(TransferParser.Payment payment) {

@@ -1,0 +1,131 @@
+package io.kestrel.gateway;
+
+import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.gateway.GatewayProcess.Reply;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.support.GenesisFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A bank pays under a TxId alone, migrates with {@code --uetr-only}, and resends with a UETR. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class UetrOnlyResendTest {
+  private static final String SUBMIT = "transfer submit --from 1 --to 2 --amount 1 --currency EUR";
+  private static final UUID OLD_ID = PaymentKeys.deriveFromTransactionId("OLD");
+  private static final String EXPECTED_ERROR =
+      "with result=ok; for that payment, pass only the ID " + OLD_ID;
+
+  private EmbeddedNetwork network;
+  private Path profileFile;
+
+  @BeforeAll
+  void payAndMigrate(@TempDir Path directory) throws IOException {
+    network = new EmbeddedNetwork(directory);
+    startWithRulesVersion1();
+    profileFile =
+        network.admitBank(
+            1, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
+    network.writeProfile("bank", "lagos", "bank_id = 1\nstate_file = 'operator.state'");
+    assertCommand(SUBMIT + " --id " + OLD_ID, 0, "result ok");
+    network.runApprovedCommand("rules", "activate", 4);
+    runCommand("bank", "migrate", "--uetr-only", "--profile", profileFile);
+  }
+
+  @AfterAll
+  void stopNetwork() {
+    network.close();
+  }
+
+  @Test
+  void commandsRejectTheResendUntilTheTxIdIsOmitted() {
+    String idOption = " --id " + UUID.randomUUID();
+
+    assertCommand(SUBMIT + idOption + " --tx-id OLD", 2, EXPECTED_ERROR);
+    assertCommand("transfer cancel" + idOption + " --tx-id OLD", 2, EXPECTED_ERROR);
+
+    assertCommand("transfer get" + idOption, 1, "only the IDs that bank 1 submitted");
+    assertCommand("transfer cancel --id " + OLD_ID, 1, "Not cancelled");
+    assertCommand(SUBMIT + idOption, 0, "result ok");
+    assertCommand(SUBMIT + idOption + " --tx-id OLD", 0, "result ok");
+  }
+
+  @Test
+  void cancelledUetrDoesNotHideTheOldPayment() {
+    String cancellation = "transfer cancel --id " + UUID.randomUUID();
+    assertCommand(cancellation, 0, "Cancelled");
+
+    assertCommand(cancellation + " --tx-id OLD", 2, EXPECTED_ERROR);
+  }
+
+  @Test
+  void gatewayRejectsTheResendAndPaysAnotherTxId() throws IOException, InterruptedException {
+    String content = ",'payer_account':1,'payee_account':2,'amount':'1','currency':'EUR'}";
+    String oldKeys = "{'transfer_id':'" + UUID.randomUUID() + "','tx_id':'OLD'";
+    String newPayment = "{'transfer_id':'" + UUID.randomUUID() + "','tx_id':'NEW'" + content;
+    String batch = "{'transfers':[" + newPayment + "," + oldKeys + content + "]}";
+    try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
+      gateway.waitUntilReady();
+
+      assertPost(gateway, "/v1/transfers", oldKeys + content, 400, EXPECTED_ERROR);
+      assertPost(gateway, "/v1/cancellations", oldKeys + "}", 400, EXPECTED_ERROR);
+      assertPost(gateway, "/v1/batches", batch, 400, EXPECTED_ERROR);
+      assertPost(gateway, "/v1/transfers", newPayment, 200, "saved");
+    }
+  }
+
+  private void startWithRulesVersion1() throws IOException {
+    Path templateFile = network.getFile("template.toml");
+    List<String> names = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
+    List<Object> arguments =
+        new ArrayList<>(List.of("genesis", "--name=upgraded", "--output", templateFile));
+    arguments.add("--operator=" + network.createKey("operator"));
+    arguments.add("--operator=" + network.createKey("cosigner"));
+    names.forEach(name -> arguments.add(network.createReplica("lagos", name, "--first-voter")));
+    runCommand(arguments.toArray());
+    Genesis template = GenesisFile.read(templateFile);
+    GenesisFile.write(
+        network.getGenesisFile(),
+        new Genesis(
+            template.getBaseName(),
+            template.getSnapshotInterval(),
+            template.getOperators(),
+            template.getClusters()));
+    network.writeProfile("operator", "lagos", "state_file = 'operator.state'");
+    for (String name : names) {
+      network.startReplica(name);
+    }
+    runCommand(network.addProfile("status", "--wait=2m"));
+  }
+
+  private void assertCommand(String command, int expectedExitCode, String expectedText) {
+    CommandResult result =
+        CommandResult.runCommand(
+            Stream.concat(Stream.of(command.split(" ", -1)), Stream.of("--profile=" + profileFile))
+                .toArray());
+    assertThat(result.output() + result.errorOutput()).as(command).contains(expectedText);
+    assertThat(result.exitCode()).as(command).isEqualTo(expectedExitCode);
+  }
+
+  /** {@code body} is JSON with single quotes. */
+  private static void assertPost(
+      GatewayProcess gateway, String path, String body, int expectedStatus, String expectedText)
+      throws IOException {
+    Reply reply = gateway.sendPost(path, body.replace('\'', '"'));
+    assertThat(reply.text()).contains(expectedText);
+    assertThat(reply.status()).as(reply.text()).isEqualTo(expectedStatus);
+  }
+}
