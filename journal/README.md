@@ -152,6 +152,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A voter with a truncated segment reported a complete history](bugs/truncated-segment-reported-complete.md)
 - [A single transfer pays an old TxId again after `--uetr-only`](bugs/uetr-only-resend-of-old-txid.md)
 - [One transfer stopped all submissions of a connection (fixed)](bugs/unsubmittable-transfer-blocks-connection.md)
+- [An interrupted claim made a payment conflict with itself](bugs/interrupted-claim-burns-payment.md)
 
 ## Bugs of release 0.2.0
 

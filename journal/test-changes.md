@@ -115,3 +115,12 @@ A model-run review compared these tests at 1b473371 with 98dc7eed, by reading. I
 
 Commit 9e0c1873 (`ReadinessProver`) only withholds proofs, so it cannot admit a voter. It has no test, and [its cause](bugs/learner-promoted-before-retraction.md) is unconfirmed.
 Rules version 1 has no retraction, so there a decision that lists such a learner as incomplete now waits for its whole backfill.
+
+These later changes have had no review:
+
+| test | change | reason |
+| --- | --- | --- |
+| `ThinLinkTest` | It uses the default ranges of ID runs. Seeds, load and limits are unchanged. | With the simulator's ranges of 64 entries, it had not ended after ten minutes, against 110 s before. Half of the stack samples were in `IndexView`, which visits every run at each change. With small ranges, seed 5 had failed once, and the other verdicts are unknown. |
+| `FailoverDeadlineTest` | Seed 5 of the flapping coordinator is expected to fail. | [An open bug](fast-failover.md). |
+| `DeferredVerificationTest` | A forged fetch follows four outages, the original one included. | With one, the mutant without the check of the parent's hash survived. |
+| `claimIsNeverAnOutcome` | It uses a `conflict` claim. | It had asserted [a bug](bugs/interrupted-claim-burns-payment.md). |

@@ -72,3 +72,8 @@ On real processes, syncs of 2 s and a killed leader stopped receipts for 4.6 s i
 
 `LeaderTimeoutTest` has the outages, slow links and liars, and `SlowDiskTest` whole replicas. `TimeoutMutations` shows that the latter can fail.
 We removed six rules by hand to check the former. It missed the rule about voters that do not receive: two of four voters cannot change their view, so the test now has seven.
+
+## Open: refusals in a slow quorum
+
+An independent, model-run test put 12 replicas on 4 cores, at commit `1b473371`. One crash and one voter with syncs of 2 s stopped the coordinating region's receipts for 15 to 19 s in all three trials, and another region's for 8.7 s.
+In the logged run the leader was stable after 3 s, but the voters kept refusing writes between batches. A crash alone caused no refusal.
