@@ -114,9 +114,9 @@ A model-run review compared these tests at 1b473371 with 98dc7eed, by reading. I
 | `DatagramTransportTest`, `HandoverTest`, `PartialPartitionTest`, `JumpMutations` | Injected ticks; no undated proof; skewed clocks; both mutants are in `IndexMutations`. | As strict or stricter |
 
 Commit 9e0c1873 (`ReadinessProver`) only withholds proofs, so it cannot admit a voter. It has no test, and [its cause](bugs/learner-promoted-before-retraction.md) is unconfirmed.
-Rules version 1 has no retraction, so there a decision that lists such a learner as incomplete now waits for its whole backfill.
+Rules version 1 has no retraction, so there such a learner waited for its whole backfill, which also hid a mutation. The change now applies from version 2 on.
 
-These later changes have had no review:
+A second model-run review read these later changes. It judged the first two **weakened**, since each followed a failure that was not fixed: the first against the previous commit only, the second also against 0.3.0. The others are as strict or stricter.
 
 | test | change | reason |
 | --- | --- | --- |

@@ -9,3 +9,4 @@
 **Fix.** Not tried.
 
 **Test.** None fails now. At commit `bc0a03ad`, seeds 2 to 26 pass with datagrams, seed 5 included. That does not show a fix, since only one seed in 50 had failed. `-DwideArea.seeds=100` searches for another.
+That search preceded the ID runs. Afterwards seed 5 failed once, untraced, with the simulator's small ranges. The test [now uses the default ranges](../test-changes.md); pass `SimulatedStorage.SETTINGS.runLayout()` to try that case.

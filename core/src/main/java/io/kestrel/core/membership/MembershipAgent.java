@@ -172,6 +172,7 @@ public final class MembershipAgent implements ExecutionListener {
     boolean mayVote = isReadyToVote.getAsBoolean();
     HistoryStatus history = syncStatus.get();
     prover.proveReadiness(
+        ledger.getRules(),
         cluster,
         member,
         mayVote && eraser.areEndedKeysErased(),

@@ -19,6 +19,7 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
@@ -76,6 +77,7 @@ public final class ReadinessProver {
    * @param historyComplete whether it holds the whole history now, whatever the ledger lists
    */
   void proveReadiness(
+      Rules rules,
       ClusterState cluster,
       MemberState self,
       boolean mayVote,
@@ -95,7 +97,10 @@ public final class ReadinessProver {
       // The limit of f incomplete voters does not count a learner that is listed as complete.
       // The next decision lists one so too, with the same key, until its retraction has executed.
       boolean awaitsRetraction =
-          !historyComplete && self.isComplete() && self.getRole() == MemberRole.LEARNER;
+          rules.hasAlternativeDecisions()
+              && !historyComplete
+              && self.isComplete()
+              && self.getRole() == MemberRole.LEARNER;
       if (listed != null
           && !awaitsRetraction
           && (historyComplete || !listed.complete() || self.getRole() != MemberRole.LEARNER)) {
