@@ -2,11 +2,8 @@ package io.kestrel.command;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.PaymentKeys;
-import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.support.GenesisFile;
-import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,12 +25,6 @@ public final class LegacyIdResolver {
     this.bank = bank;
     this.awaiter = awaiter;
     this.genesisRulesVersion = genesisRulesVersion;
-  }
-
-  public static LegacyIdResolver create(ProfileConnection connection, CallAwaiter awaiter)
-      throws IOException {
-    int rulesVersion = GenesisFile.read(connection.getProfile().genesisFile()).getRulesVersion();
-    return new LegacyIdResolver(connection.getBank(), awaiter, rulesVersion);
   }
 
   /** Returns the key that release 0.1.0 derived from {@code id} without hyphens, if it took it. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.command.AddressConverter;
-import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
@@ -96,7 +95,7 @@ public final class GatewayCommand implements Callable<Integer> {
         token,
         readToken,
         connection.getBank(),
-        LegacyIdResolver.create(connection, HttpError::awaitAnswer));
+        connection.createLegacyIdResolver(HttpError::awaitAnswer));
   }
 
   private void startListening(Gateway gateway, InetSocketAddress address) {

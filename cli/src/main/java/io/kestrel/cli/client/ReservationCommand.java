@@ -5,7 +5,6 @@ import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.command.Amounts;
-import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.command.PaymentKeySelector;
@@ -101,7 +100,8 @@ public final class ReservationCommand {
         output.printProgress("Submitting with --id " + payment.id());
       } else {
         payment =
-            LegacyIdResolver.create(connection, connection::await)
+            connection
+                .createLegacyIdResolver(connection::await)
                 .resolveIds(List.of(payment))
                 .getFirst();
       }

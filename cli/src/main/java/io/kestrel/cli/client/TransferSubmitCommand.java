@@ -5,7 +5,6 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.FieldParser;
-import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.command.PaymentKeySelector;
@@ -144,7 +143,8 @@ final class TransferSubmitCommand implements Callable<Integer> {
         output.printProgress("Submitting with --id " + transfer.id());
       } else {
         transfer =
-            LegacyIdResolver.create(connection, connection::await)
+            connection
+                .createLegacyIdResolver(connection::await)
                 .resolveIds(List.of(transfer))
                 .getFirst();
       }
