@@ -45,6 +45,7 @@
     <netty.epoll.classifier>linux-x86_64</netty.epoll.classifier>
     <rocksdb.classifier>linux64</rocksdb.classifier>
     <rocksdb.platform>linux64</rocksdb.platform>
+    <zstd.platform>linux/amd64</zstd.platform>
     <!-- The disabled checks reject records that hold arrays and enums encoded by ordinal. -->
     <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ThreadPriorityCheck:OFF -Xep:AnnotateFormatMethod:OFF -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ArgGroup,picocli.CommandLine.ParentCommand</nullaway.options>
@@ -165,6 +166,11 @@
         <groupId>com.google.protobuf</groupId>
         <artifactId>protobuf-java</artifactId>
         <version>${protobuf.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-28</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>
@@ -414,6 +420,7 @@
         <accp.classifier>linux-aarch_64</accp.classifier>
         <netty.epoll.classifier>linux-aarch_64</netty.epoll.classifier>
         <rocksdb.platform>linux-aarch64</rocksdb.platform>
+        <zstd.platform>linux/aarch64</zstd.platform>
       </properties>
     </profile>
     <profile>
@@ -427,6 +434,7 @@
       <properties>
         <accp.classifier>osx-x86_64</accp.classifier>
         <rocksdb.platform>osx-x86_64</rocksdb.platform>
+        <zstd.platform>darwin/x86_64</zstd.platform>
         <rocksdb.classifier>osx</rocksdb.classifier>
       </properties>
     </profile>
@@ -441,6 +449,7 @@
       <properties>
         <accp.classifier>osx-aarch_64</accp.classifier>
         <rocksdb.platform>osx-arm64</rocksdb.platform>
+        <zstd.platform>darwin/aarch64</zstd.platform>
         <rocksdb.classifier>osx</rocksdb.classifier>
       </properties>
     </profile>

@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-consensus</artifactId>
     </dependency>

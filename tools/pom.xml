@@ -90,10 +90,11 @@
                 <unzip dest="${project.build.directory}/native">
                   <restrict>
                     <path refid="maven.runtime.classpath"/>
-                    <name regex="rocksdbjni|AmazonCorretto|netty-.*native.*"/>
+                    <name regex="rocksdbjni|zstd-jni|AmazonCorretto|netty-.*native.*"/>
                   </restrict>
                   <patternset>
                     <include name="librocksdbjni-${rocksdb.platform}.*"/>
+                    <include name="${zstd.platform}/libzstd-jni-*"/>
                     <include name="**/libamazonCorrettoCryptoProvider.*"/>
                     <include name="META-INF/native/libnetty_*.so"/>
                   </patternset>

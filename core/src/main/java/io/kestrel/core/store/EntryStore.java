@@ -79,7 +79,24 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
     return start;
   }
 
-  /** Returns the missing ranges in ascending order, split at segment boundaries. Thread-safe. */
+  /**
+   * Declares that the entries below {@code position}, a segment boundary, need not be stored. It is
+   * 0 after each start. Thread-safe.
+   */
+  void setRetentionFloor(long position);
+
+  long getRetentionFloor();
+
+  /**
+   * Deletes at most {@code maxFileCount} files below the retention floor, and returns their number.
+   * The roots of their segments are kept durably first. Blocks; thread-safe.
+   */
+  int deleteBelowRetentionFloor(int maxFileCount);
+
+  /**
+   * Returns the missing ranges from the retention floor on, in ascending order, split at segment
+   * boundaries. Thread-safe.
+   */
   List<PositionRange> getMissingRanges();
 
   /**

@@ -20,7 +20,7 @@ public final class PackedEntries extends AbstractList<byte[]> implements RandomA
   /** The offset of each entry's length, followed by the end of the last entry. */
   private final int[] offsets;
 
-  private PackedEntries(ByteReader reader, int entryCount) {
+  PackedEntries(ByteReader reader, int entryCount) {
     buffer = reader.getBuffer();
     offsets = new int[entryCount + 1];
     offsets[0] = reader.getOffset();

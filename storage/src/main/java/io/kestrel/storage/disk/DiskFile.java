@@ -7,14 +7,9 @@ import java.lang.foreign.MemorySegment;
 /**
  * An open file. Thread-safe. A power loss may drop or tear any write since the last {@link #sync}.
  */
-public interface DiskFile extends AutoCloseable {
+public interface DiskFile extends ByteRangeSource, AutoCloseable {
   /** How much a long write adds between two calls of {@link #startWriteback}. */
   int WRITEBACK_BYTES = 256 << 10;
-
-  long getSize();
-
-  /** Returns {@code length} bytes, or fewer if the file ends first. */
-  byte[] read(long fileOffset, int length);
 
   /** Does what {@link #read} does at the start of {@code buffer}, and returns the byte count. */
   default int readInto(long fileOffset, byte[] buffer, int length) {

@@ -61,7 +61,7 @@ public final class Frames {
 
   /** Reads a frame of at most {@code maxBodyBytes} like {@link #decode}. */
   public static @Nullable ByteReader read(
-      DiskFile file, long fileOffset, int maxBodyBytes, long seed) {
+      ByteRangeSource file, long fileOffset, int maxBodyBytes, long seed) {
     byte[] header = file.read(fileOffset, HEADER_BYTES);
     int length = header.length < HEADER_BYTES ? 0 : getBodyLength(header, 0);
     if (length <= 0 || length > Math.min(maxBodyBytes, file.getSize() - fileOffset)) {
@@ -76,7 +76,8 @@ public final class Frames {
     return decode(file.read(fileOffset, HEADER_BYTES + length), 0, seed);
   }
 
-  private static int computeStoredChecksum(DiskFile file, long bodyOffset, int length, long seed) {
+  private static int computeStoredChecksum(
+      ByteRangeSource file, long bodyOffset, int length, long seed) {
     CRC32C checksum = startChecksum(seed);
     for (long offset = 0; offset < length; offset += READ_CHUNK_BYTES) {
       checksum.update(

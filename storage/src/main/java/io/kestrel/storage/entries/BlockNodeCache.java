@@ -17,19 +17,19 @@ final class BlockNodeCache {
   /** Returns the node, or null unless {@code block} has all its entries. */
   @Nullable Hash findNode(@Nullable StoredBlock block, int level, long index) {
     if (block == null
-        || index << level < block.start()
+        || index << level < block.getStart()
         || SegmentLayout.getLastPosition(level, index) >= block.getEnd()) {
       return null;
     }
     if (!block.equals(cachedBlock)) {
       cachedBlock = block;
-      nodes = new Hash[2 * (int) (block.getEnd() - block.start())];
+      nodes = new Hash[2 * (int) (block.getEnd() - block.getStart())];
     }
     return computeNode(block, level, index);
   }
 
   private Hash computeNode(StoredBlock block, int level, long index) {
-    int slot = 2 * (int) ((index << level) - block.start()) + (1 << level) - 1;
+    int slot = 2 * (int) ((index << level) - block.getStart()) + (1 << level) - 1;
     Hash node = nodes[slot];
     if (node == null) {
       node =

@@ -14,7 +14,7 @@ final class DerivedDataVerifier {
   private static final SegmentLayout LAYOUT = SegmentLayout.DEFAULT;
 
   private final MerkleFrontier frontier = new MerkleFrontier();
-  private final MemoryBlock expectedBlock = new MemoryBlock(LAYOUT, 0);
+
   private SegmentIndex expectedIndex = new SegmentIndex(LAYOUT, 0);
 
   void startFile() {
@@ -22,14 +22,15 @@ final class DerivedDataVerifier {
   }
 
   void verifyBlock(StoredBlock block, int frameBytes) {
-    if (block.getEnd() > LAYOUT.getBlockEnd(block.start())
-        || !Arrays.equals(computeNodes(block), block.nodes())) {
+    if (block.getEnd() > LAYOUT.getBlockEnd(block.getStart())
+        || !Arrays.equals(
+            StoredBlock.computeNodes(LAYOUT, block.getEntries(), frontier), block.getNodes())) {
       throw new VerificationException(
           "the block from position=%d to position=%d lacks the Merkle nodes of its entries"
-              .formatted(block.start(), block.getEnd()));
+              .formatted(block.getStart(), block.getEnd()));
     }
     expectedIndex.addBlock(
-        block.getEnd(), expectedIndex.getBlocksEndOffset() + frameBytes, block.nodes());
+        block.getEnd(), expectedIndex.getBlocksEndOffset() + frameBytes, block.getNodes());
   }
 
   void verifyIndex(DiskFile sealedFile, String name) {
@@ -38,14 +39,5 @@ final class DerivedDataVerifier {
         || !Arrays.equals(index.readRaw(index.getRemaining()), expectedIndex.toBytes())) {
       throw new VerificationException(name + " lacks the index of its blocks");
     }
-  }
-
-  private byte[] computeNodes(StoredBlock block) {
-    expectedBlock.reset(block.start());
-    for (long position = block.start(); position < block.getEnd(); position++) {
-      block.visitEntry(position, expectedBlock::append);
-    }
-    expectedBlock.createHashingTask(frontier, block.getEnd()).run();
-    return expectedBlock.copyStoredNodes(block.getEnd());
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.EntryBlock;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
@@ -126,10 +127,7 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   /** Encodes the positions {@code [rangeStart, rangeEnd)} as a {@link StoredBlock}. */
   void encodeRange(ByteWriter writer, long rangeStart, long rangeEnd) {
     int offset = getEntryOffset(rangeStart);
-    writer
-        .writeByte(StoredBlock.VERSION)
-        .writeVarLong(rangeStart)
-        .writeShort((int) (rangeEnd - rangeStart))
+    EntryBlock.writePlainHeader(writer, rangeStart, (int) (rangeEnd - rangeStart))
         .writeRaw(entries.getBuffer(), offset, getEntryOffset(rangeEnd) - offset)
         .writeRaw(copyStoredNodes(rangeEnd));
   }

@@ -52,8 +52,14 @@ final class SegmentFiles implements AutoCloseable {
   private final Queue<SegmentFile> cachedFiles = new ArrayDeque<>();
   private final List<Object> segmentLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toList();
 
-  /** Sealed files hold every position below this, so scans start here. Guarded by this. */
+  /**
+   * Sealed files hold every position from the retention floor to this, so scans start here. Guarded
+   * by this.
+   */
   private long sealedPrefixEnd;
+
+  /** Guarded by this. */
+  private long retentionFloor;
 
   private final AtomicInteger quarantineCount = new AtomicInteger();
 
@@ -130,6 +136,37 @@ final class SegmentFiles implements AutoCloseable {
     }
     addRanges(ranges, position, size);
     return ranges;
+  }
+
+  synchronized void setRetentionFloor(long position) {
+    sealedPrefixEnd = position < retentionFloor ? position : Math.max(sealedPrefixEnd, position);
+    retentionFloor = position;
+  }
+
+  synchronized long getRetentionFloor() {
+    return retentionFloor;
+  }
+
+  /** Returns the first files below {@code end}, a segment boundary. */
+  List<SegmentFile> listFilesBelow(long end, int maxFileCount) {
+    return filesByStart.headMap(end).values().stream().limit(maxFileCount).toList();
+  }
+
+  void deleteFiles(List<SegmentFile> expired) {
+    // The name of the file of pinned nodes must be durable before any deletion is.
+    directory.sync();
+    for (SegmentFile listed : expired) {
+      synchronized (getSegmentLock(listed.start())) {
+        SegmentFile file = findFile(listed.start());
+        if (file != null) {
+          removeFile(file);
+          closeFile(file);
+          directory.delete(file.getName());
+          // The old name must be gone durably before another file covers its positions.
+          directory.sync();
+        }
+      }
+    }
   }
 
   boolean holdsPosition(long position) {
@@ -251,7 +288,7 @@ final class SegmentFiles implements AutoCloseable {
   private long compareEntries(MemoryBlock block, StoredBlock stored, long firstPosition) {
     long end = Math.min(block.getEnd(), stored.getEnd());
     boolean isEqual =
-        end < stored.getEnd() || Arrays.equals(block.copyStoredNodes(end), stored.nodes());
+        end < stored.getEnd() || Arrays.equals(block.copyStoredNodes(end), stored.getNodes());
     for (long position = firstPosition; isEqual && position < end; position++) {
       isEqual = Arrays.equals(block.copyEntry(position), stored.getEntry(position));
     }
@@ -324,13 +361,17 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  private void quarantineFile(SegmentFile file) {
-    removeFile(file);
-    quarantineCount.incrementAndGet();
+  private void closeFile(SegmentFile file) {
     sealedIndexes.remove(file);
     if (file.writer() != null) {
       file.writer().close();
     }
+  }
+
+  private void quarantineFile(SegmentFile file) {
+    removeFile(file);
+    quarantineCount.incrementAndGet();
+    closeFile(file);
     if (directory.listFiles(file.getName()).contains(file.getName())) {
       directory.rename(file.getName(), file.getName() + DAMAGED_SUFFIX);
     }
@@ -349,7 +390,7 @@ final class SegmentFiles implements AutoCloseable {
 
   private synchronized void removeFile(SegmentFile file) {
     filesByStart.remove(file.start());
-    sealedPrefixEnd = Math.min(sealedPrefixEnd, file.start());
+    sealedPrefixEnd = Math.clamp(file.start(), retentionFloor, sealedPrefixEnd);
   }
 
   private @Nullable SegmentFile findFile(long position) {

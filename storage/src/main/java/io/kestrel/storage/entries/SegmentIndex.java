@@ -38,6 +38,34 @@ final class SegmentIndex implements Encodable {
     return index;
   }
 
+  /** Returns the encoded size of the index of a whole segment of full blocks. */
+  static int computeFullSizeBytes(SegmentLayout layout) {
+    int blockCount = 1 << (layout.segmentLevel() - layout.blockLevel());
+    return 1
+        + 2 * Integer.BYTES
+        + blockCount * BLOCK_RECORD_BYTES
+        + (2 * blockCount - 1) * Hash.SIZE;
+  }
+
+  /**
+   * Returns whether this describes a whole segment of full blocks of at most {@code maxFrameBytes}.
+   */
+  synchronized boolean hasFullBlocks(long maxFrameBytes) {
+    int blockCount = 1 << (layout.segmentLevel() - layout.blockLevel());
+    boolean isValid =
+        blockRecords.getSize() == blockCount * BLOCK_RECORD_BYTES
+            && nodes.getSize() == (2 * blockCount - 1) * Hash.SIZE;
+    for (int blockIndex = 0; isValid && blockIndex < blockCount; blockIndex++) {
+      long startOffset = getEndOffset(blockIndex - 1);
+      isValid =
+          BigEndian.getInt(blockRecords.getBuffer(), blockIndex * BLOCK_RECORD_BYTES)
+                  == (blockIndex + 1) << layout.blockLevel()
+              && getEndOffset(blockIndex) > startOffset
+              && getEndOffset(blockIndex) <= startOffset + maxFrameBytes;
+    }
+    return isValid;
+  }
+
   @Override
   public synchronized void encode(ByteWriter writer) {
     writer

@@ -1,5 +1,7 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.PositionRange;
+
 /**
  * How positions map to files. It is part of the stored format; only the simulator and tests use
  * another than {@link #DEFAULT}, to reach segment boundaries with few entries.
@@ -10,6 +12,10 @@ package io.kestrel.storage.entries;
  */
 public record SegmentLayout(int blockLevel, int segmentLevel) {
   public static final SegmentLayout DEFAULT = new SegmentLayout(7, 16);
+
+  public PositionRange getSegmentRange(long segmentIndex) {
+    return new PositionRange(segmentIndex << segmentLevel, (segmentIndex + 1) << segmentLevel);
+  }
 
   /** Returns the first block boundary above {@code position}. */
   long getBlockEnd(long position) {

@@ -152,8 +152,8 @@ public final class SegmentScanner {
       SegmentLayout layout = SegmentLayout.DEFAULT;
       long nodeCount =
           layout.countNodes(layout.blockLevel(), block.getEnd())
-              - layout.countNodes(layout.blockLevel(), block.start());
-      return block.nodes().length < nodeCount * Hash.SIZE;
+              - layout.countNodes(layout.blockLevel(), block.getStart());
+      return block.getNodes().length < nodeCount * Hash.SIZE;
     } catch (DecodeException _) {
       return true;
     }
@@ -163,7 +163,7 @@ public final class SegmentScanner {
     if (StoredBlock.isBlock(frame)) {
       int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
       StoredBlock block = StoredBlock.decode(frame);
-      expectPosition(block.start());
+      expectPosition(block.getStart());
       for (; nextPosition < block.getEnd(); nextPosition++) {
         visitor.visitEntry(nextPosition, block.getEntry(nextPosition));
       }

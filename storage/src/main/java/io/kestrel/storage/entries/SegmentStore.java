@@ -225,6 +225,37 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
+  public void setRetentionFloor(long position) {
+    InvariantViolation.check(
+        position == layout.getSegmentStart(position), "the retention floor is inside a segment");
+    files.setRetentionFloor(position);
+  }
+
+  @Override
+  public long getRetentionFloor() {
+    return files.getRetentionFloor();
+  }
+
+  @Override
+  public int deleteBelowRetentionFloor(int maxFileCount) {
+    long end =
+        Math.min(getRetentionFloor(), layout.getSegmentStart(recentEntries.getWrittenSize()));
+    List<SegmentFile> expired = files.listFilesBelow(end, maxFileCount);
+    for (SegmentFile file : expired) {
+      long segmentIndex = file.start() >>> layout.segmentLevel();
+      Hash root = findStoredNode(layout.segmentLevel(), segmentIndex);
+      if (root != null) {
+        pinnedNodes.addNode(layout.segmentLevel(), segmentIndex, root);
+      }
+    }
+    if (!expired.isEmpty()) {
+      pinnedNodes.sync();
+      files.deleteFiles(expired);
+    }
+    return expired.size();
+  }
+
+  @Override
   public List<PositionRange> getMissingRanges() {
     return files.listMissingRanges(recentEntries.getWrittenSize());
   }
@@ -461,7 +492,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
       while (!blocks.isEmpty() && position >= blocks.getFirst().getEnd()) {
         blocks.removeFirst();
       }
-      return !blocks.isEmpty() && position >= blocks.getFirst().start();
+      return !blocks.isEmpty() && position >= blocks.getFirst().getStart();
     }
   }
 }

@@ -12,7 +12,7 @@ record SegmentTrailer(long indexOffset) implements Encodable {
   /** The first byte of a trailer's frame. */
   static final int VERSION = 0xC1;
 
-  private static final int BODY_BYTES = 1 + Long.BYTES;
+  static final int BODY_BYTES = 1 + Long.BYTES;
 
   /** Returns the body of the file's index, or null if it or the trailer is damaged. */
   static @Nullable ByteReader readIndexFrame(DiskFile file) {

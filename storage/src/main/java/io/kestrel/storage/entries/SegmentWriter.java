@@ -90,7 +90,7 @@ final class SegmentWriter implements AutoCloseable {
       long endOffset = index.getBlocksEndOffset() + Frames.HEADER_BYTES + frame.getRemaining();
       StoredBlock block = StoredBlock.decode(frame);
       end = block.getEnd();
-      index.addBlock(end, endOffset, block.nodes());
+      index.addBlock(end, endOffset, block.getNodes());
     }
   }
 }

@@ -1,19 +1,31 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.EntryBlock;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.codec.DecodeException;
-import java.util.Arrays;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A block as read from a segment file; {@link MemoryBlock#encodeRange} writes it.
- *
- * @param entryBounds each entry's offset in {@code buffer}, followed by its end offset
- * @param nodes the Merkle nodes, from the block level up, that the entries complete
+ * A block's frame in a segment file. It is decompressed at the first use of an entry. Not
+ * thread-safe.
  */
-record StoredBlock(long start, byte[] buffer, int[] entryBounds, byte[] nodes) {
-  /** The first byte of a block's frame. */
-  static final int VERSION = 1;
+final class StoredBlock implements Encodable {
+  private final EntryBlock content;
+
+  /** The Merkle nodes, from the block level up, that the entries complete. */
+  private final byte[] nodes;
+
+  private @Nullable PackedEntries entries;
+
+  StoredBlock(EntryBlock content, byte[] nodes) {
+    this.content = content;
+    this.nodes = nodes;
+  }
 
   /** Tells a block from the index and the trailer that follow the blocks of a file. */
   static boolean isBlock(ByteReader frame) {
@@ -22,34 +34,59 @@ record StoredBlock(long start, byte[] buffer, int[] entryBounds, byte[] nodes) {
   }
 
   static StoredBlock decode(ByteReader reader) {
-    reader.expectVersion("segment block", VERSION);
-    long start = reader.readVarLong();
-    int entryCount = reader.readShort();
-    int[] entryBounds = new int[2 * entryCount];
-    for (int index = 0; index < entryCount; index++) {
-      long length = reader.readVarLong();
-      if (length > reader.getRemaining()) {
-        throw new DecodeException("entry length=" + length + " exceeds its block");
-      }
-      entryBounds[2 * index] = reader.getOffset();
-      reader.skip((int) length);
-      entryBounds[2 * index + 1] = reader.getOffset();
-    }
-    return new StoredBlock(
-        start, reader.getBuffer(), entryBounds, reader.readRaw(reader.getRemaining()));
+    return new StoredBlock(EntryBlock.decode(reader), reader.readRaw(reader.getRemaining()));
+  }
+
+  /** Appends {@code entries} to {@code frontier}, and returns the nodes that their frame stores. */
+  static byte[] computeNodes(SegmentLayout layout, PackedEntries entries, MerkleFrontier frontier) {
+    ByteWriter nodes = new ByteWriter(2 * Hash.SIZE);
+    MerkleFrontier.NodeListener listener =
+        (level, _, hash) -> {
+          if (level >= layout.blockLevel() && level <= layout.segmentLevel()) {
+            nodes.writeRaw(hash);
+          }
+        };
+    entries.visitEntries(
+        0,
+        entries.size(),
+        (buffer, offset, length) -> frontier.append(buffer, offset, length, listener));
+    return nodes.toByteArray();
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.write(content).writeRaw(nodes);
+  }
+
+  EntryBlock getContent() {
+    return content;
+  }
+
+  byte[] getNodes() {
+    return nodes;
+  }
+
+  long getStart() {
+    return content.getStart();
   }
 
   long getEnd() {
-    return start + entryBounds.length / 2;
+    return content.getEnd();
+  }
+
+  PackedEntries getEntries() {
+    if (entries == null) {
+      entries = content.readEntries();
+    }
+    return entries;
   }
 
   void visitEntry(long position, EntrySink visitor) {
-    int index = 2 * (int) (position - start);
-    visitor.append(buffer, entryBounds[index], entryBounds[index + 1] - entryBounds[index]);
+    int index = (int) (position - getStart());
+    getEntries().visitEntries(index, index + 1, visitor);
   }
 
   byte[] getEntry(long position) {
-    int index = 2 * (int) (position - start);
-    return Arrays.copyOfRange(buffer, entryBounds[index], entryBounds[index + 1]);
+    return getEntries().get((int) (position - getStart()));
   }
 }

@@ -110,6 +110,21 @@ public final class WriteOnceEntryStore implements EntryStore {
     throw new UnsupportedOperationException("this baseline only appends and reads");
   }
 
+  @Override
+  public void setRetentionFloor(long position) {
+    throw new UnsupportedOperationException("this baseline only appends and reads");
+  }
+
+  @Override
+  public long getRetentionFloor() {
+    return 0;
+  }
+
+  @Override
+  public int deleteBelowRetentionFloor(int maxFileCount) {
+    return 0;
+  }
+
   /** This store never replaces an entry. */
   @Override
   public int getRevision() {

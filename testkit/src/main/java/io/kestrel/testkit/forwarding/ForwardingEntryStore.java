@@ -123,4 +123,19 @@ public abstract class ForwardingEntryStore implements EntryStore {
   public long quarantineUnverified(MerkleFrontier frontier, long trustedSize) {
     return delegate.quarantineUnverified(frontier, trustedSize);
   }
+
+  @Override
+  public void setRetentionFloor(long position) {
+    delegate.setRetentionFloor(position);
+  }
+
+  @Override
+  public long getRetentionFloor() {
+    return delegate.getRetentionFloor();
+  }
+
+  @Override
+  public int deleteBelowRetentionFloor(int maxFileCount) {
+    return delegate.deleteBelowRetentionFloor(maxFileCount);
+  }
 }
