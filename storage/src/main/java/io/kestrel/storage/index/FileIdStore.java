@@ -158,13 +158,12 @@ public final class FileIdStore implements IdStore, AutoCloseable {
     IndexView view = catalog.getView();
     return measureBacklog(mergeLimit) != Backlog.NONE
         || catalog.hasRemovedRuns()
-        || (view.runs.size() > view.localRuns.size()
-            && !view.listObsoleteRuns(retainedRuns).isEmpty());
+        || !view.runs.listObsoleteRuns(retainedRuns).isEmpty();
   }
 
   @Override
   public Backlog runMaintenanceStep(long mergeLimit, Set<IdRun> retainedRuns) {
-    List<RunFile> obsolete = catalog.getView().listObsoleteRuns(retainedRuns);
+    List<RunFile> obsolete = catalog.getView().runs.listObsoleteRuns(retainedRuns);
     if (!obsolete.isEmpty()) {
       catalog.deleteRuns(obsolete::contains);
     }
@@ -182,7 +181,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
 
   @Override
   public @Nullable RunManifest findManifest(IdRun run) {
-    RunFile file = catalog.getView().findFile(run);
+    RunFile file = catalog.getView().runs.findFile(run);
     return file == null ? null : file.manifest;
   }
 
@@ -322,13 +321,13 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   /** Returns null if the run is absent or damaged, or does not meet {@code condition}. */
   private <T> @Nullable T readRun(
       IdRun run, Predicate<RunFile> condition, Function<RunFile, T> reader) {
-    RunFile file = catalog.getView().findFile(run);
+    RunFile file = catalog.getView().runs.findFile(run);
     if (file == null || !condition.test(file)) {
       return null;
     }
     try {
       return catalog
-          .readView(view -> Optional.of(file).filter(view.runs::contains).map(reader))
+          .readView(view -> Optional.of(file).filter(view.runs::containsFile).map(reader))
           .orElse(null);
     } catch (VerificationException _) {
       catalog.deleteDamagedRun(file);

@@ -46,7 +46,7 @@ final class IndexCatalog implements AutoCloseable {
         runs.addAll(openOrDelete(name));
       }
     }
-    view = new IndexView(openTable, List.of(), runs);
+    view = new IndexView(openTable, List.of(), RunList.EMPTY.replaceRuns(List.of(), runs));
   }
 
   /** The caller may read the view's ranges and manifests; its contents need {@link #readView}. */
@@ -139,14 +139,15 @@ final class IndexCatalog implements AutoCloseable {
       directory.rename(temporaryName, name);
       directory.sync();
       replaceRuns(
-          view.runs.stream().filter(run -> run.name.equals(name)).toList(), openOrDelete(name));
+          view.runs.listAll().stream().filter(run -> run.name.equals(name)).toList(),
+          openOrDelete(name));
     }
   }
 
   /** Durably deletes the runs that meet {@code condition}. */
   void deleteRuns(Predicate<RunFile> condition) {
     synchronized (fileLock) {
-      List<RunFile> deleted = view.runs.stream().filter(condition).toList();
+      List<RunFile> deleted = view.runs.listAll().stream().filter(condition).toList();
       replaceRuns(deleted, List.of());
       deleted.forEach(run -> directory.delete(run.name));
       // Also without a deletion, since a killed process may have left one that is not durable.
@@ -156,7 +157,7 @@ final class IndexCatalog implements AutoCloseable {
 
   void deleteDamagedRun(RunFile run) {
     synchronized (fileLock) {
-      if (view.runs.contains(run)) {
+      if (view.runs.containsFile(run)) {
         damagedRunCount.incrementAndGet();
         deleteRuns(run::equals);
       }
@@ -194,7 +195,7 @@ final class IndexCatalog implements AutoCloseable {
 
   @Override
   public void close() {
-    concatenate(takeRemovedRuns(), view.runs).forEach(RunFile::close);
+    concatenate(takeRemovedRuns(), view.runs.listAll()).forEach(RunFile::close);
   }
 
   private boolean isCurrent(long startGeneration) {
@@ -213,8 +214,7 @@ final class IndexCatalog implements AutoCloseable {
 
   private synchronized void replaceRuns(List<RunFile> removed, List<RunFile> added) {
     removedRuns.addAll(removed);
-    List<RunFile> kept = view.runs.stream().filter(run -> !removed.contains(run)).toList();
-    view = new IndexView(view.openTable, view.closedTables, concatenate(kept, added));
+    view = new IndexView(view.openTable, view.closedTables, view.runs.replaceRuns(removed, added));
   }
 
   private static <T> List<T> concatenate(List<T> first, List<T> second) {

@@ -118,7 +118,7 @@ final class RunBuilder implements AutoCloseable {
   }
 
   List<List<RunFile>> listMerges(long limit) {
-    return catalog.isSuspended() ? List.of() : catalog.getView().listMerges(layout, limit);
+    return catalog.isSuspended() ? List.of() : catalog.getView().runs.listMerges(layout, limit);
   }
 
   @Override

@@ -14,9 +14,13 @@ import java.util.random.RandomGenerator;
 
 /** Opens the real storage classes on a {@link SimulatedDisk}, with small files and buffers. */
 public final class SimulatedStorage {
+  /** A look-up tests each ID run, so the higher levels keep their count logarithmic. */
   public static final StorageSettings SETTINGS =
       new StorageSettings(
-          32 << 10, new SegmentLayout(2, 6), 4 << 10, new RunLayout(2, List.of(6, 8, 10)));
+          32 << 10,
+          new SegmentLayout(2, 6),
+          4 << 10,
+          new RunLayout(2, List.of(6, 8, 10, 12, 14, 16, 18)));
 
   private SimulatedStorage() {}
 
