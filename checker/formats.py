@@ -171,6 +171,10 @@ def read_rules_report(reader):
     return cluster_id, rules_version
 
 
+def read_hash(reader):
+    return reader.read_bytes(HASH_BYTES)
+
+
 def read_id_runs(reader):
     return reader.read_list(
         lambda run: (run.read_u63(), run.read_u63(), run.read_bytes(HASH_BYTES))
@@ -197,7 +201,7 @@ OPERATIONS = {
     10: ("remove_auditor", KEY),
     16: ("set_operators", read_scope, read_operator_set),
     17: ("activate_rules", U16, lambda reader: reader.read_list(read_rules_report)),
-    18: ("withdraw_command", lambda reader: reader.read_bytes(HASH_BYTES)),
+    18: ("withdraw_command", read_hash),
     32: ("add_region", STRING, STRING, read_operator_set, read_member_names),
     33: ("cancel_region", U16),
     34: ("retire_region", U16, U16),
@@ -206,11 +210,13 @@ OPERATIONS = {
     50: ("replace_member", STRING, read_member_name),
     51: ("cancel_change", STRING),
     56: ("set_member_addresses", read_member_name),
+    60: ("set_archive", lambda reader: reader.read_u8() and reader.read_string(), U63, U8),
     64: ("register_epoch_keys", read_keys),
     65: ("replace_epoch_keys", read_keys, U8),
     66: ("report_ready",),
     67: ("report_complete",),
     68: ("report_keys_erased",),
+    71: ("certify_history", U16, U63, U63, U63, U63, read_hash, read_hash, read_run_signatures),
     72: ("certify_id_runs", U16, U63, read_id_runs, read_run_signatures),
 }
 

@@ -56,15 +56,6 @@ public record CertifiedRuns(List<IdRun> runs) implements Encodable {
       ReplicaOperation.CertifyIdRuns operation,
       long position) {
     IdRunStatement statement = operation.statement();
-    if (cluster.getStatus() != ClusterStatus.ACTIVE
-        || !statement.matchesConfiguration(cluster.getConfiguration())) {
-      throw new CommandRejection(
-          ResultCode.WRONG_MEMBER_STATE,
-          "ID runs are signed in clusterId=%d epoch=%d, expected the current epoch of the member's"
-              + " active cluster",
-          statement.clusterId(),
-          statement.epoch());
-    }
     CertifiedRuns result = this;
     for (IdRun run : statement.runs()) {
       result = result.tryAddRun(run);
@@ -76,20 +67,7 @@ public record CertifiedRuns(List<IdRun> runs) implements Encodable {
             position);
       }
     }
-    Configuration configuration = cluster.getConfiguration();
-    try {
-      operation
-          .signatures()
-          .verify(
-              signing,
-              configuration,
-              configuration.getWeakQuorumSize(),
-              Domain.ID_RUN_STATEMENT,
-              statement);
-    } catch (VerificationException exception) {
-      throw new CommandRejection(
-          ResultCode.WRONG_MEMBER_STATE, "%s", String.valueOf(exception.getMessage()));
-    }
+    CommandRejection.requireWeakQuorum(signing, cluster, statement, operation.signatures());
     return result;
   }
 

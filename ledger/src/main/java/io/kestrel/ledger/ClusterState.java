@@ -47,6 +47,10 @@ public final class ClusterState {
   long epochStartPosition = Entry.NO_POSITION;
   int successorId = NO_SUCCESSOR;
   long retirementPosition = Entry.NO_POSITION;
+
+  /** {@link Governance} encodes it, since only some rules have it. */
+  RegionHistory history = RegionHistory.INITIAL;
+
   final List<MemberState> members = new ArrayList<>();
   final List<PendingChange> pendingChanges = new ArrayList<>();
   final List<Decision> decisions = new ArrayList<>();
@@ -108,6 +112,7 @@ public final class ClusterState {
     copy.epochStartPosition = epochStartPosition;
     copy.successorId = successorId;
     copy.retirementPosition = retirementPosition;
+    copy.history = history;
     members.forEach(member -> copy.members.add(member.copy()));
     copy.pendingChanges.addAll(pendingChanges);
     copy.decisions.addAll(decisions);
@@ -124,6 +129,10 @@ public final class ClusterState {
 
   public String getEngineName() {
     return engineName;
+  }
+
+  public RegionHistory getHistory() {
+    return history;
   }
 
   public ClusterStatus getStatus() {

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
@@ -183,6 +184,14 @@ final class CommandExecution {
             draft.requireCluster(((Scope.ReplicaScope) command.scope()).clusterId());
         draft.setCertifiedRuns(
             draft.getCertifiedRuns().applyOperation(signing, cluster, certification, position));
+      }
+      case ReplicaOperation.CertifyHistory certification -> {
+        int clusterId = ((Scope.ReplicaScope) command.scope()).clusterId();
+        HistoryRules.certifyHistory(signing, draft, clusterId, certification, position);
+      }
+      case SetArchive settings -> {
+        int clusterId = ((Scope.RegionScope) command.scope()).clusterId();
+        HistoryRules.setArchive(draft, clusterId, settings, position);
       }
       case ReplicaOperation replicaOperation ->
           new ReplicaRules(draft, (Scope.ReplicaScope) command.scope(), timestampMillis)

@@ -1,5 +1,10 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.command.VoterStatement;
+import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.entry.ResultCode;
@@ -18,6 +23,28 @@ final class CommandRejection extends RuntimeException {
   }
 
   /** Rejects {@code key} unless it is a point of full order, which alone resists forgery. */
+  /** Requires the signatures of f + 1 voters of the active {@code cluster}'s current epoch. */
+  static void requireWeakQuorum(
+      SigningContext signing, ClusterState cluster, VoterStatement statement, SignatureSet signatures) {
+    if (cluster.getStatus() != ClusterStatus.ACTIVE
+        || !statement.matchesConfiguration(cluster.getConfiguration())) {
+      throw new CommandRejection(
+          ResultCode.WRONG_MEMBER_STATE,
+          "the statement is signed in clusterId=%d epoch=%d, expected the current epoch of the"
+              + " member's active cluster",
+          statement.clusterId(),
+          statement.epoch());
+    }
+    Configuration configuration = cluster.getConfiguration();
+    try {
+      signatures.verify(
+          signing, configuration, configuration.getWeakQuorumSize(), statement.getDomain(), statement);
+    } catch (VerificationException exception) {
+      throw new CommandRejection(
+          ResultCode.WRONG_MEMBER_STATE, "%s", String.valueOf(exception.getMessage()));
+    }
+  }
+
   static void requireValidKey(SignatureScheme scheme, PublicKey key) {
     if (!scheme.isValidPublicKey(key)) {
       throw new CommandRejection(

@@ -76,6 +76,9 @@ final class Governance {
     if (governance.certifiesRuns()) {
       governance.certifiedRuns = CertifiedRuns.decode(reader);
     }
+    if (governance.getRules().hasArchives()) {
+      governance.clusters.forEach(cluster -> cluster.history = RegionHistory.decode(reader));
+    }
     return governance;
   }
 
@@ -241,6 +244,9 @@ final class Governance {
     writer.writeList(networkEpochs);
     if (certifiesRuns()) {
       writer.write(certifiedRuns);
+    }
+    if (getRules().hasArchives()) {
+      clusters.forEach(cluster -> writer.write(cluster.history));
     }
   }
 }

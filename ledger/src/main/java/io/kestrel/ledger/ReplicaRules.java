@@ -68,8 +68,8 @@ final class ReplicaRules {
         member.complete = true;
       }
       case ReplicaOperation.ReportKeysErased _ -> cluster.members.remove(member);
-      case ReplicaOperation.CertifyIdRuns _ ->
-          throw new InvariantViolation("CertifiedRuns applies " + operation.getType());
+      case ReplicaOperation.CertifyIdRuns _, ReplicaOperation.CertifyHistory _ ->
+          throw new InvariantViolation(operation.getType() + " is not about one member");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.protocol.command;
 
+import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -9,7 +10,7 @@ import java.util.List;
 /**
  * States that the signer, a voter of one epoch, has built {@code runs} from the ledger's entries.
  */
-public record IdRunStatement(int clusterId, long epoch, List<IdRun> runs) implements Encodable {
+public record IdRunStatement(int clusterId, long epoch, List<IdRun> runs) implements VoterStatement {
   public static final int MAX_RUN_COUNT = 16;
 
   public IdRunStatement {
@@ -26,8 +27,9 @@ public record IdRunStatement(int clusterId, long epoch, List<IdRun> runs) implem
                 reader.readList(MAX_RUN_COUNT, IdRun::decode)));
   }
 
-  public boolean matchesConfiguration(Configuration configuration) {
-    return clusterId == configuration.clusterId() && epoch == configuration.epoch();
+  @Override
+  public Domain getDomain() {
+    return Domain.ID_RUN_STATEMENT;
   }
 
   @Override

@@ -13,7 +13,8 @@ public sealed interface Operation extends Encodable
         RegionOperation,
         MemberOperation,
         ReplicaOperation,
-        SetOperators,
+        SetArchive,
+SetOperators,
         ActivateRules,
         WithdrawCommand {
   static Operation decode(ByteReader reader) {

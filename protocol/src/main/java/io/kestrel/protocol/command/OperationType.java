@@ -32,11 +32,13 @@ public enum OperationType {
   REPLACE_MEMBER(50, MemberOperation.ReplaceMember::decodeFields),
   CANCEL_CHANGE(51, MemberOperation.CancelChange::decodeFields),
   SET_MEMBER_ADDRESSES(56, MemberOperation.SetMemberAddresses::decodeFields, Rules.V2),
+  SET_ARCHIVE(60, SetArchive::decodeFields, Rules.V4),
   REGISTER_EPOCH_KEYS(64, ReplicaOperation.RegisterEpochKeys::decodeFields),
   REPLACE_EPOCH_KEYS(65, ReplicaOperation.ReplaceEpochKeys::decodeFields),
   REPORT_READY(66, reader -> new ReplicaOperation.ReportReady()),
   REPORT_COMPLETE(67, reader -> new ReplicaOperation.ReportComplete()),
   REPORT_KEYS_ERASED(68, reader -> new ReplicaOperation.ReportKeysErased()),
+  CERTIFY_HISTORY(71, ReplicaOperation.CertifyHistory::decodeFields, Rules.V4),
   CERTIFY_ID_RUNS(72, ReplicaOperation.CertifyIdRuns::decodeFields, Rules.V4);
 
   private final int tag;

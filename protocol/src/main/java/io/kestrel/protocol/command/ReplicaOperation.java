@@ -111,6 +111,24 @@ public sealed interface ReplicaOperation extends Operation {
     }
   }
 
+  /** Records that the member's region holds a range, as f + 1 of its voters have signed. */
+  record CertifyHistory(HistoryStatement statement, SignatureSet signatures)
+      implements ReplicaOperation {
+    static CertifyHistory decodeFields(ByteReader reader) {
+      return new CertifyHistory(HistoryStatement.decode(reader), SignatureSet.decode(reader));
+    }
+
+    @Override
+    public OperationType getType() {
+      return OperationType.CERTIFY_HISTORY;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {
+      writer.write(statement).write(signatures);
+    }
+  }
+
   /** A retiring member has erased its last epoch key, and needs no further service. */
   record ReportKeysErased() implements ReplicaOperation {
 

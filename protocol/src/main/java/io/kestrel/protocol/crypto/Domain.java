@@ -43,6 +43,9 @@ public enum Domain {
   ID_RUN_MANIFEST(0x60),
   ID_RUN_PART(0x61),
   ID_RUN_STATEMENT(0x62),
+  HISTORY_STATEMENT(0x68),
+  ARCHIVE_OBJECT_NAME(0x69),
+  BALANCE_INDEX_PART(0x6A),
   TLS_BINDING(0x21);
 
   private final byte tag;

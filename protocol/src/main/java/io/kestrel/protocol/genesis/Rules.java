@@ -79,6 +79,10 @@ public record Rules(int version) {
     return version >= V4;
   }
 
+  public boolean hasArchives() {
+    return version >= V4;
+  }
+
   public boolean hasIdRuns() {
     return version >= V4;
   }

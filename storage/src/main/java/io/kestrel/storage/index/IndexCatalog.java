@@ -1,5 +1,7 @@
 package io.kestrel.storage.index;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.storage.disk.Directory;
@@ -32,6 +34,9 @@ final class IndexCatalog implements AutoCloseable {
   /** Runs that have left the view and are still open. Guarded by this. */
   private final List<RunFile> removedRuns = new ArrayList<>();
 
+  /** The runs of the view. Guarded by {@link #fileLock}. */
+  private final Map<String, RunFile> runsByName = new HashMap<>();
+
   private volatile IndexView view;
 
   /** Changes when what was derived from the entries becomes void. It is odd during a suspension. */
@@ -46,7 +51,8 @@ final class IndexCatalog implements AutoCloseable {
         runs.addAll(openOrDelete(name));
       }
     }
-    view = new IndexView(openTable, List.of(), RunList.EMPTY.replaceRuns(List.of(), runs));
+    view = new IndexView(openTable, List.of(), RunList.EMPTY);
+    replaceRuns(List.of(), runs);
   }
 
   /** The caller may read the view's ranges and manifests; its contents need {@link #readView}. */
@@ -138,9 +144,8 @@ final class IndexCatalog implements AutoCloseable {
     synchronized (fileLock) {
       directory.rename(temporaryName, name);
       directory.sync();
-      replaceRuns(
-          view.runs.listAll().stream().filter(run -> run.name.equals(name)).toList(),
-          openOrDelete(name));
+      RunFile replaced = runsByName.get(name);
+      replaceRuns(replaced == null ? List.of() : List.of(replaced), openOrDelete(name));
     }
   }
 
@@ -214,6 +219,8 @@ final class IndexCatalog implements AutoCloseable {
 
   private synchronized void replaceRuns(List<RunFile> removed, List<RunFile> added) {
     removedRuns.addAll(removed);
+    removed.forEach(run -> runsByName.remove(run.name));
+    added.forEach(run -> runsByName.put(run.name, run));
     view = new IndexView(view.openTable, view.closedTables, view.runs.replaceRuns(removed, added));
   }
 

@@ -1,0 +1,39 @@
+package io.kestrel.protocol.command;
+
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.codec.Encodable;
+import java.util.HexFormat;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.codec.ByteWriter;
+/**
+ * One upload of the positions from {@code start} to below {@code end}.
+ *
+ * @param nameSeed determines the names of its objects. The uploader reveals it once all exist, so
+ *     nobody can take a name first. It is zero in a region without an archive.
+ */
+public record ArchivedRange(long start, long end, Hash nameSeed) implements Encodable {
+  public ArchivedRange {
+    if (start < 0 || end <= start) {
+      throw new IllegalArgumentException(
+          "range has start=%d end=%d, expected 0 <= start < end".formatted(start, end));
+    }
+  }
+
+  public static ArchivedRange decode(ByteReader reader) {
+    return reader.readValidated(
+        () -> new ArchivedRange(reader.readLong(), reader.readLong(), Hash.decode(reader)));
+  }
+
+  /** Returns the name in the archive of the object that {@code key} describes. */
+  public String formatObjectName(String key) {
+    byte[] input = new ByteWriter().write(nameSeed).writeString(key).toByteArray();
+    byte[] hash = Hash.compute(Domain.ARCHIVE_OBJECT_NAME, input).toBytes();
+    return key + "." + HexFormat.of().formatHex(hash, 0, Hash.SIZE / 2);
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer.writeLong(start).writeLong(end).write(nameSeed);
+  }
+}
