@@ -1,16 +1,17 @@
 package io.kestrel.ledger;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.codec.Encodable;
-import java.util.ArrayList;
 import io.kestrel.protocol.codec.ByteReader;
-import java.util.List;
-import io.kestrel.protocol.command.ArchivedRange;
-import io.kestrel.protocol.command.ArchiveLocation;
-import java.util.Comparator;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.crypto.Hash;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A store and its recorded ranges, which cover a prefix of the ledger in ascending order. */
 public record Archive(ArchiveLocation location, List<ArchivedRange> ranges) implements Encodable {
   static Archive decode(ByteReader reader) {

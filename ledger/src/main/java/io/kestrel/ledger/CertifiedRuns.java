@@ -1,16 +1,13 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.command.IdRunStatement;
 import io.kestrel.protocol.command.ReplicaOperation;
-import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

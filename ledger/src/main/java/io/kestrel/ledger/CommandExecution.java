@@ -1,6 +1,5 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
@@ -9,6 +8,7 @@ import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.protocol.command.SetOperators;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;

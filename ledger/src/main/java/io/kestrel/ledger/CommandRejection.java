@@ -1,15 +1,15 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.VerificationException;
-import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.command.VoterStatement;
-import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.membership.SignatureSet;
 import java.util.Locale;
 
 /** Ends the execution of a command. It never leaves this package. */
@@ -25,7 +25,10 @@ final class CommandRejection extends RuntimeException {
   /** Rejects {@code key} unless it is a point of full order, which alone resists forgery. */
   /** Requires the signatures of f + 1 voters of the active {@code cluster}'s current epoch. */
   static void requireWeakQuorum(
-      SigningContext signing, ClusterState cluster, VoterStatement statement, SignatureSet signatures) {
+      SigningContext signing,
+      ClusterState cluster,
+      VoterStatement statement,
+      SignatureSet signatures) {
     if (cluster.getStatus() != ClusterStatus.ACTIVE
         || !statement.matchesConfiguration(cluster.getConfiguration())) {
       throw new CommandRejection(
@@ -38,7 +41,11 @@ final class CommandRejection extends RuntimeException {
     Configuration configuration = cluster.getConfiguration();
     try {
       signatures.verify(
-          signing, configuration, configuration.getWeakQuorumSize(), statement.getDomain(), statement);
+          signing,
+          configuration,
+          configuration.getWeakQuorumSize(),
+          statement.getDomain(),
+          statement);
     } catch (VerificationException exception) {
       throw new CommandRejection(
           ResultCode.WRONG_MEMBER_STATE, "%s", String.valueOf(exception.getMessage()));

@@ -1,13 +1,14 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.command.SetArchive;
-import io.kestrel.protocol.command.ArchivedRange;
-import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.command.ArchiveLocation;
-import java.util.List;
-import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.ReplicaOperation;
+import io.kestrel.protocol.command.SetArchive;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.ResultCode;
+import java.util.List;
+
 /** Applies the operations on a {@link RegionHistory}, and decides what each region may drop. */
 final class HistoryRules {
   private HistoryRules() {}

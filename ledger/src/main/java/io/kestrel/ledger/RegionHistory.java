@@ -1,14 +1,15 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.command.SetArchive;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.command.ArchivedRange;
-import java.util.stream.Stream;
-import java.util.Objects;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.codec.ByteReader;
-import java.util.List;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.command.SetArchive;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How one region holds the ledger's history.
  *
@@ -27,7 +28,8 @@ public record RegionHistory(
     @Nullable Archive archive,
     @Nullable Archive formerArchive)
     implements Encodable {
-  public static final RegionHistory INITIAL = new RegionHistory(SetArchive.NO_ARCHIVE, 0, 0, 0, null, null);
+  public static final RegionHistory INITIAL =
+      new RegionHistory(SetArchive.NO_ARCHIVE, 0, 0, 0, null, null);
 
   static RegionHistory decode(ByteReader reader) {
     return new RegionHistory(

@@ -1,12 +1,13 @@
 package io.kestrel.protocol.command;
 
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import java.net.URI;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import java.util.regex.Matcher;
-import io.kestrel.protocol.codec.Encodable;
-import io.kestrel.protocol.codec.ByteReader;
-import java.net.URI;
-import io.kestrel.protocol.codec.ByteWriter;
+
 /**
  * Names the store of an archive: an absolute directory, or an S3 bucket as {@code
  * https://HOST[:PORT]/BUCKET?region=NAME}.

@@ -1,11 +1,12 @@
 package io.kestrel.protocol.command;
 
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.codec.Encodable;
-import java.util.HexFormat;
 import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
+import java.util.HexFormat;
+
 /**
  * One upload of the positions from {@code start} to below {@code end}.
  *

@@ -1,9 +1,10 @@
 package io.kestrel.protocol.command;
 
-import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
+
 /**
  * States that the signer, a voter of one epoch, has read the entries and ID runs of {@code range}
  * back from its region's archive, or stores them durably if the region has none.

@@ -1,16 +1,15 @@
 package io.kestrel.protocol.command;
 
-import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.codec.Encodable;
-import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.crypto.Domain;
 import java.util.List;
 
 /**
  * States that the signer, a voter of one epoch, has built {@code runs} from the ledger's entries.
  */
-public record IdRunStatement(int clusterId, long epoch, List<IdRun> runs) implements VoterStatement {
+public record IdRunStatement(int clusterId, long epoch, List<IdRun> runs)
+    implements VoterStatement {
   public static final int MAX_RUN_COUNT = 16;
 
   public IdRunStatement {

@@ -14,7 +14,7 @@ public sealed interface Operation extends Encodable
         MemberOperation,
         ReplicaOperation,
         SetArchive,
-SetOperators,
+        SetOperators,
         ActivateRules,
         WithdrawCommand {
   static Operation decode(ByteReader reader) {

@@ -1,8 +1,9 @@
 package io.kestrel.protocol.command;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sets where a region keeps its history.
  *
@@ -10,7 +11,8 @@ import io.kestrel.protocol.codec.ByteWriter;
  * @param retainedEntryCount how many of the newest entries stay on every voter's disk
  * @param allowsMutableStore whether voters accept a store in which they could delete objects
  */
-public record SetArchive(@Nullable ArchiveLocation location, long retainedEntryCount, boolean allowsMutableStore)
+public record SetArchive(
+    @Nullable ArchiveLocation location, long retainedEntryCount, boolean allowsMutableStore)
     implements Operation {
   public static final SetArchive NO_ARCHIVE = new SetArchive(null, 0, false);
 

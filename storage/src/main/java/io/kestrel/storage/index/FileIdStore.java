@@ -170,8 +170,15 @@ public final class FileIdStore implements IdStore, AutoCloseable {
     if (!builder.findWholeRange().isEmpty()) {
       var _ = builder.writeNextRun();
     }
-    builder.continueMerge(mergeLimit);
-    return measureBacklog(mergeLimit);
+    // With small partitions, one call would merge fewer rows than arrive during a step.
+    int remainingRowCount = RunBuilder.getStepRowCount(RunLayout.DEFAULT);
+    Backlog backlog;
+    do {
+      builder.continueMerge(mergeLimit);
+      remainingRowCount -= RunBuilder.getStepRowCount(layout);
+      backlog = measureBacklog(mergeLimit);
+    } while (backlog == Backlog.OVERDUE && remainingRowCount > 0);
+    return backlog;
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.kestrel.storage.index;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.storage.disk.Directory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;

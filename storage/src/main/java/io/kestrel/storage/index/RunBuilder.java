@@ -41,6 +41,11 @@ final class RunBuilder implements AutoCloseable {
     this.hashSeed = hashSeed;
   }
 
+  /** Returns the most rows that {@link #continueMerge} writes. */
+  static int getStepRowCount(RunLayout layout) {
+    return PARTITIONS_PER_STEP << (2 * layout.blockLevel());
+  }
+
   /** Thread-safe. */
   IdTable createTable(long start) {
     long rangeStart = layout.getBaseRange(start).start();
