@@ -98,7 +98,7 @@ final class GroupExecution {
   private ResultCode checkGroup(ResultCode priorResult) {
     ResultCode signerResult = collectSigners();
     ResultCode result = priorResult == ResultCode.OK ? signerResult : priorResult;
-    if (result == ResultCode.OK && request.getTimeMillis() > group.expiryMillis()) {
+    if (result == ResultCode.OK && request.isAfterDeadline(group.expiryMillis())) {
       return ResultCode.DEADLINE_PASSED;
     }
     for (Function<ResolvedLeg, ResultCode> check :

@@ -74,14 +74,17 @@ public final class Ledger {
    *     consecutively
    */
   public long executeBatch(BatchHeader header, Payload payload) {
-    return executeBatch(header, payload, 0);
+    return executeBatch(header, payload, 0, 0);
   }
 
   /**
    * Does the same at {@code networkTimeMillis}. Reservations with an earlier deadline expire first,
    * and commands with an earlier expiry are dropped.
+   *
+   * @param latestTimeMillis the batch's timestamp, less the proved lead of its region's clocks
    */
-  public long executeBatch(BatchHeader header, Payload payload, long networkTimeMillis) {
+  public long executeBatch(
+      BatchHeader header, Payload payload, long networkTimeMillis, long latestTimeMillis) {
     if (registry.reservations.isExpiryDue(networkTimeMillis)) {
       expireReservations(EntryOrigin.fromHeader(header), networkTimeMillis);
     }
@@ -97,7 +100,8 @@ public final class Ledger {
               .formatted(header.height(), origin));
     }
     size =
-        transfers.executeRequests(getRules(), origin, networkTimeMillis, payload.requests(), size);
+        transfers.executeRequests(
+            getRules(), origin, networkTimeMillis, latestTimeMillis, payload.requests(), size);
     Configuration nextConfiguration = payload.nextConfiguration();
     for (EncodedCommand command : payload.commands()) {
       // Voters reject a withdrawal beside the end of its epoch, but execution does not rely on
@@ -442,6 +446,10 @@ public final class Ledger {
             getRules(),
             recorded.origin(),
             recorded.networkTimeMillis(),
+            // Entries do not record the clocks' lead, which is between 0 and the timestamp.
+            recorded.result() == ResultCode.DEADLINE_PASSED
+                ? recorded.origin().timestampMillis()
+                : 0,
             header,
             recorded.transfer().getKind());
     size = transfers.replayTransfer(request, recorded, size);

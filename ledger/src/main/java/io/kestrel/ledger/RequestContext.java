@@ -7,6 +7,7 @@ import io.kestrel.protocol.genesis.Rules;
 /**
  * What the transfers of one request share.
  *
+ * @param latestTimeMillis the latest real time at which the batch may have been built
  * @param bankRow {@link RowTable#NO_ROW} if the bank does not exist
  * @param isLegacy whether the request has version 1
  * @param result {@link ResultCode#OK}, or why all of the transfers fail
@@ -15,6 +16,7 @@ record RequestContext(
     Rules rules,
     EntryOrigin origin,
     long networkTimeMillis,
+    long latestTimeMillis,
     int bankId,
     int bankRow,
     boolean isLegacy,
@@ -23,16 +25,28 @@ record RequestContext(
   private static final long MAX_LEAD_MILLIS = 2000;
 
   /**
-   * Returns the time against which deadlines are checked: the network time, which lags while other
-   * regions are idle, or the batch's own time within {@link #MAX_LEAD_MILLIS} after it.
+   * Returns the estimated time: the network time, which lags while other regions are idle, or the
+   * batch's own time within {@link #MAX_LEAD_MILLIS} after it.
    */
   long getTimeMillis() {
     return Math.clamp(origin.timestampMillis() - networkTimeMillis, 0, MAX_LEAD_MILLIS)
         + networkTimeMillis;
   }
 
+  /** After an outage of ordering, only {@link #latestTimeMillis} shows that time has passed. */
+  boolean isAfterDeadline(long deadlineMillis) {
+    return Math.max(getTimeMillis(), latestTimeMillis) > deadlineMillis;
+  }
+
   RequestContext withBank(int newBankId, int newBankRow) {
     return new RequestContext(
-        rules, origin, networkTimeMillis, newBankId, newBankRow, isLegacy, result);
+        rules,
+        origin,
+        networkTimeMillis,
+        latestTimeMillis,
+        newBankId,
+        newBankRow,
+        isLegacy,
+        result);
   }
 }

@@ -38,7 +38,7 @@ final class ReservationRules {
     if (result != ResultCode.OK) {
       return result;
     }
-    if (request.getTimeMillis() > deadlineMillis) {
+    if (request.isAfterDeadline(deadlineMillis)) {
       return ResultCode.DEADLINE_PASSED;
     }
     if (deadlineMillis - request.getTimeMillis() > Action.Reservation.MAX_DURATION_MILLIS) {
@@ -77,7 +77,7 @@ final class ReservationRules {
         || (!isCommit && answer.amount() != reservation.amount())) {
       return ResultCode.RESERVATION_MISMATCH;
     }
-    if (request.getTimeMillis() > reservation.deadlineMillis()) {
+    if (request.isAfterDeadline(reservation.deadlineMillis())) {
       return ResultCode.DEADLINE_PASSED;
     }
     ResultCode result =
@@ -107,6 +107,7 @@ final class ReservationRules {
         new RequestContext(
             rules,
             origin,
+            networkTimeMillis,
             networkTimeMillis,
             bankId,
             banks.rows.findRow(bankId),

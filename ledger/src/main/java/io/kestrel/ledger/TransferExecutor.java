@@ -69,6 +69,7 @@ final class TransferExecutor {
       Rules rules,
       EntryOrigin origin,
       long networkTimeMillis,
+      long latestTimeMillis,
       List<MarkedRequest> requests,
       long firstPosition) {
     position = firstPosition;
@@ -87,7 +88,12 @@ final class TransferExecutor {
         rowIndex =
             executeRequest(
                 beginRequest(
-                    rules, origin, networkTimeMillis, request.getHeader(), request.getKind(0)),
+                    rules,
+                    origin,
+                    networkTimeMillis,
+                    latestTimeMillis,
+                    request.getHeader(),
+                    request.getKind(0)),
                 marked,
                 rowIndex);
       }
@@ -116,6 +122,7 @@ final class TransferExecutor {
       Rules rules,
       EntryOrigin origin,
       long networkTimeMillis,
+      long latestTimeMillis,
       RequestHeader header,
       TransferKind firstKind) {
     EntryLayout.writeTransferPrefix(entryPrefix.reset(), origin, header.bankId());
@@ -129,7 +136,14 @@ final class TransferExecutor {
       result = ResultCode.OUTDATED_REQUEST;
     }
     return new RequestContext(
-        rules, origin, networkTimeMillis, header.bankId(), bankRow, header.isLegacy(), result);
+        rules,
+        origin,
+        networkTimeMillis,
+        latestTimeMillis,
+        header.bankId(),
+        bankRow,
+        header.isLegacy(),
+        result);
   }
 
   /**

@@ -85,7 +85,7 @@ class ExecutionBenchmark {
       ledger.executeBatch(
           driver.createHeader(0),
           new Payload(List.of(request), List.of(), List.of(), List.of(), null),
-          driver.timestampMillis);
+          driver.timestampMillis, 0);
     }
     assertThat(ledger.getReservationCount()).isEqualTo(Reservation.MAX_COUNT);
 
@@ -93,7 +93,7 @@ class ExecutionBenchmark {
     LongSummaryStatistics cutMicros = new LongSummaryStatistics();
     while (ledger.getReservationCount() > 0) {
       long startNanos = THREADS.getCurrentThreadCpuTime();
-      ledger.executeBatch(driver.createHeader(0), Payload.EMPTY, driver.timestampMillis);
+      ledger.executeBatch(driver.createHeader(0), Payload.EMPTY, driver.timestampMillis, 0);
       ledger.finishCut();
       cutMicros.accept((THREADS.getCurrentThreadCpuTime() - startNanos) / 1000);
     }

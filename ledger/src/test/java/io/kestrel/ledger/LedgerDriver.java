@@ -315,6 +315,7 @@ final class LedgerDriver {
   }
 
   long executeBatch(int clusterId, Payload payload) {
-    return ledger.executeBatch(createHeader(clusterId), payload, networkTimeMillis);
+    return ledger.executeBatch(
+        createHeader(clusterId), payload, networkTimeMillis, networkTimeMillis);
   }
 }

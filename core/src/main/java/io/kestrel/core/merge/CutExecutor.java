@@ -58,6 +58,7 @@ public final class CutExecutor implements ChainListener {
   private TermHistory termHistory = TermHistory.EMPTY;
   private DayHistory dayHistory = DayHistory.EMPTY;
   private long networkTimeMillis;
+  private ClockLeads clockLeads = ClockLeads.EMPTY;
   private long lastProgressNanos;
   private boolean stepScheduled;
 
@@ -150,7 +151,13 @@ public final class CutExecutor implements ChainListener {
           points.add(new ExecutionPoint.ChainPoint(tip.header(), tip.nextConfiguration()));
         });
     return new ExecutionPoint(
-        executedCut, networkEpochStart, points, termHistory, dayHistory, networkTimeMillis);
+        executedCut,
+        networkEpochStart,
+        points,
+        termHistory,
+        dayHistory,
+        networkTimeMillis,
+        clockLeads);
   }
 
   /**
@@ -194,6 +201,7 @@ public final class CutExecutor implements ChainListener {
     termHistory = point.termHistory();
     dayHistory = point.dayHistory();
     networkTimeMillis = point.networkTimeMillis();
+    clockLeads = point.clockLeads();
     committedCuts.clear();
     lastProgressNanos = scheduler.getMonotonicNanos();
     listeners.forEach(ExecutionListener::onRestored);
@@ -296,17 +304,22 @@ public final class CutExecutor implements ChainListener {
 
   /** A change of the topology can lower the majority's time, which must not revive a command. */
   private void advanceNetworkTime(Cut cut) {
-    long[] coveredTimesMillis =
+    List<BatchHeader> coveredHeaders =
         executedHeights.keySet().stream()
-            .mapToLong(
+            .map(
                 clusterId -> {
                   long height =
                       Math.max(getExecutedHeight(clusterId), cut.getCoveredHeight(clusterId));
-                  return chains.getChain(clusterId).getHeader(height).timestampMillis();
+                  return chains.getChain(clusterId).getHeader(height);
                 })
-            .toArray();
+            .toList();
+    long[] coveredTimesMillis =
+        coveredHeaders.stream().mapToLong(BatchHeader::timestampMillis).toArray();
     networkTimeMillis =
         Math.max(networkTimeMillis, DayHistory.selectMajorityTime(coveredTimesMillis));
+    if (ledger.getRules().hasChainTimeLeads()) {
+      clockLeads = clockLeads.applyCut(coveredHeaders, networkTimeMillis);
+    }
   }
 
   private long[] listExecutedTimesMillis() {
@@ -337,7 +350,9 @@ public final class CutExecutor implements ChainListener {
       Stage.GLOBAL_ORDER.recordDuration(
           diagnostics, scheduler.getMonotonicNanos() - link.getArrivalNanos());
     }
-    long firstPosition = ledger.executeBatch(header, payload, networkTimeMillis);
+    long firstPosition =
+        ledger.executeBatch(
+            header, payload, networkTimeMillis, clockLeads.getLatestTimeMillis(header));
     Certificate certificate = link.getTip().certificate();
     if (payload.nextConfiguration() != null
         && certificate != null

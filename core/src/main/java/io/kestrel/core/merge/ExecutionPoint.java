@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param chains the current clusters' chains, in ascending order of cluster ID
  * @param networkTimeMillis the latest time that a majority of the chains has reached; 0 before
  *     rules version 3
+ * @param clockLeads empty before rules version 4
  */
 public record ExecutionPoint(
     CutId cut,
@@ -29,7 +30,8 @@ public record ExecutionPoint(
     List<ChainPoint> chains,
     TermHistory termHistory,
     DayHistory dayHistory,
-    long networkTimeMillis) {
+    long networkTimeMillis,
+    ClockLeads clockLeads) {
   /** Creates a point without a network time. */
   public ExecutionPoint(
       CutId cut,
@@ -37,7 +39,7 @@ public record ExecutionPoint(
       List<ChainPoint> chains,
       TermHistory termHistory,
       DayHistory dayHistory) {
-    this(cut, networkEpochStart, chains, termHistory, dayHistory, 0);
+    this(cut, networkEpochStart, chains, termHistory, dayHistory, 0, ClockLeads.EMPTY);
   }
 
   /** A chain's last executed header, and the configuration that certifies the next one. */
@@ -72,7 +74,8 @@ public record ExecutionPoint(
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, ChainPoint::decode),
         hasHistories ? TermHistory.decode(reader) : TermHistory.EMPTY,
         hasHistories ? DayHistory.decode(reader) : DayHistory.EMPTY,
-        snapshotVersion >= 3 ? reader.readNonNegativeLong("networkTimeMillis") : 0);
+        snapshotVersion >= 3 ? reader.readNonNegativeLong("networkTimeMillis") : 0,
+        snapshotVersion >= 4 ? ClockLeads.decode(reader) : ClockLeads.EMPTY);
   }
 
   /** Returns the newest cut of each term up to this point, if it is after {@code executedCut}. */
@@ -98,6 +101,9 @@ public record ExecutionPoint(
     }
     if (snapshotVersion >= 3) {
       writer.writeLong(networkTimeMillis);
+    }
+    if (snapshotVersion >= 4) {
+      writer.write(clockLeads);
     }
   }
 }

@@ -219,7 +219,11 @@ final class SettlementChecker {
         && stateByAccount.getOrDefault(payeeAccount, AccountState.OPEN).allowsCredits();
   }
 
+  /** A deadline may pass by the batch's time. Up to 2 s after the network time, it must. */
   private static long getTimeMillis(TransferEntry entry) {
+    if (entry.result() == ResultCode.DEADLINE_PASSED) {
+      return Math.max(entry.origin().timestampMillis(), entry.networkTimeMillis());
+    }
     return Math.clamp(
         entry.origin().timestampMillis(),
         entry.networkTimeMillis(),

@@ -14,6 +14,7 @@ import io.kestrel.client.ReturnStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
@@ -26,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** The SDK's reservations, groups and returns between banks of three regions. */
 class SettlementTest {
@@ -82,6 +86,81 @@ class SettlementTest {
     assertResult(
         getBank(PAYEE).commitReservation(createId(), reservation, 700),
         ResultCode.RESERVATION_NOT_OPEN);
+  }
+
+  enum Outage {
+    RESTART,
+    PAUSE,
+    PARTITION
+  }
+
+  /** Region 0 coordinates, so no other region's time follows its batch before that executes. */
+  @CartesianTest
+  void commitAfterTheDeadlineFailsAfterAnOutageOfAllRegions(
+      @CartesianTest.Values(ints = {0, 1}) int payeeClusterId, @CartesianTest.Enum Outage outage) {
+    int payeeId = SimulatedBanks.getFirstBankId(payeeClusterId);
+    List<TransferReceipt> reservations =
+        Stream.generate(() -> createReservationFor(payeeId, 40)).limit(10).toList();
+    readReservation(payeeId, reservations.getFirst());
+    Cancellable fault = startOutage(outage);
+    simulation.runFor(Duration.ofSeconds(41));
+
+    List<CompletableFuture<Outcome>> commits = new ArrayList<>();
+    for (TransferReceipt reservation : reservations) {
+      commits.add(getBank(payeeId).commitReservation(createId(), reservation, 1));
+      if (commits.size() == 2) {
+        fault.cancel();
+      }
+      simulation.runFor(Duration.ofMillis(10L << commits.size()));
+    }
+
+    assertThat(
+            commits.stream()
+                .map(this::await)
+                .filter(Outcome.Saved.class::isInstance)
+                .map(outcome -> ((Outcome.Saved) outcome).receipt().getResult()))
+        .isNotEmpty()
+        .isSubsetOf(ResultCode.DEADLINE_PASSED, ResultCode.RESERVATION_NOT_OPEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void commitBeforeTheDeadlineSucceedsInARegionWithFastClocks(int payeeClusterId) {
+    int payeeId = SimulatedBanks.getFirstBankId(payeeClusterId);
+    TransferReceipt reservation = createReservationFor(payeeId, 20);
+    simulation
+        .getReplicas(payeeClusterId)
+        .forEach(voter -> voter.setClockOffsetMillis(Duration.ofHours(1).toMillis()));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    TransferReceipt commit =
+        assertResult(getBank(payeeId).commitReservation(createId(), reservation, 1), ResultCode.OK);
+
+    assertThat(commit.getEntry().origin().timestampMillis())
+        .isGreaterThan(getTimeIn(3000).toEpochMilli());
+  }
+
+  private Cancellable startOutage(Outage outage) {
+    List<SimulatedReplica> replicas = simulation.getReplicas();
+    return switch (outage) {
+      case RESTART -> {
+        replicas.forEach(SimulatedReplica::kill);
+        yield () -> replicas.forEach(SimulatedReplica::start);
+      }
+      case PAUSE -> {
+        replicas.forEach(replica -> replica.setPaused(true));
+        yield () -> replicas.forEach(replica -> replica.setPaused(false));
+      }
+      case PARTITION ->
+          simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+    };
+  }
+
+  private TransferReceipt createReservationFor(int payeeId, int lifetimeSeconds) {
+    Transfer payment =
+        new Transfer(createId(), getAccount(THIRD), getAccount(payeeId), 1, "EUR", NO_REFERENCE);
+    return assertResult(
+        getBank(THIRD).createReservation(payment, getTimeIn(lifetimeSeconds)), ResultCode.RESERVED);
   }
 
   @Test

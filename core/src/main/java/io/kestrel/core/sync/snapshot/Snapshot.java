@@ -34,10 +34,11 @@ public record Snapshot(
   public static final long BACKUP_SEQUENCE = 0;
 
   /**
-   * Version 1 has no history of terms or days, and is written until the term history starts. Only
-   * version 3 has the network time, and may lack the chain positions.
+   * Version 1 has no history of terms or days, and is written until the term history starts.
+   * Version 3 adds the network time, and may lack the chain positions. Version 4 adds the clock
+   * leads.
    */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   public static Snapshot fromBytes(byte[] bytes) {
     return ByteReader.decode(bytes, Snapshot::decode);
@@ -73,8 +74,11 @@ public record Snapshot(
   }
 
   private int selectVersion() {
-    if (sequence == BACKUP_SEQUENCE || ledgerState.getRulesVersion() >= Rules.V3) {
+    if (ledgerState.getRulesVersion() >= Rules.V4) {
       return VERSION;
+    }
+    if (sequence == BACKUP_SEQUENCE || ledgerState.getRulesVersion() >= Rules.V3) {
+      return 3;
     }
     return ledgerState.getRulesVersion() >= Rules.V2 || !point.termHistory().isEmpty() ? 2 : 1;
   }
