@@ -85,7 +85,8 @@ class ExecutionBenchmark {
       ledger.executeBatch(
           driver.createHeader(0),
           new Payload(List.of(request), List.of(), List.of(), List.of(), null),
-          driver.timestampMillis, 0);
+          driver.timestampMillis,
+          0);
     }
     assertThat(ledger.getReservationCount()).isEqualTo(Reservation.MAX_COUNT);
 

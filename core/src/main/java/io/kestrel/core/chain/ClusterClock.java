@@ -78,6 +78,17 @@ public final class ClusterClock {
     return Math.min(extrapolateChainTime(chain, rate), parentMillis + MAX_SLEW_MILLIS);
   }
 
+  /**
+   * Returns whether {@code timestampMillis} is behind this replica's clock while fewer than a
+   * quorum of clocks is known, as after a start or a pause. Its batch would execute requests at a
+   * past time.
+   */
+  public boolean isAwaitingReports(Chain chain, long timestampMillis) {
+    Configuration configuration = chain.getConfiguration();
+    return timestampMillis < scheduler.getWallClockMillis() - MAX_SLEW_MILLIS
+        && listSortedClocks(configuration).length < configuration.getQuorumSize();
+  }
+
   /** Returns whether a correct leader would now advance chain time at the full rate, or faster. */
   public boolean isChainTimeBehind(Chain chain) {
     return computeLagMillis(chain) > TOLERANCE_MILLIS / 2;
@@ -96,8 +107,7 @@ public final class ClusterClock {
     return findMedianMillis(configuration, _ -> configuration.getQuorumSize());
   }
 
-  private OptionalLong findMedianMillis(
-      Configuration configuration, IntUnaryOperator minAgreeingCount) {
+  private long[] listSortedClocks(Configuration configuration) {
     forgetReportsAfterOwnStep();
     long[] clocks = new long[configuration.voters().size()];
     int clockCount = 0;
@@ -111,6 +121,13 @@ public final class ClusterClock {
       }
     }
     Arrays.sort(clocks, 0, clockCount);
+    return Arrays.copyOf(clocks, clockCount);
+  }
+
+  private OptionalLong findMedianMillis(
+      Configuration configuration, IntUnaryOperator minAgreeingCount) {
+    long[] clocks = listSortedClocks(configuration);
+    int clockCount = clocks.length;
     long median = clocks[clockCount / 2];
     int agreeingCount = 0;
     for (int index = 0; index < clockCount; index++) {

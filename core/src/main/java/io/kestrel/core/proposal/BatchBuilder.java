@@ -169,7 +169,9 @@ public final class BatchBuilder {
       recordImportWaits(parent, plan, nowNanos);
     }
     long timestampMillis = clock.selectTimestamp(chain);
-    requestsDeferred = !importsCurrentDay(chain, timestampMillis, plan);
+    requestsDeferred =
+        !importsCurrentDay(chain, timestampMillis, plan)
+            || clock.isAwaitingReports(chain, timestampMillis);
     EpochChangeRules.EpochEnd epochEnd =
         epochChanges.selectEpochEnd(chain, timestampMillis, control.commands());
     Configuration next = epochEnd.nextConfiguration();

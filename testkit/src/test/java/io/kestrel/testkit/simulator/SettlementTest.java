@@ -29,7 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** The SDK's reservations, groups and returns between banks of three regions. */
 class SettlementTest {
@@ -88,39 +87,29 @@ class SettlementTest {
         ResultCode.RESERVATION_NOT_OPEN);
   }
 
-  enum Outage {
-    RESTART,
-    PAUSE,
-    PARTITION
-  }
-
   /** Region 0 coordinates, so no other region's time follows its batch before that executes. */
-  @CartesianTest
-  void commitAfterTheDeadlineFailsAfterAnOutageOfAllRegions(
-      @CartesianTest.Values(ints = {0, 1}) int payeeClusterId, @CartesianTest.Enum Outage outage) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void commitAfterTheDeadlineFailsAfterAnOutageOfAllRegions(int payeeClusterId) {
     int payeeId = SimulatedBanks.getFirstBankId(payeeClusterId);
-    List<TransferReceipt> reservations =
-        Stream.generate(() -> createReservationFor(payeeId, 40)).limit(10).toList();
-    readReservation(payeeId, reservations.getFirst());
-    Cancellable fault = startOutage(outage);
-    simulation.runFor(Duration.ofSeconds(41));
+    assertResult(
+        getBank(payeeId).rejectReservation(createId(), createReservationFor(payeeId, 20)),
+        ResultCode.REJECTED);
+    TransferReceipt reservation = createReservationFor(payeeId, 3);
+    Cancellable partition =
+        simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+    simulation.getReplicas().forEach(replica -> replica.setPaused(true));
 
-    List<CompletableFuture<Outcome>> commits = new ArrayList<>();
-    for (TransferReceipt reservation : reservations) {
-      commits.add(getBank(payeeId).commitReservation(createId(), reservation, 1));
-      if (commits.size() == 2) {
-        fault.cancel();
-      }
-      simulation.runFor(Duration.ofMillis(10L << commits.size()));
-    }
+    // The request waits in a socket, so its region receives it after the deadline.
+    CompletableFuture<Outcome> commit =
+        getBank(payeeId).commitReservation(createId(), reservation, 1);
+    simulation.runFor(Duration.ofMillis(3_500));
+    simulation.getReplicas().forEach(replica -> replica.setPaused(false));
+    simulation.runFor(Duration.ofMillis(500));
+    partition.cancel();
 
-    assertThat(
-            commits.stream()
-                .map(this::await)
-                .filter(Outcome.Saved.class::isInstance)
-                .map(outcome -> ((Outcome.Saved) outcome).receipt().getResult()))
-        .isNotEmpty()
-        .isSubsetOf(ResultCode.DEADLINE_PASSED, ResultCode.RESERVATION_NOT_OPEN);
+    assertThat(((Outcome.Saved) await(commit)).receipt().getResult())
+        .isIn(ResultCode.DEADLINE_PASSED, ResultCode.RESERVATION_NOT_OPEN);
   }
 
   @ParameterizedTest
@@ -138,22 +127,6 @@ class SettlementTest {
 
     assertThat(commit.getEntry().origin().timestampMillis())
         .isGreaterThan(getTimeIn(3000).toEpochMilli());
-  }
-
-  private Cancellable startOutage(Outage outage) {
-    List<SimulatedReplica> replicas = simulation.getReplicas();
-    return switch (outage) {
-      case RESTART -> {
-        replicas.forEach(SimulatedReplica::kill);
-        yield () -> replicas.forEach(SimulatedReplica::start);
-      }
-      case PAUSE -> {
-        replicas.forEach(replica -> replica.setPaused(true));
-        yield () -> replicas.forEach(replica -> replica.setPaused(false));
-      }
-      case PARTITION ->
-          simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
-    };
   }
 
   private TransferReceipt createReservationFor(int payeeId, int lifetimeSeconds) {
