@@ -227,6 +227,6 @@ final class SampleLedger {
             ChainHeights.EMPTY,
             MergeFields.INITIAL);
     ledger.executeBatch(
-        header, new Payload(requests, commands, List.of(), List.of(), next), timestampMillis);
+        header, new Payload(requests, commands, List.of(), List.of(), next), timestampMillis, 0);
   }
 }

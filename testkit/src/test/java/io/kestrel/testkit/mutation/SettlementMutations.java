@@ -21,10 +21,20 @@ final class SettlementMutations {
         new Mutation(
             "settlement: a commit ignores the deadline",
             "ledger.ReservationRules",
-            "request.getTimeMillis() > reservation.deadlineMillis()",
+            "request.isAfterDeadline(reservation.deadlineMillis())",
             "false",
             SEEDS,
             "succeeded, expected a failure"),
+        new Mutation(
+            "settlement: a deadline does not pass during an outage",
+            "ledger.RequestContext",
+            "Math.max(getTimeMillis(), latestTimeMillis)",
+            "getTimeMillis()",
+            Detector.create(
+                "simulator.SettlementTest",
+                "commitAfterTheDeadlineFailsAfterAnOutageOfAllRegions",
+                2),
+            "DEADLINE_PASSED"),
         new Mutation(
             "settlement: the legs before a failed one settle",
             "ledger.GroupExecution",
