@@ -29,8 +29,15 @@ It is now unknown at once, with that cause. Seeds 1 to 2,000 then passed, once t
 
 - **Two UETRs.** The first rule was "equal alternate IDs with different IDs". It misses a second UETR that is later sent alone, so the rule covers every entry on the path. It also took `--id PAY-1`, whose
   alternate key is that text as a `TxId`, for a second UETR. A UUID's version bits cannot tell, since 1 in 64 hashes has them. The transfer has a flag, `hasDerivedId`.
-- **A limit.** If the first entry has only a `TxId`, two resends that add different UETRs both get its outcome. Neither path has the other's entry. Nothing is paid twice. A bank that reuses `TxId`s needs `UETR_ONLY`.
-- **Another.** A cancellation stores no content. If it adds a UETR to a payment that has only a `TxId`, a later look-up of that UETR shows that payment, whatever the caller meant to cancel.
+- **Two UETRs that resends add.** If the first entry has only a `TxId`, neither resend's path has the other's entry, so both got its outcome. A reader cannot find the other without a search of the feed, and a client's
+  own record would be a new claim.
+  - *First attempt.* The first such duplicate recorded one key that is derived from the `TxId`, and the voters marked every later UETR as a conflict. Two tests of payment files failed: voters compare no content,
+    so a recurring payment that reused the `TxId` took that key, and the true resend was then a conflict. A key over the content fails too, since details that only one side has make no difference.
+  - *Chosen.* The voters only number these duplicates, and each records a link key with its number. The reader fetches the earlier ones and compares them. An entry still has at most two keys.
+    A transfer with a UETR costs a third look-up, and 15 more if a first link exists. Links have their own namespace: a bank that could record link 1 before link 0 would make voters disagree.
+  - After 16 links every further UETR is a conflict, which shows the payment. A UETR that an earlier release added by a claim has no link.
+    If an earlier release's file made the payment, two resends with different details do not exclude each other: only a payment file can tell which one matches, and it reports the other as the conflict.
+- **A limit.** A cancellation stores no content. If it adds a UETR to a payment that has only a `TxId`, a later look-up of that UETR shows that payment, whatever the caller meant to cancel.
 - **A look-up of a key that was in a conflict** does not return the first entry. An unpaid recurring payment would look settled. `findTransfer` gives the duplicate entry, and `findOutcomes` the conflict.
 - **Saved needs an entry for every key.** After an expiry, one key may lead to an equal payment while the other is absent. Reporting that as saved would leave the other key payable, so the transfer is sent again.
 - **No new variant of `Outcome`.** It is sealed, and switches written for 0.3.0 must compile. A cancelled payment is saved with the result `CANCELLED`.

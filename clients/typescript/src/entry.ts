@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { ByteReader, requireValid } from "./codec.js";
 import { Kind, listKeys, readItem, type Item } from "./transfer.js";
 
@@ -16,7 +17,11 @@ export interface TransferEntry {
   resultCode: number;
   /** Whether it repeats the previous entry, for a payee's bank that has not migrated. */
   isCreditCopy: boolean;
+  /** Of a duplicate that adds a UETR to its alternate ID: how many did so before. */
+  uetrLinkIndex?: number;
 }
+
+export const MAX_UETR_LINK_COUNT = 16;
 
 const LAST_SUCCESS_CODE = 166;
 const TRANSFER_ENTRY_KIND = 1;
@@ -41,7 +46,21 @@ export function decodeTransferEntry(entry: Buffer): TransferEntry {
   const [bankId, item, resultCode] = [reader.readU32(), readItem(reader), reader.readU8()];
   const payerAccountDistance = reader.readVarint();
   const isCreditCopy = resultCode === ResultCode.Ok && payerAccountDistance === 0n;
-  return { bankId, item, resultCode, isCreditCopy };
+  const fields = { bankId, item, resultCode, isCreditCopy };
+  if (resultCode !== ResultCode.DuplicateAlternateId || item.hasDerivedId) {
+    return fields;
+  }
+  // Three more distances, of which a duplicate has none for the payee's bank, and the network time.
+  for (let count = item.kind === Kind.Reservation ? 4 : 3; count > 0; count--) {
+    reader.readVarint();
+  }
+  return { ...fields, uetrLinkIndex: reader.readU8() };
+}
+
+/** Returns the ID under which a look-up finds one of the entries that added a UETR to `key`. */
+export function deriveUetrLinkId(key: string, linkIndex: number): string {
+  const hash = createHash("sha256").update(key, "hex").digest("hex");
+  return `ff554554524c4b${linkIndex.toString(16).padStart(2, "0")}${hash.slice(0, 16)}`;
 }
 
 /** Returns whether the entry is a payment, a reservation or another operation that succeeded. */
@@ -62,7 +81,10 @@ export function findDuplicateKey({ item, resultCode }: TransferEntry): string | 
 
 /** Returns the keys whose one entry this is. An expiry repeats the ID of its reservation. */
 export function listRecordedKeys(entry: TransferEntry): string[] {
-  const { item } = entry;
+  const { item, uetrLinkIndex = MAX_UETR_LINK_COUNT } = entry;
+  if (uetrLinkIndex < MAX_UETR_LINK_COUNT) {
+    return [item.id, deriveUetrLinkId(item.alternateId!, uetrLinkIndex)];
+  }
   return entry.isCreditCopy || item.kind === Kind.Expiry || item.kind === Kind.Leg
     ? []
     : listKeys(item).filter((key) => key !== findDuplicateKey(entry));

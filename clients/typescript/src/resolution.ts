@@ -1,5 +1,12 @@
 // The rules of docs/outcomes.md that turn the entries of an item's keys into its outcome.
-import { findDuplicateKey, hasTakenEffect, ResultCode, type TransferEntry } from "./entry.js";
+import {
+  deriveUetrLinkId,
+  findDuplicateKey,
+  hasTakenEffect,
+  MAX_UETR_LINK_COUNT,
+  ResultCode,
+  type TransferEntry,
+} from "./entry.js";
 import { isPlain, Kind, listKeys, NO_CONTENT, type Item } from "./transfer.js";
 
 export type Resolution<Entry> =
@@ -69,6 +76,12 @@ export function resolveItem<Entry extends TransferEntry>(
     firstEntries.every((other) => other.item.id === entry.item.id) &&
     hasOneUetr &&
     (entry.item.kind === Kind.Cancellation || hasEqualContent(content!, entry.item));
+  const earlier = isSamePayment && findEarlierUetr(entries, entry.item, entriesByKey);
+  if (earlier) {
+    return earlier === "conflict"
+      ? { status: "conflict", entry }
+      : { status: "look up", next: { ...item, id: earlier.missingId, alternateId: undefined } };
+  }
   if (isSamePayment && missingKeys.size > 0) {
     // Recording the claimed key as a duplicate keeps a later submission from paying under it.
     return {
@@ -77,6 +90,41 @@ export function resolveItem<Entry extends TransferEntry>(
     };
   }
   return { status: isSamePayment ? "saved" : "conflict", entry };
+}
+
+/** Looks for a resend of `first` that added its UETR before one of `entries` did. */
+function findEarlierUetr(
+  entries: TransferEntry[],
+  first: Item,
+  entriesByKey: ReadonlyMap<string, TransferEntry>,
+): "conflict" | { missingId: string } | undefined {
+  for (const { item, uetrLinkIndex = 0 } of entries) {
+    if (uetrLinkIndex === MAX_UETR_LINK_COUNT) {
+      return "conflict";
+    }
+    for (let linkIndex = 0; linkIndex < uetrLinkIndex; linkIndex++) {
+      const linkId = deriveUetrLinkId(item.alternateId!, linkIndex);
+      const resend = entriesByKey.get(linkId)?.item;
+      if (resend === undefined) {
+        return { missingId: linkId };
+      }
+      if (resend.alternateId === item.alternateId && isResendOf(first, resend, item)) {
+        return "conflict";
+      }
+    }
+  }
+  return undefined;
+}
+
+/** Only a payment file can tell which of two different resends is an earlier release's row. */
+function isResendOf(first: Item, earlier: Item, later: Item): boolean {
+  return (
+    [first.kind, earlier.kind].includes(Kind.Cancellation) ||
+    (hasEqualContent(earlier, first) &&
+      (!mayBeLegacyFileRow(first) ||
+        later.kind === Kind.Cancellation ||
+        hasEqualContent(earlier, later)))
+  );
 }
 
 function followKey<Entry extends TransferEntry>(

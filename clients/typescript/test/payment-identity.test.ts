@@ -67,6 +67,16 @@ test("reports other content, a second UETR and keys of two payments as conflicts
   assert.equal(region.paymentCount, 2);
 });
 
+test("reports the second UETR that is added to a TxId as a conflict", async () => {
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(await cancelPayment(first, second), "saved 0");
+
+  assert.equal(await submitPayment(third, { alternateId: second }), "conflict 0");
+  assert.equal(await submitPayment(third), "conflict 0");
+  assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
 test("pays nothing under either key of a cancelled payment", async () => {
   assert.equal(await cancelPayment(first, second), "saved 160");
 

@@ -7,6 +7,7 @@ import { ByteReader, encodeI64, encodeList, encodeUnsigned, VERSION } from "../s
 import { encodeEpochId } from "../src/configuration.js";
 import { computeHash, Domain, SigningContext } from "../src/crypto.js";
 import type { ClientFrame, Failure, ProvenEntries } from "../src/frames.js";
+import { deriveUetrLinkId } from "../src/entry.js";
 import { BankClient, ResultCode, type BankClientOptions } from "../src/index.js";
 import { encodeItem, Kind, listKeys, readItem, type Item } from "../src/transfer.js";
 import { extendStateTimeout } from "./state-timeout.js";
@@ -68,7 +69,14 @@ export class ScriptedRegion extends EventEmitter {
     const keys = listKeys(item);
     const recordedIndex = keys.findIndex((key) => this.ledger.has(key));
     const resultCode = recordedIndex < 0 ? firstResult : ResultCode.DuplicateId + recordedIndex;
-    const entry = Buffer.concat([encodeItem(item), Buffer.of(resultCode, 1)]);
+    let linkIndex = 0;
+    if (recordedIndex === 1 && !item.hasDerivedId) {
+      while (this.ledger.has(deriveUetrLinkId(keys[1]!, linkIndex))) {
+        linkIndex++;
+      }
+      keys.push(deriveUetrLinkId(keys[1]!, linkIndex));
+    }
+    const entry = Buffer.concat([encodeItem(item), Buffer.of(resultCode, 1, 0, 1, 0, linkIndex)]);
     keys.filter((key) => !this.ledger.has(key)).forEach((key) => this.ledger.set(key, entry));
     this.paymentCount += resultCode === ResultCode.Ok ? 1 : 0;
   }

@@ -155,6 +155,8 @@ final class PaymentFollower {
     List<UUID> keys =
         batch.stream()
             .flatMap(submission -> submission.resolvePayment().listMissingKeys().stream())
+            .distinct()
+            .limit(AbsenceStatement.MAX_ID_COUNT)
             .toList();
     LookupResults results = new LookupResults();
     results

@@ -5,6 +5,7 @@ import io.kestrel.client.legacy.LegacyReferences;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -33,6 +34,9 @@ public final class PaymentResolver {
   private final Set<UUID> missingKeys = new LinkedHashSet<>();
   private final Set<UUID> uetrs = new HashSet<>();
 
+  /** Whether a UETR on the path has predecessors that no link leads to. */
+  private boolean hasUnlinkedUetr;
+
   private PaymentResolver(Transfer transfer, Function<UUID, @Nullable TransferReceipt> entries) {
     this.transfer = transfer;
     this.entries = entries;
@@ -51,6 +55,7 @@ public final class PaymentResolver {
     if (transfer.alternateId() != null && !resolver.isLegacyFilePayment()) {
       resolver.followKey(transfer.alternateId());
     }
+    resolver.duplicates.forEach(resolver::addEarlierUetrs);
     return resolver;
   }
 
@@ -81,9 +86,7 @@ public final class PaymentResolver {
             .filter(PaymentResolver::hasTakenEffect)
             .findFirst()
             .orElse(firstEntries.get(0));
-    return firstEntries.size() == 1 && uetrs.size() <= 1 && hasContentOf(first.getTransfer())
-        ? new Outcome.Saved(first)
-        : new Outcome.Conflict(first);
+    return isSamePayment() ? new Outcome.Saved(first) : new Outcome.Conflict(first);
   }
 
   /** Requires a duplicate on the path, as every conflict of {@link #resolveKey} has. */
@@ -154,20 +157,58 @@ public final class PaymentResolver {
   private @Nullable UUID visitClaim(Transfer claim, Transfer source) {
     UUID targetId = LegacyClaims.findTargetId(claim);
     // The claim of a TxId names a UETR.
-    if (targetId != null && hasUetr(source) && claim.id().equals(source.alternateId())) {
+    if (targetId != null && source.hasUetr() && claim.id().equals(source.alternateId())) {
       uetrs.add(targetId);
     }
     return targetId;
   }
 
   private void addUetr(Transfer candidate) {
-    if (hasUetr(candidate)) {
+    if (candidate.hasUetr()) {
       uetrs.add(candidate.id());
     }
   }
 
-  /** A sole ID may be either identifier of a payment. */
-  private static boolean hasUetr(Transfer candidate) {
-    return candidate.alternateId() != null && !candidate.hasDerivedId();
+  private boolean isSamePayment() {
+    return firstEntries.size() == 1
+        && uetrs.size() <= 1
+        && !hasUnlinkedUetr
+        && hasContentOf(firstEntries.get(0).getTransfer());
+  }
+
+  /**
+   * Adds the UETRs that resends before {@code duplicate} added, except those with other content.
+   */
+  private void addEarlierUetrs(TransferReceipt duplicate) {
+    UUID alternateId = duplicate.getTransfer().alternateId();
+    if (alternateId == null || !isSamePayment()) {
+      return;
+    }
+    Transfer first = firstEntries.get(0).getTransfer();
+    int linkCount = duplicate.getEntry().uetrLinkIndex();
+    hasUnlinkedUetr = linkCount == UetrLinks.MAX_LINK_COUNT;
+    for (int linkIndex = 0; !hasUnlinkedUetr && linkIndex < linkCount; linkIndex++) {
+      UUID linkId = UetrLinks.deriveLinkId(alternateId, linkIndex);
+      TransferReceipt entry = entries.apply(linkId);
+      if (entry == null) {
+        missingKeys.add(linkId);
+      } else if (alternateId.equals(entry.getTransfer().alternateId())
+          && isResendOf(first, entry.getTransfer(), duplicate.getTransfer())) {
+        addUetr(entry.getTransfer());
+      }
+    }
+  }
+
+  /**
+   * Only a payment file can compare the details of an earlier release's payment. It then decides
+   * between {@code earlier} and {@code later}, if those differ.
+   */
+  private static boolean isResendOf(Transfer first, Transfer earlier, Transfer later) {
+    return isCancellation(first)
+        || isCancellation(earlier)
+        || (PaymentComparison.hasEqualContent(earlier, first)
+            && (!LegacyReferences.mayBeDerived(first)
+                || isCancellation(later)
+                || PaymentComparison.hasEqualContent(earlier, later)));
   }
 }

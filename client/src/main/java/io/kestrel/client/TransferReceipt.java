@@ -8,6 +8,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferLayout;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.List;
 import java.util.UUID;
 
@@ -53,7 +54,7 @@ public final class TransferReceipt extends EntryReceipt {
   /** Returns the IDs of {@code bankId} that this entry was the first to record. */
   List<UUID> listRecordedIds(int bankId) {
     return EntryKeys.listKeys(getEntryBytes()).stream()
-        .filter(key -> key.bankId() == bankId)
+        .filter(key -> key.equals(UetrLinks.createLookupKey(bankId, key.idHigh(), key.idLow())))
         .map(key -> new UUID(key.idHigh(), key.idLow()))
         .toList();
   }

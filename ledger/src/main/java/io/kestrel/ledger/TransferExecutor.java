@@ -160,7 +160,8 @@ final class TransferExecutor {
             : Transfer.NO_KEY;
     accountRows[0] = accounts.rows.findRow(transfer.payerAccount());
     accountRows[1] = accounts.rows.findRow(transfer.payeeAccount());
-    executeTransfer(request, bytes, 0, 0, duplicateKeyIndex, recorded.request());
+    executeTransfer(
+        request, bytes, 0, 0, duplicateKeyIndex, recorded.uetrLinkIndex(), recorded.request());
     appendEntries();
     return position;
   }
@@ -204,6 +205,7 @@ final class TransferExecutor {
             request.getTransferOffset(index),
             rowIndex,
             hasPartialMarks ? marked.getDuplicateKeyIndex(index) : Transfer.NO_KEY,
+            hasPartialMarks ? marked.getUetrLinkIndex(index) : 0,
             rowIndex == firstRowIndex ? signature : null);
         rowIndex += ACCOUNTS_PER_TRANSFER;
       }
@@ -223,6 +225,7 @@ final class TransferExecutor {
       int offset,
       int rowIndex,
       int duplicateKeyIndex,
+      int uetrLinkIndex,
       @Nullable Encodable signature) {
     TransferKind kind = TransferLayout.getKind(buffer, offset);
     // A duplicate comes before any other failure, because its result says which key it records.
@@ -232,13 +235,17 @@ final class TransferExecutor {
             : ResultCode.getDuplicateResult(kind, duplicateKeyIndex);
     if (kind == TransferKind.PAYMENT) {
       executePayment(request, buffer, offset, rowIndex, result, signature);
+      if (duplicateKeyIndex == 1 && TransferLayout.hasUetr(buffer, offset)) {
+        writer.writeByte(uetrLinkIndex);
+      }
+      finishEntry(signature);
       return;
     }
     long firstPosition = position;
     for (TransferEntry entry :
         actions.executeTransfer(
             request, TransferLayout.readTransfer(buffer, offset), result, position)) {
-      entry.encodeOutcome(writer);
+      entry.withUetrLinkIndex(uetrLinkIndex).encodeOutcome(writer);
       finishEntry(position == firstPosition ? signature : null);
     }
   }
@@ -287,7 +294,6 @@ final class TransferExecutor {
           .linkEntry(request.bankId(), request.bankRow(), payerRow, payeeRow, result, position)
           .encode(writer);
     }
-    finishEntry(signature);
   }
 
   /** Returns the closest result that the programs of a bank that has not migrated can decode. */

@@ -18,6 +18,8 @@ import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -82,11 +84,15 @@ class MigrationTest {
             Transfer.createCancellation(banks.createId(), banks.createId()))) {
       TransferEntry entry = banks.executeRequest(0, recordedKeys, List.of(transfer)).getFirst();
 
+      List<TransferKey> keys = transfer.listKeys(0);
       assertThat(entry.result()).isEqualTo(expected);
       assertThat(entry.transfer()).isEqualTo(transfer);
       assertThat(entry.findDuplicateKey()).isEqualTo(transfer.listKeys(0).get(keyIndex));
       assertThat(EntryKeys.listKeys(entry.toBytes()))
-          .containsExactly(transfer.listKeys(0).get(1 - keyIndex));
+          .isEqualTo(
+              keyIndex == 0
+                  ? List.of(keys.get(1))
+                  : List.of(keys.get(0), UetrLinks.deriveLinkKey(keys.get(1), 0)));
     }
   }
 

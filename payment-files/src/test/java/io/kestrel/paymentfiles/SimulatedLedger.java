@@ -25,6 +25,7 @@ import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
@@ -204,8 +206,15 @@ final class SimulatedLedger {
     }
     TransferReceipt receipt = createReceipt(transfer);
     keys.forEach(key -> entriesByKey.putIfAbsent(key, receipt));
+    if (receipt.getEntry().addsUetr()) {
+      entriesByKey.put(deriveLinkId(transfer, receipt.getEntry().uetrLinkIndex()), receipt);
+    }
     entries.add(receipt);
     senders.add(sender);
+  }
+
+  private static UUID deriveLinkId(Transfer transfer, int linkIndex) {
+    return UetrLinks.deriveLinkId(Objects.requireNonNull(transfer.alternateId()), linkIndex);
   }
 
   private ResultCode selectResult(Transfer transfer) {
@@ -235,6 +244,11 @@ final class SimulatedLedger {
             selectResult(transfer),
             new TransferLinks(0, 0, 1, 0, 1),
             null);
+    while (entry.addsUetr()
+        && entry.uetrLinkIndex() < UetrLinks.MAX_LINK_COUNT
+        && entriesByKey.containsKey(deriveLinkId(transfer, entry.uetrLinkIndex()))) {
+      entry = entry.withUetrLinkIndex(entry.uetrLinkIndex() + 1);
+    }
     Checkpoint checkpoint =
         new Checkpoint(0, 0, entries.size(), MerkleHashes.hashLeaf(new byte[0]));
     Receipt receipt =

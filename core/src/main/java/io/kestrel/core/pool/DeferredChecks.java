@@ -54,7 +54,7 @@ final class DeferredChecks {
   /** Returns false if {@code pending} must be checked before it is forwarded. */
   boolean tryDefer(PendingRequest pending) {
     boolean deferred =
-        pending.keys.size() <= MAX_TRANSFER_COUNT
+        pending.submittedKeyCount <= MAX_TRANSFER_COUNT
             && !mayBeResent(pending.request.getHeader())
             && scheduler.getMonotonicNanos() >= suspensionEndNanos
             && uselessCheckBudget.getDelayNanos() == 0;

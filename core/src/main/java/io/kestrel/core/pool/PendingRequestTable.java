@@ -62,7 +62,7 @@ final class PendingRequestTable {
 
   private void setOwner(PendingRequest pending, FairQuota.@Nullable Owner owner) {
     // A group counts as a transfer for each leg, and as a request for each signature.
-    int transferCount = pending.keys.size() + pending.request.getLegCount();
+    int transferCount = pending.submittedKeyCount + pending.request.getLegCount();
     int signatureCount = pending.request.countSignatures();
     if (pending.owner != null) {
       transferQuota.addUsage(pending.owner, -transferCount);

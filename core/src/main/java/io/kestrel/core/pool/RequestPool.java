@@ -27,6 +27,8 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -276,7 +278,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
           && !isSignerBarred(pending)
           && marker.acceptsFormat(pending.request)
           && pending.request.getHeader().expiryMillis() >= timestampMillis) {
-        MarkedRequest marked = MarkedRequest.create(pending.request, marker.markKeys(pending));
+        MarkedRequest marked =
+            MarkedRequest.create(pending.request, marker.markKeys(pending, new BitSet(0)));
         if (marked.getEntryCount() > 0) {
           selected.add(marked);
           Stage.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
@@ -485,7 +488,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   /** Adds to the look-up's result the IDs that have executed since. */
   private long[] findCurrentPositions(PendingRequest pending) {
-    long[] positions = pending.getPositions().clone();
+    long[] positions = Arrays.copyOf(pending.getPositions(), pending.submittedKeyCount);
     recentIds.prefetchKeys(pending.keys);
     for (int index = 0; index < positions.length; index++) {
       if (positions[index] == TransferIdIndex.ABSENT) {
@@ -517,7 +520,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean hasNewTransfer(PendingRequest pending) {
-    for (int index = 0; index < pending.keys.size(); index++) {
+    for (int index = 0; index < pending.submittedKeyCount; index++) {
       if (!pending.isRecorded(index, recentIds)) {
         return true;
       }

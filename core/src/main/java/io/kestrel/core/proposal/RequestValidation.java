@@ -98,15 +98,16 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
         return false;
       }
       BitSet actual = listMarks(marked.get(index));
-      BitSet expected = marker.markKeys(entry);
+      BitSet trustedMarks = new BitSet(0);
       if (!entry.isLookupComplete()) {
         if (!coverage.maySkipDuplicateCheck()) {
           abstaining = true;
           return false;
         }
         complete = false;
-        expected.or(actual);
+        trustedMarks.or(actual);
       }
+      BitSet expected = marker.markKeys(entry, trustedMarks);
       if (!actual.equals(expected)) {
         throw new VerificationException(
             "request=%d has duplicate marks %s, expected %s".formatted(index, actual, expected));

@@ -3,8 +3,10 @@ package io.kestrel.core.verification;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,14 @@ public abstract class RequestCheck {
   }
 
   public final Request request;
+
+  /**
+   * The keys to look up: the {@link #submittedKeyCount} of the transfers, then their first UETR
+   * links.
+   */
   public final List<TransferKey> keys;
+
+  public final int submittedKeyCount;
   final PublicKey bankKey;
 
   /** The replica that gave this one the request; this replica itself for a client's. */
@@ -55,6 +64,9 @@ public abstract class RequestCheck {
 
   /** Whether this replica has itself found the signature valid. */
   boolean verifiedLocally;
+
+  /** The links that the look-up needed besides {@link #keys}. Their positions come last. */
+  List<TransferKey> laterLinkKeys = List.of();
 
   long @Nullable [] positions;
 
@@ -70,6 +82,8 @@ public abstract class RequestCheck {
     this.bankKey = bankKey;
     this.sender = sender;
     this.keys = RequestKeys.listKeys(request);
+    this.submittedKeyCount = keys.size();
+    RequestKeys.addUetrLinkKeys(request, keys);
   }
 
   /** Returns false once nothing will read the result, so that a queued check can be skipped. */
@@ -88,6 +102,18 @@ public abstract class RequestCheck {
    */
   public final long[] getPositions() {
     return Objects.requireNonNull(positions);
+  }
+
+  /** Returns the UETR links that the look-up of a complete check has found. */
+  public final Set<TransferKey> listIndexedLinkKeys() {
+    Set<TransferKey> linkKeys = new HashSet<>();
+    for (int index = submittedKeyCount; index < getPositions().length; index++) {
+      if (getPositions()[index] >= 0) {
+        linkKeys.add(
+            index < keys.size() ? keys.get(index) : laterLinkKeys.get(index - keys.size()));
+      }
+    }
+    return linkKeys;
   }
 
   /** Returns why an invalid request is invalid, or null if a signature is. */

@@ -20,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies bank signatures and looks up transfer IDs on workers, a group of requests per task. */
@@ -64,7 +66,10 @@ public final class RequestChecker<T extends RequestCheck> {
 
   private boolean submitScheduled;
 
-  private record Result(BitSet validIndexes, long[] positions) {}
+  private record Result(BitSet validIndexes, List<Lookup> lookups) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Lookup(long[] positions, List<TransferKey> laterLinkKeys) {}
 
   public RequestChecker(
       SigningContext signing, TransferIdIndex index, EntryStore store, Environment environment) {
@@ -248,21 +253,41 @@ public final class RequestChecker<T extends RequestCheck> {
     return validIndexes;
   }
 
-  private long[] findPositions(List<T> group) {
+  private List<Lookup> findPositions(List<T> group) {
     List<TransferKey> keys = new ArrayList<>(group.size());
     group.forEach(check -> keys.addAll(check.keys));
-    return index.findPositions(keys);
+    long[] positions = index.findPositions(keys);
+    List<Lookup> lookups = new ArrayList<>(group.size());
+    int offset = 0;
+    for (T check : group) {
+      int endOffset = offset + check.keys.size();
+      lookups.add(findLaterLinks(check, Arrays.copyOfRange(positions, offset, endOffset)));
+      offset = endOffset;
+    }
+    return lookups;
+  }
+
+  private Lookup findLaterLinks(T check, long[] positions) {
+    List<TransferKey> laterKeys =
+        RequestKeys.listLaterLinkKeys(
+            check.request, check.keys, check.submittedKeyCount, positions);
+    return laterKeys.isEmpty()
+        ? new Lookup(positions, List.of())
+        : new Lookup(
+            LongStream.concat(
+                    Arrays.stream(positions), Arrays.stream(index.findPositions(laterKeys)))
+                .toArray(),
+            laterKeys);
   }
 
   /** A check that has left {@code runningState} has lost its attestations, and is queued again. */
   private void applyResult(List<T> group, State runningState, Result result) {
     List<T> completed = new ArrayList<>(group.size());
-    int offset = 0;
     for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
       T check = group.get(checkIndex);
       if (check.state == runningState) {
-        check.positions =
-            Arrays.copyOfRange(result.positions(), offset, offset + check.keys.size());
+        check.positions = result.lookups().get(checkIndex).positions();
+        check.laterLinkKeys = result.lookups().get(checkIndex).laterLinkKeys();
         check.verifiedLocally = result.validIndexes().get(checkIndex);
         check.state =
             check.verifiedLocally || runningState == State.ATTESTED ? State.VALID : State.INVALID;
@@ -275,7 +300,6 @@ public final class RequestChecker<T extends RequestCheck> {
         }
         completed.add(check);
       }
-      offset += check.keys.size();
     }
     listeners.forEach(listener -> listener.accept(completed));
   }
@@ -288,7 +312,7 @@ public final class RequestChecker<T extends RequestCheck> {
         () -> check.state == State.RESOLVING && check.positions == positions;
     check.state = State.RESOLVING;
     index.resolvePositions(
-        check.keys,
+        Stream.concat(check.keys.stream(), check.laterLinkKeys.stream()).toList(),
         positions,
         () -> isCurrent.getAsBoolean() && check.isResultNeeded(),
         () -> {

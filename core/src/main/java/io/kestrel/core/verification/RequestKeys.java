@@ -1,19 +1,22 @@
 package io.kestrel.core.verification;
 
+import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 
 /** Enumerates the keys of requests. A transfer has one or two. */
 public final class RequestKeys {
   private RequestKeys() {}
 
-  /** Returns the keys of each transfer in turn, which is the order of a look-up's positions. */
+  /** Returns the keys of each transfer in turn. */
   public static List<TransferKey> listKeys(Request request) {
     List<TransferKey> keys = new ArrayList<>(request.getTransferCount());
     for (int index = 0; index < request.getTransferCount(); index++) {
@@ -22,6 +25,40 @@ public final class RequestKeys {
       }
     }
     return keys;
+  }
+
+  /** Adds to {@code keys} the first link key of each transfer that has a UETR. */
+  static void addUetrLinkKeys(Request request, List<TransferKey> keys) {
+    for (int index = 0; index < request.getTransferCount(); index++) {
+      if (request.hasUetr(index)) {
+        keys.add(UetrLinks.deriveLinkKey(request.getTransferKey(index, 1), 0));
+      }
+    }
+  }
+
+  /**
+   * Returns the further links of each new UETR whose alternate ID may have a first one.
+   *
+   * @param positions those of {@code keys}, which end with the first links
+   */
+  static List<TransferKey> listLaterLinkKeys(
+      Request request, List<TransferKey> keys, int submittedKeyCount, long[] positions) {
+    List<TransferKey> laterKeys = new ArrayList<>();
+    int offset = 0;
+    int linkOffset = submittedKeyCount;
+    for (int index = 0; linkOffset < keys.size(); offset += request.getKeyCount(index++)) {
+      if (!request.hasUetr(index)) {
+        continue;
+      }
+      if (positions[offset] < 0 && positions[linkOffset] != TransferIdIndex.ABSENT) {
+        Stream.iterate(keys.get(linkOffset), UetrLinks::getNextLinkKey)
+            .limit(UetrLinks.MAX_LINK_COUNT)
+            .skip(1)
+            .forEach(laterKeys::add);
+      }
+      linkOffset++;
+    }
+    return laterKeys;
   }
 
   /**
@@ -45,6 +82,12 @@ public final class RequestKeys {
           if (!marked.isKeyRecorded(index, keyIndex)) {
             visitor.accept(request.getTransferKey(index, keyIndex), entryOffset);
           }
+        }
+        if (marked.addsUetr(index) && marked.getUetrLinkIndex(index) < UetrLinks.MAX_LINK_COUNT) {
+          visitor.accept(
+              UetrLinks.deriveLinkKey(
+                  request.getTransferKey(index, 1), marked.getUetrLinkIndex(index)),
+              entryOffset);
         }
         entryOffset += marked.duplicates().get(index) ? 0 : 1;
       }

@@ -1,8 +1,10 @@
 package io.kestrel.protocol.entry;
 
 import io.kestrel.protocol.codec.BigEndian;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.protocol.transfer.TransferLayout;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,6 +45,15 @@ public final class EntryKeys {
     for (int keyIndex = 0; keyIndex < TransferLayout.getKeyCount(buffer, offset); keyIndex++) {
       if (keyIndex != result.getDuplicateKeyIndex()) {
         visitKey(TransferLayout.getKey(buffer, offset, bankId, keyIndex), visitor);
+        keyCount++;
+      }
+    }
+    if (result == ResultCode.DUPLICATE_ALTERNATE_ID && TransferLayout.hasUetr(buffer, offset)) {
+      ByteReader reader = new ByteReader(buffer, entryOffset, buffer.length - entryOffset);
+      int linkIndex = ((TransferEntry) Entry.decode(reader)).uetrLinkIndex();
+      if (linkIndex < UetrLinks.MAX_LINK_COUNT) {
+        TransferKey alternateKey = TransferLayout.getKey(buffer, offset, bankId, 1);
+        visitKey(UetrLinks.deriveLinkKey(alternateKey, linkIndex), visitor);
         keyCount++;
       }
     }

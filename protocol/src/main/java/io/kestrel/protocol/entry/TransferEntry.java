@@ -7,6 +7,7 @@ import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param networkTimeMillis the network time if the kind {@link TransferKind#usesNetworkTime},
  *     otherwise 0
  * @param failedLegIndex the leg that made a group fail, or {@link #NO_LEG}
+ * @param uetrLinkIndex the number of its {@link UetrLinks link} if the entry {@link #addsUetr},
+ *     otherwise 0
  */
 public record TransferEntry(
     EntryOrigin origin,
@@ -28,7 +31,8 @@ public record TransferEntry(
     TransferLinks links,
     @Nullable RequestSignature request,
     long networkTimeMillis,
-    int failedLegIndex)
+    int failedLegIndex,
+    int uetrLinkIndex)
     implements Entry {
   public static final int NO_LEG = -1;
 
@@ -43,6 +47,19 @@ public record TransferEntry(
     this(origin, bankId, transfer, result, links, request, 0, NO_LEG);
   }
 
+  /** Creates an entry whose {@code uetrLinkIndex} is 0. */
+  public TransferEntry(
+      EntryOrigin origin,
+      int bankId,
+      Transfer transfer,
+      ResultCode result,
+      TransferLinks links,
+      @Nullable RequestSignature request,
+      long networkTimeMillis,
+      int failedLegIndex) {
+    this(origin, bankId, transfer, result, links, request, networkTimeMillis, failedLegIndex, 0);
+  }
+
   static TransferEntry decodeFields(EntryOrigin origin, ByteReader reader) {
     int bankId = reader.readNonNegativeInt("bankId");
     Transfer transfer = Transfer.decode(reader);
@@ -50,9 +67,40 @@ public record TransferEntry(
     TransferLinks links = TransferLinks.decode(reader, bankId);
     long networkTimeMillis = transfer.getKind().usesNetworkTime() ? reader.readVarLong() : 0;
     int failedLegIndex = transfer.getKind() == TransferKind.GROUP ? reader.readShort() - 1 : NO_LEG;
+    int uetrLinkIndex = addsUetr(transfer, result) ? UetrLinks.readLinkIndex(reader) : 0;
     RequestSignature request = RequestSignature.decodeOptional(reader, origin.clusterId(), bankId);
     return new TransferEntry(
-        origin, bankId, transfer, result, links, request, networkTimeMillis, failedLegIndex);
+        origin,
+        bankId,
+        transfer,
+        result,
+        links,
+        request,
+        networkTimeMillis,
+        failedLegIndex,
+        uetrLinkIndex);
+  }
+
+  public TransferEntry withUetrLinkIndex(int linkIndex) {
+    return new TransferEntry(
+        origin,
+        bankId,
+        transfer,
+        result,
+        links,
+        request,
+        networkTimeMillis,
+        failedLegIndex,
+        linkIndex);
+  }
+
+  /** Returns whether this is a duplicate that adds a UETR to a recorded alternate ID. */
+  public boolean addsUetr() {
+    return addsUetr(transfer, result);
+  }
+
+  private static boolean addsUetr(Transfer transfer, ResultCode result) {
+    return result == ResultCode.DUPLICATE_ALTERNATE_ID && transfer.hasUetr();
   }
 
   @Override
@@ -212,6 +260,9 @@ public record TransferEntry(
     }
     if (transfer.getKind() == TransferKind.GROUP) {
       writer.writeShort(failedLegIndex + 1);
+    }
+    if (addsUetr()) {
+      writer.writeByte(uetrLinkIndex);
     }
   }
 }

@@ -159,6 +159,11 @@ public final class Request implements Encodable, Comparable<Request> {
     return TransferLayout.getKey(buffer, transferOffsets[index], header.bankId(), keyIndex);
   }
 
+  /** Returns {@link Transfer#hasUetr} of the transfer at {@code index}. */
+  public boolean hasUetr(int index) {
+    return TransferLayout.hasUetr(buffer, transferOffsets[index]);
+  }
+
   /** Returns key 0 of the transfer at {@code index}, which is its ID. */
   public TransferKey getTransferKey(int index) {
     int offset = transferOffsets[index];

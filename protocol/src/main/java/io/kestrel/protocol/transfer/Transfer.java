@@ -210,6 +210,11 @@ public record Transfer(
     return action instanceof Action.Payment && TransferLayout.computeFlags(this) == 0;
   }
 
+  /** Returns whether {@code id} counts as a UETR. A sole ID may be either identifier. */
+  public boolean hasUetr() {
+    return alternateId != null && !hasDerivedId;
+  }
+
   /** Returns the reservation that this commit, rejection or expiry names; otherwise null. */
   public @Nullable ReservationRef findReservation() {
     return action instanceof Action.ReservationEnd end ? end.reservation() : null;

@@ -122,6 +122,13 @@ public final class TransferLayout {
     return kind.isSubmitted() ? 1 : 0;
   }
 
+  /** Returns {@link Transfer#hasUetr}. */
+  public static boolean hasUetr(byte[] buffer, int offset) {
+    return !isPlain(buffer, offset)
+        && hasFlag(buffer, offset, HAS_ALTERNATE_ID)
+        && !hasFlag(buffer, offset, HAS_DERIVED_ID);
+  }
+
   /** Returns one of the {@link #getKeyCount} keys of a transfer that {@code bankId} submits. */
   public static TransferKey getKey(byte[] buffer, int offset, int bankId, int keyIndex) {
     if (keyIndex > 0 && getKind(buffer, offset) == TransferKind.RETURN) {

@@ -12,6 +12,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** P4, P5 and P7 on the canonical ledger, computed without the ledger's own code. */
 final class EntryChecker {
+  private final Map<TransferKey, Integer> addedUetrCountByKey = new HashMap<>();
   private final Map<TransferKey, Long> positionByKey = new HashMap<>();
   private final Map<Integer, Long> epochByClusterId = new HashMap<>();
   private final Map<Long, Long> balanceByAccount = new HashMap<>();
@@ -168,6 +170,16 @@ final class EntryChecker {
           entry.result(),
           keyIndex,
           String.valueOf(earlier));
+    }
+    if (entry.addsUetr()) {
+      int earlierCount = addedUetrCountByKey.merge(keys.get(1), 1, Integer::sum) - 1;
+      SimulationFailure.check(
+          entry.uetrLinkIndex() == Math.min(earlierCount, UetrLinks.MAX_LINK_COUNT),
+          "P4",
+          "position=%d has uetrLinkIndex=%d, after %d UETRs were added to its alternate ID",
+          position,
+          entry.uetrLinkIndex(),
+          earlierCount);
     }
     return duplicateKeyIndex != Transfer.NO_KEY;
   }

@@ -19,6 +19,14 @@ final class IdentityMutations {
             CAMPAIGN,
             "P4: "),
         new Mutation(
+            "identity: second UETR not marked",
+            "core.pool.BatchMarker",
+            "markUetrLinks(request, index, indexedLinkKeys, marks);",
+            "",
+            Detector.create(
+                "simulator.PaymentIdentityTest", "secondUetrOfAPaymentWithOnlyATxIdIsAConflict"),
+            "P4: "),
+        new Mutation(
             "identity: duplicate entry taken for the outcome",
             "client.PaymentResolver",
             "result == ResultCode.DUPLICATE_ID || result == ResultCode.DUPLICATE_ALTERNATE_ID",

@@ -10,6 +10,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -18,7 +19,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PaymentIdentityTest extends PaymentScenario {
   PaymentIdentityTest() {
@@ -43,14 +43,70 @@ final class PaymentIdentityTest extends PaymentScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No entry leads from a TxId to the UETR that a resend added",
-      withExceptions = AssertionError.class)
   void secondUetrOfAPaymentWithOnlyATxIdIsAConflict() {
-    submitTransfer(createPayment(TX_ID, null));
-    submitTransfer(createPayment(UETR, TX_ID));
+    long position = assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    assertSaved(submitTransfer(createPayment(UETR, TX_ID)), OK);
+
+    Outcome second = await(startSubmission(openOtherClient(), createPayment(OTHER_UETR, TX_ID)));
+
+    assertThat(assertConflict(second).getPosition()).isEqualTo(position);
+    assertConflict(submitTransfer(createPayment(OTHER_UETR, null)));
+    assertConflict(findOutcome(OTHER_UETR));
+    assertSaved(submitTransfer(createPayment(UETR, TX_ID)), OK);
+    assertSaved(findOutcome(TX_ID), OK);
+    assertThat(getPaidAmount()).isEqualTo(10);
+  }
+
+  @Test
+  void uetrThatACancellationAddedExcludesAnyOther() {
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    assertSaved(submitTransfer(createPayment(new UUID(1, 4), TX_ID).withDerivedId(true)), OK);
+    assertSaved(cancelKeys(UETR, TX_ID), OK);
 
     assertConflict(submitTransfer(createPayment(OTHER_UETR, TX_ID)));
+    assertConflict(cancelKeys(new UUID(1, 3), TX_ID));
+    assertSaved(submitTransfer(createPayment(new UUID(1, 5), TX_ID).withDerivedId(true)), OK);
+  }
+
+  @Test
+  void uetrOfOtherContentExcludesNoOther() {
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    submitOtherContent(UetrLinks.MAX_LINK_COUNT - 2);
+
+    assertSaved(submitTransfer(createPayment(UETR, TX_ID)), OK);
+    assertConflict(submitTransfer(createPayment(OTHER_UETR, TX_ID)));
+    assertSaved(findOutcome(UETR), OK);
+  }
+
+  @Test
+  void everyUetrBeyondTheLastLinkIsAConflict() {
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    submitOtherContent(UetrLinks.MAX_LINK_COUNT + 1);
+
+    assertConflict(submitTransfer(createPayment(UETR, TX_ID)));
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+  }
+
+  private void submitOtherContent(int count) {
+    for (int index = 0; index < count; index++) {
+      assertConflict(
+          submitTransfer(createPayment(new UUID(3, index), 11, "").withAlternateId(TX_ID)));
+    }
+  }
+
+  @Test
+  void twoUetrsInTheBatchOfTheirTxIdConflict() {
+    List<CompletableFuture<Outcome>> calls =
+        Stream.of(
+                createPayment(TX_ID, null),
+                createPayment(UETR, TX_ID),
+                createPayment(OTHER_UETR, TX_ID))
+            .map(form -> startSubmission(bank, form))
+            .toList();
+
+    assertSaved(await(calls.get(0)), OK);
+    assertSaved(await(calls.get(1)), OK);
+    assertConflict(await(calls.get(2)));
   }
 
   @Test

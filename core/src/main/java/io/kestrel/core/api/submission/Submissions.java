@@ -27,7 +27,6 @@ import io.kestrel.protocol.runtime.LatencyHistogram;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
-import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -70,7 +69,8 @@ public final class Submissions {
     @Override
     protected TransferKey getKey(int markIndex) {
       return request.getTransferKey(
-          markIndex / Transfer.MAX_KEY_COUNT, markIndex % Transfer.MAX_KEY_COUNT);
+          markIndex / MarkedRequest.MARKS_PER_TRANSFER,
+          markIndex % MarkedRequest.MARKS_PER_TRANSFER);
     }
 
     @Override

@@ -23,6 +23,7 @@ import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -176,7 +177,7 @@ public final class TransferLookups {
               .formatted(idCount, AbsenceStatement.MAX_ID_COUNT));
     }
     Function<ByteReader, TransferKey> decoder =
-        reader -> new TransferKey(read.getBankId(), reader.readLong(), reader.readLong());
+        reader -> UetrLinks.createLookupKey(read.getBankId(), reader.readLong(), reader.readLong());
     return read.getTransferIdsList().stream()
         .map(id -> Call.decodeField("transfer_ids", id, decoder))
         .toList();
