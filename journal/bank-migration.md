@@ -56,10 +56,17 @@ A transaction still costs one hash for each old payment with its accounts and am
 0.1.0 left no trace of a batch name except in its IDs, which are hashes of the name, the content and an occurrence number. A new name has to be tried against the index.
 An interrupted run may have paid any of the first 16,384 occurrences alone, and trying them for every content is what made a one-row batch of 0.3.0 take minutes.
 
-Most of those entries are single transfers. Their IDs are counters or generated UUIDs, and only 5 hashes in 64 look generated. Such a content gets its first occurrence, and the n-th of them 16,384/n.
-An edited batch of 0.1.0 is missed only if all of these hold: its run was interrupted, no recorded row is the first with its content, every recorded ID looks generated, and the edit changed all those rows. The index has at least two such contents then, too.
+Most of those entries are single transfers. Their IDs are counters or generated UUIDs, and only 5 hashes in 64 look generated.
 
-Leaving generated IDs out altogether would make the cost constant, but would miss 5 in 64 edited one-row batches.
+| search of the contents whose IDs look generated | result |
+| --- | --- |
+| None | Constant cost, but 5 in 64 edited one-row batches are paid again. |
+| The first occurrence, and 16,384/n occurrences of the n-th content | The first design. It paid an edited batch again if its run was interrupted, no recorded row was the first with its content, and every recorded ID looked generated. |
+| Complete | Exact, but 50 minutes of CPU time for each new name after a million distinct payments (calculated). |
+| **Complete up to 4,096 contents; with more, the file is held** | Never pays twice. A bank with more states with `--skip-history` that a name is new. The first occurrence is still tried, since an ID is better evidence than a statement. |
+
+The first design also counted the 16,384 occurrences from 0, and missed a paid row that far behind a row that the file still had. The search now counts from the last occurrence that the file can match.
+It also runs if the name has a claim of this file, since 0.2.0 made claims after a shallower search.
 
 ## Tests
 

@@ -84,6 +84,12 @@ public final class NamedBatch {
 
   /** Returns how many rows have the accounts, amount and currency of {@code content}. */
   int getRowCount(Transfer content) {
-    return occurrenceCounts.getValue(deriveId(content, 1));
+    return getRowCount(TransferIds.formatContent(content));
+  }
+
+  /** {@code content} is from {@link TransferIds#formatContent}. */
+  public int getRowCount(String content) {
+    int rowCount = occurrenceCounts.getValue(TransferIds.deriveFromBatch(name, content, 1));
+    return rowCount == TransferIdMap.ABSENT ? 0 : rowCount;
   }
 }

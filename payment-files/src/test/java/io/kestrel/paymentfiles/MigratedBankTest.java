@@ -501,10 +501,7 @@ class MigratedBankTest extends FileScenario {
 
   @Test
   void findsEditedBatchOfTheFirstReleaseWhoseIdLooksGenerated() {
-    for (int index = 0; index < 20_000; index++) {
-      nextClient.submitLegacyTransfer(
-          new Transfer(UUID.randomUUID(), 1, 2, 1 + index, "EUR", new byte[0]));
-    }
+    recordSingleTransfers(20_000);
     recordFirstReleaseRow(
         IntStream.range(1_00, 5_00)
             .filter(
@@ -514,6 +511,59 @@ class MigratedBankTest extends FileScenario {
             .findFirst()
             .orElseThrow());
     assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 pending");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,9000", "20000,100"})
+  void holdsEditedBatchWhoseOnlyPaidRowFollowsUnpaidOnesAndLooksGenerated(
+      int singleTransferCount, int minOccurrence) {
+    recordSingleTransfers(singleTransferCount);
+    recordFirstReleaseRow(
+        5_00,
+        IntStream.range(minOccurrence, 16_384)
+            .filter(
+                occurrence ->
+                    TransferIds.isUetr(
+                        TransferIds.deriveFromBatch("PAYROLL", "1,3,500,EUR", occurrence)))
+            .findFirst()
+            .orElseThrow());
+
+    assertThat(submitAmounts("6.00,Anna")).isEqualTo("1 pending");
+    assertThat(ledger.listPayments()).hasSize(singleTransferCount + 1);
+  }
+
+  @Test
+  void holdsEditedRowThatTheFirstReleasePaidAWindowAfterAMatchedRow() {
+    recordFirstReleaseRow(5_00, 1);
+    recordFirstReleaseRow(5_00, 16_385);
+
+    assertThat(submitAmounts("5.00,", "6.00,")).isEqualTo("1 already_settled pending");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--skip-history", "--unchanged"})
+  void paysBatchAfterAnIncompleteSearchOnlyWithADecision(String option) {
+    recordSingleTransfers(4097);
+    String text = formatCsv("note", "Anna");
+
+    assertThat(submitFile("batch.csv", text, "--batch=payroll")).isEqualTo("1 pending");
+    assertThat(lastRun.resultFile()).content().contains("held: ", "=1,2,4097,EUR", option);
+    assertThat(submitFile("batch.csv", text, "--batch=payroll", option)).isEqualTo("0 settled");
+  }
+
+  @Test
+  void paysNewBatchAfterACompleteSearch() {
+    recordSingleTransfers(100);
+
+    assertThat(submitAmounts("6.00,Anna")).isEqualTo("0 settled");
+  }
+
+  /** Each has a generated ID and its own amount. */
+  private void recordSingleTransfers(int transferCount) {
+    for (int index = 0; index < transferCount; index++) {
+      nextClient.submitLegacyTransfer(
+          new Transfer(UUID.randomUUID(), 1, 2, 1 + index, "EUR", new byte[0]));
+    }
   }
 
   @Test

@@ -163,28 +163,32 @@ final class LegacyBatch {
   }
 
   private @Nullable String findHoldReason(OccurrenceAssignment assignment) {
+    long paymentsHash = paymentIds.stream().mapToLong(TransferIds::hashSetMember).sum();
+    boolean isClaimedByOtherFile =
+        !claims.isEmpty() && !isLastClaim(spool.getIdSetHash()) && !isLastClaim(paymentsHash);
+    BatchRowSearch search = new BatchRowSearch(index, batch, id -> !assignment.isMatched(id));
     UUID unmatchedId = findUnmatchedId(assignment);
     if (unmatchedId == null) {
-      long paymentsHash = paymentIds.stream().mapToLong(TransferIds::hashSetMember).sum();
-      if (isLastClaim(spool.getIdSetHash()) || isLastClaim(paymentsHash)) {
-        return null;
-      }
-      BatchRowSearch search =
-          new BatchRowSearch(index, batch.getName(), id -> !assignment.isMatched(id));
       unmatchedId =
-          claims.isEmpty()
-              ? search.findUntaggedRow(options.skipsHistory())
-              : search.findTaggedRow();
+          isClaimedByOtherFile
+              ? search.findTaggedRow()
+              : search.findUntaggedRow(options.skipsHistory());
     }
     if (unmatchedId != null) {
       return "before the bank's migration, the --batch name recorded %s, which no row of this file matches%s"
           .formatted(
               InstructionResult.describeEntry(ledger.getLegacyEntry(unmatchedId)), NEXT_STEP);
     }
-    return claims.isEmpty()
+    if (isClaimedByOtherFile) {
+      return "before the bank's migration, a file with other rows took the --batch name at position=%d%s"
+          .formatted(claims.getLast().getPosition(), NEXT_STEP);
+    }
+    String content =
+        options.skipsHistory() || options.isUnchanged() ? null : search.findUnsearchedContent();
+    return content == null
         ? null
-        : "before the bank's migration, a file with other rows took the --batch name at position=%d%s"
-            .formatted(claims.getLast().getPosition(), NEXT_STEP);
+        : "the bank made too many payments before its migration to rule out that release 0.1.0 made one under the --batch name, such as that with from,to,minor_units,currency=%s; pass --skip-history if 0.1.0 never ran this name; otherwise restore the rows that it ran, and pass --unchanged"
+            .formatted(content);
   }
 
   private boolean isLastClaim(long idSetHash) {
