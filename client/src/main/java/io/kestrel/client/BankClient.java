@@ -219,7 +219,7 @@ public final class BankClient extends AccountReader {
     return runCall(
             callContext -> {
               Router router = core.getRouter();
-              ClusterSession home = router.findHomeSession();
+              ClusterSession home = router.findBankSession(getBankId());
               if (home == null || !home.isWritable()) {
                 throw new CallFailedException(ErrorCode.NO_QUORUM, router.describeProblem());
               }

@@ -279,7 +279,7 @@ final class BankQueue {
     FailoverCall.start(
             scheduler,
             check,
-            router::findSettledHomeSession,
+            () -> router.findSettledBankSession(bankId),
             FailoverCall.READ_TIMEOUT_NANOS,
             new AdmissionCheck(bankId, needsMigration))
         .whenComplete(

@@ -145,7 +145,7 @@ final class PaymentFollower {
       submissionsByBank.remove(bank);
       return;
     }
-    ClusterSession session = router.findSettledHomeSession();
+    ClusterSession session = router.findSettledBankSession(bank.getBankId());
     if (session == null) {
       scheduler.schedule(Router.TICK_NANOS, () -> startLookup(bank));
       return;

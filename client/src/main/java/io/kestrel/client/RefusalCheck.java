@@ -198,7 +198,7 @@ final class RefusalCheck {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startLookup(BankQueue bank) {
-    ClusterSession session = router.findHomeSession();
+    ClusterSession session = router.findBankSession(bank.getBankId());
     if (session == null || !session.isReadable() || getLookups(bank).isEmpty()) {
       List.copyOf(getLookups(bank)).forEach(this::refuseOrDefer);
       lookupsByBank.remove(bank);

@@ -66,7 +66,7 @@ final class RequestResolver {
     }
   }
 
-  /** Starts look-ups for {@code requests}, which are of one session and oldest first. */
+  /** Starts look-ups for {@code requests}, which are oldest first, and of one session per bank. */
   void resolveRequests(List<SentRequest> requests) {
     Map<BankQueue, List<SentRequest>> requestsByBank = new LinkedHashMap<>();
     for (SentRequest request : requests) {

@@ -16,9 +16,11 @@ import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -141,7 +143,9 @@ final class RequestTracker {
     }
     BankQueue bank = submissions.get(0).getBank();
     Principal principal = bank.getPrincipal();
-    boolean isLegacy = !bank.isMigrated() && transfers.stream().allMatch(Transfer::isPlain);
+    int homeGeneration = router.getHomeGeneration(bank.getBankId());
+    boolean isLegacy =
+        homeGeneration == 0 && !bank.isMigrated() && transfers.stream().allMatch(Transfer::isPlain);
     RequestHeader header =
         new RequestHeader(
             session.getClusterId(),
@@ -149,7 +153,7 @@ final class RequestTracker {
             principal.getKeyId(),
             session.estimateChainTimeMillis() + lifetimeMillis,
             transfers.size(),
-            isLegacy ? null : Generations.INITIAL);
+            isLegacy ? null : Generations.create(homeGeneration, 0));
     Request request =
         Request.create(
             header, transfers, message -> principal.sign(signing, Domain.REQUEST, message));
@@ -210,7 +214,6 @@ final class RequestTracker {
       return;
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    long chainTimeMillis = home.getChainTimeMillis();
     List<SentRequest> expired = new ArrayList<>();
     List<SentRequest> unexpired = new ArrayList<>();
     for (SentRequest request : List.copyOf(requests)) {
@@ -220,11 +223,18 @@ final class RequestTracker {
       if (request.isFinished()) {
         continue;
       }
-      boolean isExpired = chainTimeMillis > request.getExpiryMillis();
+      int bankId = request.getBank().getBankId();
+      ClusterSession session = router.findBankSession(bankId);
+      if (session == null) {
+        continue;
+      }
+      boolean isExpired = session.getChainTimeMillis() > request.getExpiryMillis();
       if (request.hasWrongFormat()) {
         resolver.requeueRequest(request);
-      } else if (!request.getSession().equals(home) || (isExpired && isRecent(request, nowNanos))) {
-        replaceRequest(request, home);
+      } else if (!request.getSession().equals(session)
+          || request.getHomeGeneration() != router.getHomeGeneration(bankId)
+          || (isExpired && isRecent(request, nowNanos))) {
+        replaceRequest(request, session);
       } else if (isExpired) {
         expired.add(request);
         expiredRequests.add(request);
@@ -250,10 +260,11 @@ final class RequestTracker {
       backlogLingerNanos = Math.min(excessNanos / 2, MAX_BACKLOG_LINGER_NANOS);
     }
     resolver.resolveRequests(expired);
-    if (home.isUnavailable()) {
-      // They may have been recorded, with the receipt lost, before the outage began.
-      resolver.resolveRequests(unexpired);
-    }
+    // They may have been recorded, with the receipt lost, before the outage began.
+    Map<ClusterSession, Boolean> outages = new HashMap<>();
+    unexpired.removeIf(
+        request -> !outages.computeIfAbsent(request.getSession(), ClusterSession::isUnavailable));
+    resolver.resolveRequests(unexpired);
   }
 
   /** Only a jump of chain time expires such a request, which is no reason to refuse it. */
@@ -262,8 +273,8 @@ final class RequestTracker {
   }
 
   /**
-   * Signs the transfers of a request again, because its cluster is retired or it has expired early.
-   * If the old request was recorded, the home answers with the original entries.
+   * Signs the transfers of a request again, because its bank has another home or it has expired
+   * early. If the old request was recorded, the home answers with the original entries.
    */
   private void replaceRequest(SentRequest request, ClusterSession home) {
     ReplicaLink link = selectLink(home, request.getBank());

@@ -102,6 +102,10 @@ final class SentRequest {
     return request.getHeader().expiryMillis();
   }
 
+  int getHomeGeneration() {
+    return request.getHeader().getHomeGeneration();
+  }
+
   boolean isFinished() {
     return isFinished;
   }

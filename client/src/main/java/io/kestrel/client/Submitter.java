@@ -241,12 +241,12 @@ final class Submitter {
     if (bank.getSize() == 0) {
       return;
     }
-    Failure refusal = router.findWriteRefusal();
+    Failure refusal = router.findBankWriteRefusal(bank.getBankId());
     if (refusal != null) {
       refuseQueue(bank, refusal);
       return;
     }
-    ClusterSession session = router.findHomeSession();
+    ClusterSession session = router.findBankSession(bank.getBankId());
     ReplicaLink link =
         session != null
                 && bank.checkAdmission(

@@ -57,7 +57,7 @@ record TransferReads(
     return reads
         .readProvenEntries(
             callContext,
-            router::findSettledHomeSession,
+            () -> router.findSettledBankSession(bankId),
             head,
             TransferLookup.createCall(bankId, List.of(key), 0),
             reply -> reply.getTransferStatuses().getRecorded(),
@@ -79,7 +79,7 @@ record TransferReads(
     if (openKeys.isEmpty()) {
       return CompletableFuture.completedFuture(Optional.of(results));
     }
-    ClusterSession session = router.findSettledHomeSession();
+    ClusterSession session = router.findSettledBankSession(bankId);
     if (session == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }

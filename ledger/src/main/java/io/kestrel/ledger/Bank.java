@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bank's registration.
  *
- * @param movedPosition the topology entry that last changed its home, or {@link Entry#NO_POSITION}
+ * @param homeGeneration how often a command has moved it; a retirement does not count
+ * @param movedPosition the entry that last changed its home, or {@link Entry#NO_POSITION}
  * @param keys indexed by key ID; append-only
  * @param migrationPosition the entry after which its requests have version 2: its migration, or its
  *     admission under rules version 4; otherwise {@link Entry#NO_POSITION}
@@ -27,6 +28,7 @@ public record Bank(
     int bankId,
     String name,
     int homeClusterId,
+    int homeGeneration,
     long movedPosition,
     boolean suspended,
     List<BankKey> keys,
@@ -45,6 +47,7 @@ public record Bank(
         reader.readNonNegativeInt("bankId"),
         reader.readString(Names.MAX_NAME_BYTES),
         reader.readShort(),
+        hasMigration ? reader.readNonNegativeInt("homeGeneration") : 0,
         reader.readLong(),
         reader.readBoolean(),
         reader.readList(MAX_KEY_COUNT, BankKey::decode),
@@ -61,6 +64,10 @@ public record Bank(
   /** Returns whether the key with {@code keyId}, which must exist, is revoked. */
   public boolean isKeyRevoked(int keyId) {
     return keys.get(keyId).revoked();
+  }
+
+  public Generations getGenerations() {
+    return Generations.create(homeGeneration, 0);
   }
 
   public boolean isMigrated() {
@@ -80,7 +87,7 @@ public record Bank(
       return !isMigrated();
     }
     return rules.hasPaymentIdentity()
-        && Generations.INITIAL.equals(header.generations())
+        && getGenerations().equals(header.generations())
         && (isMigrated() || firstKind == TransferKind.MIGRATION);
   }
 
@@ -89,6 +96,7 @@ public record Bank(
         bankId,
         name,
         homeClusterId,
+        homeGeneration,
         movedPosition,
         suspended,
         keys,
@@ -97,11 +105,12 @@ public record Bank(
         position);
   }
 
-  Bank withHome(int clusterId, long position) {
+  Bank withHome(int clusterId, int generation, long position) {
     return new Bank(
         bankId,
         name,
         clusterId,
+        generation,
         position,
         suspended,
         keys,
@@ -115,6 +124,7 @@ public record Bank(
         bankId,
         name,
         homeClusterId,
+        homeGeneration,
         movedPosition,
         isSuspended,
         keys,
@@ -128,6 +138,7 @@ public record Bank(
         bankId,
         name,
         homeClusterId,
+        homeGeneration,
         movedPosition,
         suspended,
         newKeys,
@@ -138,6 +149,9 @@ public record Bank(
 
   void encode(ByteWriter writer, int formatVersion) {
     writer.writeInt(bankId).writeString(name).writeShort(homeClusterId);
+    if (formatVersion >= 3) {
+      writer.writeInt(homeGeneration);
+    }
     writer.writeLong(movedPosition).writeBoolean(suspended).writeList(keys);
     if (formatVersion >= 3) {
       writer.writeLong(migrationPosition).writeBoolean(keyPolicy != null);

@@ -18,6 +18,12 @@ final class BankTable {
   private final List<Bank> banks = new ArrayList<>();
   private final Set<PublicKey> keys = new HashSet<>();
 
+  private long moveCount;
+
+  long getMoveCount() {
+    return moveCount;
+  }
+
   Bank getBank(int row) {
     return banks.get(row);
   }
@@ -51,7 +57,7 @@ final class BankTable {
       rows.setValue(rows.addRow(bank.bankId()), LAST_POSITION, Entry.NO_POSITION);
       banks.add(bank);
     } else {
-      banks.set(row, bank);
+      moveCount += bank.homeGeneration() - banks.set(row, bank).homeGeneration();
     }
     indexKeys(bank);
   }
@@ -60,6 +66,7 @@ final class BankTable {
   void replaceBanks(List<Bank> newBanks) {
     banks.clear();
     banks.addAll(newBanks);
+    moveCount = banks.stream().mapToLong(Bank::homeGeneration).sum();
     keys.clear();
     banks.forEach(this::indexKeys);
   }

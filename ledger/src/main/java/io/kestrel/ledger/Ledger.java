@@ -101,7 +101,12 @@ public final class Ledger {
     }
     size =
         transfers.executeRequests(
-            getRules(), origin, networkTimeMillis, latestTimeMillis, payload.requests(), size);
+            getRules(),
+            origin,
+            networkTimeMillis,
+            latestTimeMillis,
+            removeVoidRequests(payload).requests(),
+            size);
     Configuration nextConfiguration = payload.nextConfiguration();
     for (EncodedCommand command : payload.commands()) {
       // Voters reject a withdrawal beside the end of its epoch, but execution does not rely on
@@ -118,6 +123,28 @@ public final class Ledger {
               .formatted(header.height(), origin));
     }
     return firstPosition;
+  }
+
+  /** Returns the sum of all banks' home generations. */
+  public long getMoveCount() {
+    return registry.banks.getMoveCount();
+  }
+
+  /** Returns whether the bank has moved since the home generation that {@code request} names. */
+  public boolean isVoid(Request request) {
+    Bank bank = getMoveCount() == 0 ? null : findBank(request.getHeader().bankId());
+    return bank != null && request.getHeader().getHomeGeneration() < bank.homeGeneration();
+  }
+
+  /**
+   * Returns what executes of the next batch. The marks of a void request miss the IDs that other
+   * homes have recorded.
+   */
+  public Payload removeVoidRequests(Payload payload) {
+    return getMoveCount() == 0
+        ? payload
+        : payload.withRequests(
+            payload.requests().stream().filter(marked -> !isVoid(marked.request())).toList());
   }
 
   /** Ends a cut. Returns true if the set of clusters changed, which ends the network epoch. */
@@ -506,8 +533,12 @@ public final class Ledger {
       return;
     }
     CommandExecution execution = createExecution(signed.command(), origin.timestampMillis());
+    long moveCount = getMoveCount();
     CommandError error = execution.applyOperations();
     if (error == null) {
+      if (getMoveCount() > moveCount) {
+        registry.correctLimitDays(size, origin.timestampMillis());
+      }
       appendEntry(new CommandEntry(origin, signed, ResultCode.OK, 0), execution.commit());
       lastCommandOrigin = origin;
       return;

@@ -115,7 +115,7 @@ final class RegionRules {
     cluster.retirementPosition = position;
     for (Bank bank : banks.listBanks()) {
       if (bank.homeClusterId() == cluster.getClusterId()) {
-        banks.putBank(bank.withHome(cluster.successorId, position));
+        banks.putBank(bank.withHome(cluster.successorId, bank.homeGeneration(), position));
       }
     }
     return new TopologyEntry.Retirement(cluster.getClusterId(), cluster.successorId);

@@ -35,6 +35,8 @@ final class RegistryRules {
           registry.banks.putBank(requireBank(bankId).withSuspended(true));
       case RegistryOperation.ResumeBank(int bankId) ->
           registry.banks.putBank(requireBank(bankId).withSuspended(false));
+      case RegistryOperation.MoveBank(int bankId, int clusterId) ->
+          moveBank(requireBank(bankId), clusterId);
       case RegistryOperation.LimitBank limit -> limitBank(limit);
       case RegistryOperation.AddBankKey(int bankId, PublicKey key) ->
           addBankKey(requireBank(bankId), key);
@@ -66,6 +68,7 @@ final class RegistryRules {
             admit.bankId(),
             admit.name(),
             admit.homeClusterId(),
+            0,
             Entry.NO_POSITION,
             false,
             List.of(),
@@ -73,6 +76,20 @@ final class RegistryRules {
             null,
             Entry.NO_POSITION);
     addBankKey(bank, admit.key());
+  }
+
+  /** Only a migrated bank's requests name a home generation. */
+  private void moveBank(Bank bank, int clusterId) {
+    governance.requireCluster(clusterId).requireStatus(ClusterStatus.ACTIVE);
+    if (!bank.isMigrated()) {
+      throw new CommandRejection(
+          ResultCode.BANK_NOT_MIGRATED,
+          "bankId=%d has not migrated; have it run 'kestrel bank migrate' first",
+          bank.bankId());
+    }
+    if (clusterId != bank.homeClusterId()) {
+      registry.banks.putBank(bank.withHome(clusterId, bank.homeGeneration() + 1, position));
+    }
   }
 
   private void limitBank(RegistryOperation.LimitBank limit) {

@@ -13,13 +13,14 @@ import picocli.CommandLine.Option;
 /** {@code kestrel bank}. */
 @Command(
     name = "bank",
-    description = "List, admit, suspend and limit banks, and manage their keys and accounts.",
+    description = "List, admit, move, suspend and limit banks, and manage their keys and accounts.",
     subcommands = {
       BankListCommand.class,
       AccountListCommand.class,
       BankCommand.Admit.class,
       BankCommand.Suspend.class,
       BankCommand.Resume.class,
+      BankCommand.Move.class,
       BankCommand.Limit.class,
       BankCommand.AddKey.class,
       BankCommand.RevokeKey.class,
@@ -85,6 +86,24 @@ public final class BankCommand {
     @Override
     Operation createOperation(OperatorSession session) {
       return new RegistryOperation.ResumeBank(bankId);
+    }
+  }
+
+  @Command(
+      name = "move",
+      description = "Change a bank's home region. Its clients follow by themselves.",
+      footer = "%nExample:%n  kestrel bank move 7 --home lagos --profile operator.toml")
+  static final class Move extends BankChange {
+    @Option(
+        names = "--home",
+        required = true,
+        paramLabel = "REGION",
+        description = "The region that orders its transfers from now on.")
+    private String homeRegion;
+
+    @Override
+    Operation createOperation(OperatorSession session) {
+      return new RegistryOperation.MoveBank(bankId, session.getClusterId(homeRegion));
     }
   }
 

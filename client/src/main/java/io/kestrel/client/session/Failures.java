@@ -31,7 +31,7 @@ public final class Failures {
 
   /** Returns whether a correct replica that reports {@code failure} would report it again. */
   public static boolean isPermanent(Failure failure) {
-    return PERMANENT_CODES.contains(failure.getCode())
+    return (PERMANENT_CODES.contains(failure.getCode()) && !failure.getBankMoved())
         || failure.getCode() == ErrorCode.SIGNER_FAILED;
   }
 

@@ -11,6 +11,7 @@ import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,7 @@ public final class Router {
   private final String regionName;
   private final ConfigurationFollower configurationFollower;
   private final TopologyFollower topologyFollower;
+  private final BankHomes bankHomes;
   private final SeedLinks seeds;
   private final SuccessorSearch successorSearch;
   private final RegionSearch regionSearch = new RegionSearch(this::openSession);
@@ -100,6 +102,7 @@ public final class Router {
     this.topologyFollower =
         new TopologyFollower(
             environment, trustedState, this::findTopologySession, this::updateHome);
+    this.bankHomes = new BankHomes(environment, this::reportChange);
     this.seeds = new SeedLinks(environment, seedAddresses);
     this.successorSearch =
         new SuccessorSearch(
@@ -134,14 +137,51 @@ public final class Router {
     return home == null || topologyFollower.isBehind(home) ? null : home;
   }
 
+  /**
+   * Returns the session with a bank's home, which is the connection's unless the bank has moved.
+   */
+  public @Nullable ClusterSession findBankSession(int bankId) {
+    BankHomes.Home moved = bankHomes.findHome(bankId);
+    if (moved == null) {
+      return home;
+    }
+    ClusterRecord cluster =
+        findActiveSuccessor(trustedState.getState().findCluster(moved.clusterId()));
+    if (cluster == null) {
+      return null;
+    }
+    return home != null && home.getClusterId() == cluster.getClusterId()
+        ? home
+        : findRemoteSession(cluster.getClusterId());
+  }
+
+  /** Does the same, but returns null while a move or a change of the clusters is unverified. */
+  public @Nullable ClusterSession findSettledBankSession(int bankId) {
+    ClusterSession session = findBankSession(bankId);
+    return session == null || topologyFollower.isBehind(session) || bankHomes.isLocating(bankId)
+        ? null
+        : session;
+  }
+
+  public int getHomeGeneration(int bankId) {
+    BankHomes.Home moved = bankHomes.findHome(bankId);
+    return moved == null ? 0 : moved.generation();
+  }
+
+  /** Returns why a bank's new writes must be refused, or null if they may be sent or may wait. */
+  public @Nullable Failure findBankWriteRefusal(int bankId) {
+    if (bankHomes.isLocating(bankId)) {
+      return null;
+    }
+    ClusterSession session = findBankSession(bankId);
+    if (Objects.equals(session, home)) {
+      return findWriteRefusal();
+    }
+    return session != null && isRefusing(session) ? session.describeOutage() : null;
+  }
+
   /** Returns why the home session is not with the configured region, or null if it is. */
   public @Nullable Failure findRetirement() {
-    for (ClusterSession remote : List.copyOf(remoteSessions.values())) {
-      if (getCluster(remote.getClusterId()).isRetired()) {
-        remoteSessions.remove(remote.getClusterId());
-        remote.close(RETIRED);
-      }
-    }
     ClusterRecord cluster = findHomeCluster();
     return cluster == null || cluster.name().equals(regionName)
         ? null
@@ -298,6 +338,7 @@ public final class Router {
     listSessions().forEach(ClusterSession::onTick);
     updateFallback();
     topologyFollower.onTick();
+    bankHomes.startPolls(listSessions());
     ClusterSession needsSeeds = null;
     for (ClusterSession session : listSessions()) {
       // Its known voters may all be gone, and then only other replicas can name the new ones.
@@ -424,6 +465,12 @@ public final class Router {
     if (isClosed) {
       return;
     }
+    for (ClusterSession remote : List.copyOf(remoteSessions.values())) {
+      if (getCluster(remote.getClusterId()).isRetired()) {
+        remoteSessions.remove(remote.getClusterId());
+        remote.close(RETIRED);
+      }
+    }
     if (fallback != null && getCluster(fallback.getClusterId()).isRetired()) {
       closeFallback();
     }
@@ -454,7 +501,11 @@ public final class Router {
         trustedState.getState().clusters().stream()
             .filter(cluster -> cluster.name().equals(regionName))
             .toList();
-    ClusterRecord cluster = named.isEmpty() ? null : named.get(named.size() - 1);
+    return named.isEmpty() ? null : findActiveSuccessor(named.get(named.size() - 1));
+  }
+
+  private @Nullable ClusterRecord findActiveSuccessor(@Nullable ClusterRecord first) {
+    ClusterRecord cluster = first;
     while (cluster != null && cluster.isRetired()) {
       cluster = getCluster(cluster.successorId());
     }

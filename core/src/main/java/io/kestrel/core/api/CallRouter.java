@@ -126,6 +126,9 @@ record CallRouter(
       Bank registeredBank = LedgerLookups.requireBank(ledger, bank.bankId());
       acknowledgement.setBankMigrated(registeredBank.isMigrated());
       acknowledgement.setBankStartedUnmigrated(!registeredBank.hasStartedMigrated());
+      acknowledgement
+          .setHomeGeneration(registeredBank.homeGeneration())
+          .setMoveCount(ledger.getMoveCount());
       if (refusal != null) {
         acknowledgement.setWriteRefusal(refusal);
       }

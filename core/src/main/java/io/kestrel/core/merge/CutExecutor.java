@@ -339,7 +339,7 @@ public final class CutExecutor implements ChainListener {
 
   private int executeBatch(ChainLink link) {
     BatchHeader header = link.getHeader();
-    Payload payload = chains.loadPayload(link);
+    Payload payload = ledger.removeVoidRequests(chains.loadPayload(link));
     chains.releasePayload(link);
     if (payload.startsTermHistory() && termHistory.isEmpty()) {
       termHistory = TermHistory.startAt(executedCut);

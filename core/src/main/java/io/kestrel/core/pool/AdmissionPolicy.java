@@ -18,8 +18,11 @@ public final class AdmissionPolicy {
   /** Bounds how long a client waits before a missing transfer is provably not recorded. */
   public static final long MAX_LIFETIME_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
-  /** Lets a correct leader, which may execute a suspension later, finish what it has proposed. */
-  private static final long SUSPENSION_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /**
+   * Lets a correct leader, which may execute a suspension or a move later, finish what it has
+   * proposed.
+   */
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Scheduler scheduler;
 
@@ -28,6 +31,15 @@ public final class AdmissionPolicy {
 
   /** The height of each bank's newest migration that is certified and has not executed. */
   private final Map<Integer, Long> migrationHeightsByBank = new HashMap<>();
+
+  /**
+   * The height of each bank's newest void request that is certified and has not been dropped. Its
+   * keys are among the recent IDs, but get no entry.
+   */
+  private final Map<Integer, Long> voidHeightsByBank = new HashMap<>();
+
+  private long moveCount;
+  private long lastMoveNanos;
 
   private final int clusterId;
   private final Ledger ledger;
@@ -46,7 +58,10 @@ public final class AdmissionPolicy {
    */
   @Nullable PublicKey findSigningKey(RequestHeader request) {
     Bank bank = ledger.findBank(request.bankId());
-    if (bank == null || bank.homeClusterId() != clusterId || request.clusterId() != clusterId) {
+    if (bank == null
+        || bank.homeClusterId() != clusterId
+        || request.clusterId() != clusterId
+        || request.getHomeGeneration() != bank.homeGeneration()) {
       return null;
     }
     PublicKey key = bank.findKey(request.keyId());
@@ -60,6 +75,7 @@ public final class AdmissionPolicy {
   boolean acceptsFormat(Request request) {
     RequestHeader header = request.getHeader();
     return ledger.acceptsFormat(request)
+        && !voidHeightsByBank.containsKey(header.bankId())
         && !(header.isLegacy() && migrationHeightsByBank.containsKey(header.bankId()));
   }
 
@@ -68,11 +84,30 @@ public final class AdmissionPolicy {
       if (marked.request().isMigration()) {
         migrationHeightsByBank.put(marked.request().getHeader().bankId(), height);
       }
+      if (ledger.isVoid(marked.request())) {
+        voidHeightsByBank.put(marked.request().getHeader().bankId(), height);
+      }
     }
+  }
+
+  /** Returns whether a bank has moved since the last call. */
+  boolean detectMove() {
+    if (moveCount == ledger.getMoveCount()) {
+      return false;
+    }
+    moveCount = ledger.getMoveCount();
+    lastMoveNanos = scheduler.getMonotonicNanos();
+    return true;
+  }
+
+  /** Returns whether execution will drop a request that a correct leader may still propose. */
+  boolean isRecentlyVoid(Request request) {
+    return ledger.isVoid(request) && scheduler.getMonotonicNanos() - lastMoveNanos <= GRACE_NANOS;
   }
 
   void removeExecuted(long executedHeight) {
     migrationHeightsByBank.values().removeIf(height -> height <= executedHeight);
+    voidHeightsByBank.values().removeIf(height -> height <= executedHeight);
   }
 
   /** Returns why the version of a client's request is refused, or null. */
@@ -81,7 +116,8 @@ public final class AdmissionPolicy {
     if (ledger.acceptsFormat(request)) {
       return acceptsFormat(request)
           ? null
-          : Refusal.create(RefusalCode.NOT_READY, "bankId=%d is migrating; retry later", bankId);
+          : Refusal.create(
+              RefusalCode.NOT_READY, "bankId=%d is migrating or moving; retry later", bankId);
     }
     return request.getHeader().isLegacy()
         ? Refusal.create(
@@ -113,7 +149,7 @@ public final class AdmissionPolicy {
     }
     long nowNanos = scheduler.getMonotonicNanos();
     return nowNanos - suspensionNanosByBank.computeIfAbsent(bank.bankId(), _ -> nowNanos)
-        > SUSPENSION_GRACE_NANOS;
+        > GRACE_NANOS;
   }
 
   /** Returns why a client's request is refused at {@code chainTimeMillis}, or null. */
@@ -132,6 +168,14 @@ public final class AdmissionPolicy {
           bank.homeClusterId(),
           request.clusterId(),
           clusterId);
+    }
+    if (request.getHomeGeneration() != bank.homeGeneration() && !request.isLegacy()) {
+      return Refusal.create(
+          RefusalCode.NOT_READY,
+          "homeGeneration=%d, expected %d for bankId=%d at this replica",
+          request.getHomeGeneration(),
+          bank.homeGeneration(),
+          bankId);
     }
     if (bank.findKey(request.keyId()) == null) {
       return Refusal.create(

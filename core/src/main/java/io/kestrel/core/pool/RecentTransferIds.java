@@ -33,6 +33,7 @@ final class RecentTransferIds {
     private static final int FIELDS_PER_KEY = 3;
 
     final long height;
+    final int requestCount;
 
     /** The first field of a key also has the offset of its entry, in the upper half. */
     private long[] fields;
@@ -42,6 +43,7 @@ final class RecentTransferIds {
 
     BatchKeys(long height, Payload payload) {
       this.height = height;
+      this.requestCount = payload.requests().size();
       int entryCount = payload.requests().stream().mapToInt(MarkedRequest::getEntryCount).sum();
       fields = new long[entryCount * FIELDS_PER_KEY];
       RequestKeys.forEachNewKey(payload, this::addKey);
@@ -110,13 +112,22 @@ final class RecentTransferIds {
     }
   }
 
-  void recordExecuted(long height, long firstPosition) {
+  void recordExecuted(long height, Payload executedPayload, long firstPosition) {
     BatchKeys batch = unexecuted.peekFirst();
     if (batch != null && batch.height == height) {
+      unexecutedCount -= unexecuted.removeFirst().getKeyCount();
+      if (executedPayload.requests().size() < batch.requestCount) {
+        // Execution has dropped void requests, whose keys are free again.
+        mapBatches();
+        occurrences.removeKeys(batch);
+        batch = new BatchKeys(height, executedPayload);
+        if (batch.getKeyCount() == 0) {
+          return;
+        }
+        occurrences.addKeys(batch, batch.getKeyCount());
+      }
       batch.firstPosition = firstPosition;
-
-      executed.addLast(unexecuted.removeFirst());
-      unexecutedCount -= batch.getKeyCount();
+      executed.addLast(batch);
     }
   }
 

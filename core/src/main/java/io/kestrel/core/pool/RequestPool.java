@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,6 +247,11 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return recentIds.contains(key) && recentIds.findPosition(key) == TransferIdIndex.ABSENT;
   }
 
+  /** Returns whether a proposed request needs no check, because its bank has just moved. */
+  public boolean isRecentlyVoid(Request request) {
+    return admission.isRecentlyVoid(request);
+  }
+
   public BatchMarker createBatchMarker() {
     return new BatchMarker(recentIds, admission);
   }
@@ -364,11 +370,14 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
     if (!payload.commands().isEmpty()) {
       admission.updateSuspensions();
+      if (admission.detectMove()) {
+        forEachUnexecutedBatch(admission::addCertified);
+      }
     }
     boolean isOwn = header.clusterId() == chains.getOwnClusterId();
     throttle.recordExecuted(header.height(), payload, isOwn);
     if (isOwn) {
-      recentIds.recordExecuted(header.height(), firstPosition);
+      recentIds.recordExecuted(header.height(), payload, firstPosition);
       admission.removeExecuted(header.height());
       Iterator<PendingRequest> oldest = table.getAll().iterator();
       recentIds.forgetThrough(oldest.hasNext() ? oldest.next().lookupHeight : header.height());
@@ -389,15 +398,21 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     recentIds.clear();
     admission.removeExecuted(Long.MAX_VALUE);
     throttle.clearBatches();
+    forEachUnexecutedBatch(
+        (height, payload) -> {
+          recentIds.addCertified(height, payload);
+          throttle.addCertified(height, payload);
+          admission.addCertified(height, payload);
+        });
+  }
+
+  private void forEachUnexecutedBatch(BiConsumer<Long, Payload> visitor) {
     Chain chain = chains.findOwnChain();
     if (chain != null) {
       long firstHeight =
           Math.max(executor.getExecutedHeight(chain.getClusterId()), chain.getBaseHeight()) + 1;
       for (long height = firstHeight; height <= chain.getHeight(); height++) {
-        Payload payload = chains.loadPayload(chain.getLink(height));
-        recentIds.addCertified(height, payload);
-        throttle.addCertified(height, payload);
-        admission.addCertified(height, payload);
+        visitor.accept(height, chains.loadPayload(chain.getLink(height)));
       }
     }
   }

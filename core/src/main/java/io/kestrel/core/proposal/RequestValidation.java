@@ -13,7 +13,6 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's own check of one proposal's requests, which waits for the pool's workers. */
@@ -72,6 +71,11 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
     boolean checked = true;
     for (int index = 0; index < pending.length; index++) {
       Request request = marked.get(index).request();
+      if (pool.isRecentlyVoid(request)) {
+        pending[index] = null;
+        complete = false;
+        continue;
+      }
       PendingRequest entry = pending[index];
       if (entry == null || !entry.isPooled()) {
         entry = findEntry(request);
@@ -92,7 +96,10 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   private boolean areDuplicateMarksValid() {
     BatchMarker marker = pool.createBatchMarker();
     for (int index = 0; index < pending.length; index++) {
-      PendingRequest entry = Objects.requireNonNull(pending[index]);
+      PendingRequest entry = pending[index];
+      if (entry == null) {
+        continue;
+      }
       if (!marker.acceptsFormat(entry.request)) {
         // Execution here may be behind the leader's.
         return false;

@@ -127,4 +127,16 @@ public record Payload(
     }
     return readinessProofs.isEmpty() ? VERSION : VERSION_WITH_PROOFS;
   }
+
+  public Payload withRequests(List<MarkedRequest> newRequests) {
+    return new Payload(
+        newRequests,
+        commands,
+        complaints,
+        nonces,
+        nextConfiguration,
+        importHashes,
+        readinessProofs,
+        startsTermHistory);
+  }
 }

@@ -66,6 +66,29 @@ public sealed interface RegistryOperation extends Operation {
     }
   }
 
+  /** Changes a migrated bank's home. Its requests for the earlier home no longer execute. */
+  record MoveBank(int bankId, int homeClusterId) implements RegistryOperation {
+
+    public MoveBank {
+      Arguments.requireNonNegative("bankId", bankId);
+      Arguments.requireClusterId("homeClusterId", homeClusterId);
+    }
+
+    static MoveBank decodeFields(ByteReader reader) {
+      return new MoveBank(reader.readInt(), reader.readShort());
+    }
+
+    @Override
+    public OperationType getType() {
+      return OperationType.MOVE_BANK;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {
+      writer.writeInt(bankId).writeShort(homeClusterId);
+    }
+  }
+
   /** Ends a suspension. */
   record ResumeBank(int bankId) implements RegistryOperation {
 

@@ -8,7 +8,7 @@ import io.kestrel.protocol.codec.Encodable;
  * The state under which a request counts.
  *
  * @param home how often the bank has moved between active regions
- * @param recovery how often the network has been recovered
+ * @param recovery reserved, and always 0
  */
 public record Generations(int home, int recovery) implements Encodable {
   public static final Generations INITIAL = new Generations(0, 0);

@@ -59,6 +59,10 @@ public record RequestHeader(
     return generations == null;
   }
 
+  public int getHomeGeneration() {
+    return generations == null ? 0 : generations.home();
+  }
+
   public int getVersion() {
     return isLegacy() ? LEGACY_VERSION : VERSION;
   }

@@ -201,7 +201,8 @@ public final class SimulatedBanks {
   public RequestHeader createHeader(
       int clusterId, int bankId, long expiryMillis, int transferCount) {
     Bank bank = simulation.getNewestLedger().findBank(bankId);
-    Generations generations = bank == null || bank.isMigrated() ? Generations.INITIAL : null;
+    Generations generations =
+        bank == null ? Generations.INITIAL : bank.isMigrated() ? bank.getGenerations() : null;
     return new RequestHeader(clusterId, bankId, 0, expiryMillis, transferCount, generations);
   }
 

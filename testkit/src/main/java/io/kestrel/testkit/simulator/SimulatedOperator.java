@@ -10,6 +10,7 @@ import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
+import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -147,6 +148,10 @@ public final class SimulatedOperator {
 
   public CompletableFuture<ResultCode> retireRegion(int clusterId, int successorId) {
     return submit(Scope.NETWORK, List.of(new RegionOperation.RetireRegion(clusterId, successorId)));
+  }
+
+  public CompletableFuture<ResultCode> moveBank(int bankId, int clusterId) {
+    return submit(Scope.NETWORK, List.of(new RegistryOperation.MoveBank(bankId, clusterId)));
   }
 
   /**

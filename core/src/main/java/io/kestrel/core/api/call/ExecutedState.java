@@ -137,6 +137,7 @@ public final class ExecutedState {
             .setChainTimeMillis(getChainTimeMillis())
             .setNetworkTimeMillis(getNetworkTimeMillis())
             .setEpoch(getEpoch())
+            .setMoveCount(ledger.getMoveCount())
             .setDraining(draining)
             .setLedgerSize(getSize())
             .setExecutedTimeMillis(getExecutedTimeMillis(getClusterId()))

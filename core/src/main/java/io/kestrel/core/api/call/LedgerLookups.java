@@ -52,6 +52,7 @@ public final class LedgerLookups {
     return Failure.newBuilder()
         .setCode(ErrorCode.WRONG_REGION)
         .setHomeClusterId(homeClusterId)
+        .setBankMoved(requireBank(ledger, bankId).homeGeneration() > 0)
         .setMessage(
             "bankId=%d has its home in region=%s (clusterId=%d), not clusterId=%d; connect there"
                 .formatted(bankId, region, homeClusterId, clusterId))

@@ -1,0 +1,117 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Signer;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The simulation's checkers verify every receipt, and that no ID has two entries. */
+class BankMoveTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
+  private static final int FIRST_HOME = 1;
+  private static final int BANK = SimulatedBanks.getFirstBankId(FIRST_HOME);
+
+  private final Simulation simulation =
+      new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
+  private final SimulatedBanks banks = simulation.getBanks();
+
+  @Test
+  void movesBackAndForthUnderLoadWithAShortPause() {
+    banks.startTraffic(100);
+    for (int clusterId : List.of(2, 1, 0, 2, 0, 1)) {
+      Transfer earlier = banks.createTransfer(BANK);
+      long position = awaitReceipt(banks.submit(BANK, earlier), MAX_PAUSE).getPosition();
+      moveBank(clusterId);
+
+      assertThat(awaitReceipt(banks.submitNew(BANK), MAX_PAUSE).getEntry().origin().clusterId())
+          .isEqualTo(clusterId);
+      assertThat(awaitReceipt(banks.submit(BANK, earlier), MAX_PAUSE).getPosition())
+          .isEqualTo(position);
+      assertThat(
+              simulation
+                  .await(
+                      "the look-up",
+                      banks.getClient(BANK).findEntries(List.of(earlier.id())),
+                      MAX_PAUSE)
+                  .value())
+          .containsKey(earlier.id());
+    }
+
+    simulation.finish(TIMEOUT);
+    assertThat(banks.getSubmissions())
+        .noneMatch(submission -> submission.outcome().join() instanceof Outcome.Refused);
+  }
+
+  @Test
+  void dropsARequestThatExecutesAfterItsBankHasMovedAwayAndBack() {
+    awaitReceipt(banks.submitNew(BANK), TIMEOUT);
+    String region = simulation.getRegions().get(FIRST_HOME);
+    Cancellable partition =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> from.region().equals(region) != to.region().equals(region));
+    Transfer repeated = banks.createTransfer(BANK);
+    CompletableFuture<Outcome> first = banks.submit(BANK, repeated);
+    CompletableFuture<Outcome> unrepeated = banks.submitNew(BANK);
+    simulation.runFor(Duration.ofSeconds(1));
+    moveBank(2);
+    simulation.runFor(Duration.ofSeconds(1));
+    long position = awaitReceipt(banks.submitThrough(openBank(2), repeated), TIMEOUT).getPosition();
+    moveBank(FIRST_HOME);
+
+    partition.cancel();
+
+    assertThat(awaitReceipt(first, TIMEOUT).getPosition()).isEqualTo(position);
+    assertThat(awaitReceipt(unrepeated, TIMEOUT).getPosition()).isGreaterThan(position);
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void clientsFollowABankOutOfARegionThatIsDown() {
+    simulation.getReplicas(FIRST_HOME).forEach(SimulatedReplica::kill);
+    moveBank(2);
+    simulation.runFor(MAX_PAUSE);
+
+    for (BankClient client : List.of(banks.getClient(BANK), openBank(FIRST_HOME))) {
+      TransferReceipt receipt =
+          awaitReceipt(banks.submitThrough(client, banks.createTransfer(BANK)), TIMEOUT);
+      assertThat(receipt.getEntry().origin().clusterId()).isEqualTo(2);
+    }
+    awaitReceipt(banks.submitThrough(openBank(FIRST_HOME), banks.createTransfer(BANK)), TIMEOUT);
+  }
+
+  private BankClient openBank(int clusterId) {
+    return simulation
+        .openConnection("client-" + simulation.getEvents().getNowNanos(), clusterId)
+        .openBank(
+            BANK,
+            0,
+            Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK)));
+  }
+
+  private void moveBank(int clusterId) {
+    assertThat(
+            simulation.await(
+                "the move", simulation.getOperator().moveBank(BANK, clusterId), TIMEOUT))
+        .isEqualTo(ResultCode.OK);
+  }
+
+  /** The background traffic may repeat an ID with another amount, and win. */
+  private TransferReceipt awaitReceipt(CompletableFuture<Outcome> submission, Duration timeout) {
+    return switch (simulation.await("the outcome", submission, timeout)) {
+      case Outcome.Saved saved -> saved.receipt();
+      case Outcome.Conflict conflict -> conflict.receipt();
+      case Outcome other -> throw new AssertionError("outcome=" + other + ", expected a receipt");
+    };
+  }
+}
