@@ -19,11 +19,32 @@ client in each region, and the workload runner a probe.
 | n − f voters first execute what they hold or have voted to commit | Right, and immediate in an idle cluster. Under load it takes up to a transfer's latency. |
 | The sizes of all n voters | Right, and one local round trip, but it fails with one voter down. |
 
-We use the last, and fall back to the one before. Waiting reads share a round, and rounds are n ms apart, so a connection verifies at most 1,000 such signatures a second.
+Until 0.4.0 we used the last, and fell back to the one before. Waiting reads share a round, and rounds are n ms apart, so a connection verifies at most 1,000 such signatures a second.
 With 13 scripted voters, 20,000 reads in one second cause fewer than 100 calls at a voter (`FreshnessTest`).
 
 On real processes (3 regions of 4 on four shared, saturated cores; 200 transfers and 100 reads a second; one run), Singapore's median read took 14 ms with all voters and 209 ms with one down.
 None was stale. So one silent voter makes reads slower. That is the price of leaving receipts as they are.
+
+## Reads without a clock
+
+The rules above let a retired region confirm reads. A lease of 3 s fixed that, then failed [on frozen machines](bugs/frozen-region-confirms-reads.md), and failed again with the client's clock added.
+A region that is cut off cannot tell from its own state whether it was retired. So any rule without a clock needs a message from a majority of regions that was sent after the read began.
+
+| option | result |
+| --- | --- |
+| Ask a quorum in each of a majority of regions for their newest accepted cut | One round trip, but every home voter must verify it, and it needs its own routes, budgets and retries. Not built. |
+| Execute an own batch that the voter had not locked at the call, at the next heartbeat | No new message, but up to 1.5 s in an idle network (calculated). |
+| **The same, and the voter asks its leader for that batch** | As long as a transfer. Under load it adds no batch. |
+
+An empty batch that a read awaits has a flag, so that the other regions order it at once. The flag affects only timing.
+
+*Argument.* Let H be the highest own batch that was certified when the read began. A quorum had locked H, and one correct voter of it is among the n − f signers. Its lock is durable, so it signs only after
+executing a batch above H. The cut that covers that batch did not exist when the read began, so it descends from every cut that had committed. The last cut of a retired cluster covers at most H.
+Three mutations (no lock, no new batch, no wait) each fail a test.
+
+*Cost.* In the simulator, with 3 regions of 4, a read took under 20 ms and now takes 180 ms in the coordinating region and 220 to 280 ms in another, both idle and at 1,000 transfers a second (20 reads each, in steps of 20 ms).
+
+*Gain.* A current read includes the receipts of every region. The lease, the `monotonic` path with its restart rule, and a moved bank's wait of 3.3 s are deleted.
 
 ## What was not obvious
 

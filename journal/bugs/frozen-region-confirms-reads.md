@@ -18,6 +18,7 @@ A batch whose parent arrived after the call always counts, so a wrong clock cost
 
 **Cost.** A client whose clock is over about 2 s ahead of its region waits for that batch at each read. The wait's timeout grew from 2 s to 3 s for it.
 
-**What remains.** The lease is wrong if the client's clock lost the same time as those of a quorum of the voters, as when one frozen host runs them all.
+**That fix was incomplete.** The lease stayed wrong if the client's clock lost the same time as those of a quorum of the voters, as when one frozen host runs them all.
+The lease and all three clocks are gone: every read now [waits for a later batch](../current-reads.md#reads-without-a-clock).
 
-**Tests.** `CurrentReadTest.callsNoReadCurrentAtAHomeThatWasRetiredWhileFrozen` and `readIsCurrentAlthoughTheClocksOfTheHomeAreBehindTheClient`.
+**Tests.** `CurrentReadTest.callsNoReadCurrentIfNoClockRevealsTheFreeze` and `callsNoReadCurrentAtAHomeThatWasRetiredWhileFrozen`.

@@ -7,7 +7,7 @@ Two independent, model-run tests, of membership and of recorded histories, found
 **Fix.** A voter's progress statement counts only under a lease: it has executed an own batch whose parent arrived at most 3 s before the call. Any batch that was certified earlier was locked by a quorum. So a quorum of leases shows that a later batch is in the ledger, and that no retirement had committed 3 s before the read.
 A successor's voters take no request of a moved bank for 3.3 s. The lease clears the statement's existing flags, so clients of 0.2.0 gain it too.
 
-Waiting for a batch from after the nonce needs no clock, but would add a heartbeat and a wide-area round to every read. It was not built.
+Waiting for a batch from after the nonce needs no clock, but would add a heartbeat and a wide-area round to every read. It [replaced the lease](../current-reads.md#reads-without-a-clock) in 0.4.0.
 
 **Cost.** Moved banks wait 3.3 s longer, also at a voter that has just restarted. Reads wait while ordering stalls for more than about 2 s. A [frozen machine](frozen-region-confirms-reads.md) needs a further check. A lying voter of the successor can skip the delay.
 

@@ -103,13 +103,6 @@ final class FreshnessCheck {
     return reader.result();
   }
 
-  /** Like {@link #readHead}, in a round of its own that waits for the home's certified batches. */
-  CompletableFuture<Verified<Checkpoint>> readDrainedHead(CallContext callContext) {
-    Reader reader = new Reader(callContext, new CompletableFuture<>());
-    runRound(List.of(reader), /* requiresDrained= */ true, () -> {});
-    return reader.result();
-  }
-
   /**
    * Returns a recent checkpoint for a read that got {@code head} at {@code headNanos} and has
    * queued since. Any larger checkpoint is as current for that read, so another read's round will
@@ -152,7 +145,6 @@ final class FreshnessCheck {
     isLoadingState = true;
     runRound(
         readers,
-        /* requiresDrained= */ false,
         () -> {
           isLoadingState = false;
           if (!waitingReaders.isEmpty()) {
@@ -163,7 +155,7 @@ final class FreshnessCheck {
 
   /** A round starts from the largest ledger that any process of the store has returned. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void runRound(List<Reader> readers, boolean requiresDrained, Runnable onLoaded) {
+  private void runRound(List<Reader> readers, Runnable onLoaded) {
     trustedState
         .loadSharedHead()
         .whenComplete(
@@ -171,7 +163,7 @@ final class FreshnessCheck {
               onLoaded.run();
               if (failure == null) {
                 openRoundCount++;
-                new Round(readers, requiresDrained).runStep();
+                new Round(readers).runStep();
               } else {
                 CallFailedException cause = new CallFailedException(createLoadFailure(failure));
                 readers.forEach(reader -> reader.result().completeExceptionally(cause));
@@ -204,7 +196,6 @@ final class FreshnessCheck {
     private final long startNanos = scheduler.getMonotonicNanos();
     private final long startMillis = scheduler.getWallClockMillis();
     private final List<Reader> readers;
-    private final boolean requiresDrained;
     private final ReadBasis basis = new ReadBasis(trustedState);
     private final CallContext callContext;
     private @Nullable ProgressPoll poll;
@@ -215,8 +206,7 @@ final class FreshnessCheck {
     private long unsavedSize;
     private @Nullable Failure unsavedSizeFailure;
 
-    Round(List<Reader> readers, boolean requiresDrained) {
-      this.requiresDrained = requiresDrained;
+    Round(List<Reader> readers) {
       this.readers = readers;
       this.callContext = new CallContext(readers.get(0).callContext()::getPrincipal);
       try {
@@ -272,7 +262,7 @@ final class FreshnessCheck {
         closePoll();
       }
       if (home != null && poll == null) {
-        poll = new ProgressPoll(environment, home, basis, callContext, lastHead, requiresDrained);
+        poll = new ProgressPoll(environment, home, basis, callContext, lastHead);
         poll.getResult()
             .whenComplete(
                 (head, cause) -> {

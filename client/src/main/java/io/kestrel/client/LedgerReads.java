@@ -90,10 +90,6 @@ final class LedgerReads {
             });
   }
 
-  CompletableFuture<Verified<Checkpoint>> readDrainedHead(CallContext callContext) {
-    return homeCheck.readHead(callContext, check -> check.readDrainedHead(callContext));
-  }
-
   private CompletableFuture<Verified<Checkpoint>> readHead(CallContext callContext) {
     return homeCheck.readHead(callContext, check -> check.readHead(callContext));
   }

@@ -42,15 +42,11 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
   }
 
   /**
-   * Like {@link #getLedgerHead}, but a current answer also includes every transfer that the home
-   * cluster had committed to a batch, even without a receipt. It takes up to a transfer's latency.
+   * The same as {@link #getLedgerHead}, whose current answer also includes every transfer that the
+   * home cluster had committed to a batch, even without a receipt.
    */
   public final CompletableFuture<Verified<Checkpoint>> getDrainedLedgerHead() {
-    return runCall(
-        callContext ->
-            core.getReads()
-                .readDrainedHead(callContext)
-                .thenCompose(answer -> core.saveStateBefore(callContext, answer)));
+    return getLedgerHead();
   }
 
   /** Returns the value of {@link #getLedgerHead}, for a caller that needs any certified prefix. */

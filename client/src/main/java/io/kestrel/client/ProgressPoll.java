@@ -21,12 +21,10 @@ import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.receipt.Statement;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +32,13 @@ import org.jspecify.annotations.Nullable;
  * began. It is bound to one configuration.
  *
  * <ol>
- *   <li>Every voter signs a {@link ProgressStatement} on the poll's nonce.
- *   <li>If one is silent or not monotonic, the others are asked again for drained statements.
+ *   <li>A quorum of the voters signs drained {@link ProgressStatement}s on the poll's nonce.
  *   <li>The preferred voter supplies a checkpoint. If that is too small, so does each voter that
  *       stated a larger size. No call waits for a size that a voter has only claimed.
  * </ol>
  */
 final class ProgressPoll {
-  /** How long the fastest case may take, in which all voters answer at once. */
+  /** How long one voter may take to supply the checkpoint before others are asked. */
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** The preferred voter is often a moment behind the fastest one. */
@@ -52,9 +49,7 @@ final class ProgressPoll {
   private final Configuration configuration;
   private final ReadBasis basis;
   private final CallContext callContext;
-  private final boolean requiresDrained;
   private final Hash nonce;
-  private final long startNanos;
   private final List<VoterProgress> voters;
   private final List<Attempt> attempts = new ArrayList<>();
   private final FailureTally failures = new FailureTally();
@@ -62,28 +57,26 @@ final class ProgressPoll {
   private @Nullable Checkpoint head;
   private int fetchCount;
 
+  /** When a quorum had answered. */
+  private long quorumNanos = Long.MAX_VALUE;
+
   /**
    * Prepares a poll.
    *
    * @param knownHead an earlier result, which may still be current
-   * @param requiresDrained whether the result must also cover the certified batches without
-   *     receipts
    */
   ProgressPoll(
       SessionEnvironment environment,
       ClusterSession session,
       ReadBasis basis,
       CallContext callContext,
-      @Nullable Checkpoint knownHead,
-      boolean requiresDrained) {
-    this.requiresDrained = requiresDrained;
+      @Nullable Checkpoint knownHead) {
     this.scheduler = environment.scheduler();
     this.session = session;
     this.configuration = session.getLinkedConfiguration();
     this.basis = basis;
     this.callContext = callContext;
     this.nonce = environment.createNonce();
-    this.startNanos = scheduler.getMonotonicNanos();
     this.voters = session.getLinks().stream().map(VoterProgress::new).toList();
     if (knownHead != null
         && isOfConfiguration(knownHead)
@@ -117,32 +110,25 @@ final class ProgressPoll {
   }
 
   private void advancePoll() {
-    long currentSize =
-        Math.min(
-            findSizeReaching(configuration.getQuorumSize(), voter -> voter.drainedSize),
-            requiresDrained
-                ? Long.MAX_VALUE
-                : findSizeReaching(voters.size(), voter -> voter.monotonicSize));
+    long[] sizes =
+        voters.stream()
+            .mapToLong(voter -> voter.statedSize)
+            .filter(size -> size >= 0)
+            .sorted()
+            .toArray();
+    if (sizes.length < configuration.getQuorumSize()) {
+      voters.forEach(VoterProgress::requestStatement);
+      return;
+    }
+    long currentSize = sizes[configuration.getQuorumSize() - 1];
     if (head != null && head.size() >= currentSize) {
       close();
       result.complete(head);
       return;
     }
-    boolean isLate = scheduler.getMonotonicNanos() - startNanos >= HEDGE_DELAY_NANOS;
-    boolean needsDrained =
-        requiresDrained || isLate || !voters.stream().allMatch(VoterProgress::mayBeMonotonic);
-    voters.forEach(voter -> voter.requestStatement(needsDrained));
-    if (currentSize != Long.MAX_VALUE) {
-      fetchCheckpoints(currentSize, isLate);
-    }
-  }
-
-  /** Returns the smallest ledger size that reaches the sizes of {@code voterCount} voters. */
-  private long findSizeReaching(int voterCount, ToLongFunction<VoterProgress> getSize) {
-    long[] sizes = new long[voters.size()];
-    Arrays.setAll(sizes, index -> getSize.applyAsLong(voters.get(index)));
-    Arrays.sort(sizes);
-    return sizes[voterCount - 1];
+    voters.forEach(VoterProgress::requestStatement);
+    quorumNanos = Math.min(quorumNanos, scheduler.getMonotonicNanos());
+    fetchCheckpoints(currentSize, scheduler.getMonotonicNanos() - quorumNanos >= HEDGE_DELAY_NANOS);
   }
 
   private void fetchCheckpoints(long currentSize, boolean isLate) {
@@ -164,8 +150,6 @@ final class ProgressPoll {
   /** What one voter has stated, and its open calls. */
   private final class VoterProgress {
     final ReplicaLink link;
-    long drainedSize = Long.MAX_VALUE;
-    long monotonicSize = Long.MAX_VALUE;
     long statedSize = -1;
     boolean isAsked;
     boolean isFetching;
@@ -175,43 +159,31 @@ final class ProgressPoll {
       this.link = link;
     }
 
-    boolean mayBeMonotonic() {
-      return monotonicSize != Long.MAX_VALUE
-          || (statedSize < 0 && link.isResponsive() && !hasFailed);
-    }
-
-    void requestStatement(boolean needsDrained) {
-      boolean isNeeded = needsDrained ? drainedSize == Long.MAX_VALUE : statedSize < 0;
-      if (!isNeeded || isAsked || hasFailed || !link.isResponsive()) {
+    void requestStatement() {
+      if (statedSize >= 0 || isAsked || hasFailed || !link.isResponsive()) {
         return;
       }
       isAsked = true;
       ConfirmProgress.Builder call =
-          ConfirmProgress.newBuilder()
-              .setNonce(FrameBytes.encode(nonce))
-              .setAwaitDrained(needsDrained)
-              .setClientTimeMillis(scheduler.getWallClockMillis());
+          ConfirmProgress.newBuilder().setNonce(FrameBytes.encode(nonce)).setAwaitDrained(true);
       startCall(
           ClientFrame.newBuilder().setConfirmProgress(call),
-          reply -> addStatement(reply, needsDrained),
+          this::addStatement,
           () -> isAsked = false);
     }
 
-    private void addStatement(ServerFrame reply, boolean needsDrained) {
+    private void addStatement(ServerFrame reply) {
       ProgressStatement statement =
           session.verifyStatement(link, reply.getStatement(), ProgressStatement::decode);
-      if (!statement.nonce().equals(nonce) || (needsDrained && !statement.isDrained())) {
+      if (!statement.nonce().equals(nonce) || !statement.isDrained()) {
         throw new VerificationException(
-            "reply has %s, expected nonce=%s and awaitDrained=%b"
-                .formatted(statement, nonce, needsDrained));
+            "reply has %s, expected nonce=%s and isDrained=true".formatted(statement, nonce));
       }
       if (!isOfConfiguration(statement)) {
         throw new CallFailedException(
             ErrorCode.BEHIND, "epoch=%d has ended".formatted(configuration.epoch()));
       }
       statedSize = Math.min(statement.ledgerSize(), Long.MAX_VALUE - 1);
-      drainedSize = statement.isDrained() ? statedSize : drainedSize;
-      monotonicSize = statement.isMonotonic() ? Math.min(monotonicSize, statedSize) : monotonicSize;
     }
 
     void requestCheckpoint() {

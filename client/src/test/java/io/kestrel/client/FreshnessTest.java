@@ -56,12 +56,21 @@ class FreshnessTest extends ScriptedTestBase {
   }
 
   @Test
-  void waitsForNoBatchWhenEveryVoterAnswers() {
+  void doesNotTakeAllVotersUndrainedStatementsForCurrent() {
     BankClient bank = openActiveBank();
-    getHome().getVoters().forEach(voter -> stateProgress(voter, 1, /* isDrained= */ false));
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call ->
+              call.hasConfirmProgress()
+                  ? signProgress(
+                      voter,
+                      FrameBytes.decode(call.getConfirmProgress().getNonce(), Hash::decode),
+                      1,
+                      /* isDrained= */ false)
+                  : null);
+    }
 
-    assertThat(await(bank.getLedgerHead(), Duration.ofMillis(10)).freshness())
-        .isEqualTo(Freshness.CURRENT);
+    assertThat(await(bank.getLedgerHead()).freshness().isStale()).isTrue();
   }
 
   @ParameterizedTest

@@ -33,6 +33,7 @@ import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LocalAgreement;
+import io.kestrel.core.proposal.ReadBarriers;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EntryStore;
@@ -69,6 +70,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       ControlRecordPool controlRecords,
       WriteAvailability availability,
       LocalAgreement agreement,
+      ReadBarriers readBarriers,
       CoordinatorMonitor coordinatorMonitor,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
@@ -138,9 +140,9 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 state,
                 backend.chains(),
                 backend.agreement(),
+                backend.readBarriers(),
                 statements,
-                steps,
-                environment.scheduler()),
+                steps),
             new ConfigurationReads(storage.proofs(), ledger, steps),
             new OperatorCommands(
                 backend.clusterStoresHistory(),
@@ -255,7 +257,6 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   private void onTick() {
     certifier.onTick();
     balanceIndexer.onTick();
-    router.progress().onTick();
     router.submissions().failExpired(executedTimeMillis);
     router.submissions().failBarred();
     router.feeds().updateSubscriptions();

@@ -58,7 +58,10 @@ public final class ChainLink {
     return restored;
   }
 
-  /** Returns the highest height, up to this one, whose batch has ledger records. */
+  /**
+   * Returns the highest height, up to this one, whose batch has ledger records or is a read
+   * barrier.
+   */
   public long getLastLedgerHeight() {
     return lastLedgerHeight;
   }

@@ -329,7 +329,7 @@ public final class ChainStore {
             location,
             scheduler.getMonotonicNanos() - (restored ? RESTORED_AGE_NANOS : 0),
             restored,
-            payload.hasLedgerRecords()
+            payload.hasLedgerRecords() || payload.isReadBarrier()
                 ? header.height()
                 : chain.getLastLink().getLastLedgerHeight());
     if (cachedBytes + location.payloadSizeBytes() <= MAX_CACHED_BYTES) {

@@ -52,6 +52,7 @@ public final class BatchBuilder {
   private final Ledger ledger;
   private final RequestPool requests;
   private final ControlRecordPool controlRecords;
+  private final ReadBarriers readBarriers;
   private final EpochChangeRules epochChanges;
   private final ClusterClock clock;
   private final ReplicaSettings settings;
@@ -80,6 +81,7 @@ public final class BatchBuilder {
       AcceptanceGate acceptanceGate,
       RequestPool requests,
       ControlRecordPool controlRecords,
+      ReadBarriers readBarriers,
       EpochChangeRules epochChanges,
       ClusterClock clock,
       ReplicaSettings settings,
@@ -89,6 +91,7 @@ public final class BatchBuilder {
     this.ledger = ledger;
     this.requests = requests;
     this.controlRecords = controlRecords;
+    this.readBarriers = readBarriers;
     this.epochChanges = epochChanges;
     this.clock = clock;
     this.settings = settings;
@@ -119,7 +122,9 @@ public final class BatchBuilder {
     if (plan.urgent()) {
       return lastBuildNanos + (isAcceptingCuts(chain, plan) ? intervalNanos / 2 : intervalNanos);
     }
-    if (getOldestRecordNanos(chain) != Long.MAX_VALUE || epochChanges.isDue(chain)) {
+    if (getOldestRecordNanos(chain) != Long.MAX_VALUE
+        || epochChanges.isDue(chain)
+        || readBarriers.isDue(chain)) {
       boolean awaitsCut = followingCuts && !acceptanceGate.hasVotedFor(plan.merge().acceptedCut());
       Chain coordinator = chains.findChain(plan.merge().acceptedCut().clusterId());
       return lastBuildNanos + (awaitsCut ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
@@ -190,7 +195,8 @@ public final class BatchBuilder {
             next,
             importRules.listImportHashes(parent, plan.imports(), plan.merge()),
             epochEnd.proofs(),
-            !executor.hasTermHistory());
+            !executor.hasTermHistory(),
+            executor.hasTermHistory() && readBarriers.isDue(chain));
     Batch batch =
         Batch.create(
             payload.toBytes(),

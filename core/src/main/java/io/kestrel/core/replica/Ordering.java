@@ -31,6 +31,7 @@ import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.proposal.PaddingRules;
 import io.kestrel.core.proposal.ProposalValidator;
+import io.kestrel.core.proposal.ReadBarriers;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.store.ReplicaStorage;
@@ -54,6 +55,7 @@ final class Ordering {
   final RequestAttestations attestations;
   final SharedVerification<PendingRequest> sharedVerification;
   final LocalAgreement agreement;
+  final ReadBarriers readBarriers;
   final CoordinatorMonitor coordinatorMonitor;
   final EpochKeys epochKeys;
   final EvidenceRecorder evidence;
@@ -135,11 +137,15 @@ final class Ordering {
             readiness,
             endedKeysErased);
     acceptanceGate = new AcceptanceGate(chains, ledger);
+    readBarriers =
+        new ReadBarriers(
+            directory.getIdentityKey(), chains, this::findLeader, environment.network());
     agreement = createAgreement(exchange, coverage);
     acceptanceCollector =
         new AcceptanceCollector(
             signing, chains, state.executor, ledger, directory, this::findLeader, environment);
     acceptanceVoter = createAcceptanceVoter(exchange);
+    readBarriers.setChangeListener(agreement::scheduleStep);
     readiness.setChangeListener(agreement::scheduleStep);
     sharedVerification.getChecker().addListener(agreement::onRequestsChecked);
     coordinatorMonitor =
@@ -218,6 +224,7 @@ final class Ordering {
             acceptanceGate,
             requests,
             controlRecords,
+            readBarriers,
             epochChanges,
             state.clock,
             settings,

@@ -300,6 +300,7 @@ public final class Replica {
         ordering.controlRecords,
         ordering.availability,
         ordering.agreement,
+        ordering.readBarriers,
         ordering.coordinatorMonitor,
         ordering.evidence,
         ordering.epochChanges,
@@ -356,6 +357,10 @@ public final class Replica {
         Topic.BUNDLE_ATTESTATIONS, Senders.OWN_CLUSTER, ordering.sharedVerification::onMessage);
     dispatcher.addRoute(Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     dispatcher.addRoute(Topic.READINESS, Senders.OWN_CLUSTER, readiness::onMessage);
+    dispatcher.addRoute(
+        Topic.READ_BARRIERS,
+        Senders.OWN_CLUSTER,
+        (_, message) -> ordering.readBarriers.onMessage(message));
     dispatcher.addRoute(Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
     dispatcher.addRoute(
         Topic.ACCEPTANCES, Senders.KNOWN_PEERS, ordering.acceptanceVoter::onMessage);

@@ -18,7 +18,8 @@ public enum Topic {
   TRANSPORT(false),
   COMPACT_PROPOSALS(false),
   HEALTH(false),
-  ACCEPTANCES(false);
+  ACCEPTANCES(false),
+  READ_BARRIERS(false);
 
   private final boolean bulk;
 

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param readinessProofs what allows {@code nextConfiguration} to take effect; voters check them
  * @param startsTermHistory makes snapshots list the ended terms under rules version 1 too. No batch
  *     of release 0.1.0 has it, so all upgraded replicas start that list at the same cut.
+ * @param isReadBarrier whether a read awaits the batch, so that it is ordered as promptly as one
+ *     with ledger records; never together with {@code startsTermHistory}
  */
 public record Payload(
     List<MarkedRequest> requests,
@@ -28,7 +30,8 @@ public record Payload(
     @Nullable Configuration nextConfiguration,
     List<Hash> importHashes,
     List<ReadinessProof> readinessProofs,
-    boolean startsTermHistory)
+    boolean startsTermHistory,
+    boolean isReadBarrier)
     implements Encodable {
   public static final int VERSION = 1;
 
@@ -38,10 +41,20 @@ public record Payload(
   /** Has the fields of version 2, and stands for {@code startsTermHistory}. */
   private static final int VERSION_STARTING_TERM_HISTORY = 3;
 
+  /** Has the fields of version 2, and stands for {@code isReadBarrier}. */
+  private static final int VERSION_READ_BARRIER = 4;
+
   public static final int MAX_SIZE_BYTES = 4 << 20;
   public static final int MAX_REQUEST_COUNT = 16_384;
   public static final int MAX_COMMAND_COUNT = 8;
   public static final Payload EMPTY = new Payload(List.of(), List.of(), List.of(), List.of(), null);
+
+  public Payload {
+    if (startsTermHistory && isReadBarrier) {
+      throw new IllegalArgumentException(
+          "startsTermHistory=true and isReadBarrier=true, expected at most one");
+    }
+  }
 
   /** Creates the payload of a batch that is not a cut. */
   public Payload(
@@ -64,7 +77,7 @@ public record Payload(
     this(requests, commands, complaints, nonces, nextConfiguration, importHashes, List.of());
   }
 
-  /** Creates a payload that does not start the term history. */
+  /** Creates a payload without flags. */
   public Payload(
       List<MarkedRequest> requests,
       List<EncodedCommand> commands,
@@ -81,11 +94,12 @@ public record Payload(
         nextConfiguration,
         importHashes,
         readinessProofs,
-        false);
+        /* startsTermHistory= */ false,
+        /* isReadBarrier= */ false);
   }
 
   public static Payload decode(ByteReader reader) {
-    int version = reader.readVersion("payload", VERSION_STARTING_TERM_HISTORY);
+    int version = reader.readVersion("payload", VERSION_READ_BARRIER);
     return new Payload(
         reader.readList(MAX_REQUEST_COUNT, MarkedRequest::decode),
         reader.readList(MAX_COMMAND_COUNT, EncodedCommand::decode),
@@ -94,7 +108,8 @@ public record Payload(
         reader.readOptional(Configuration::decode),
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, Hash::decode),
         version == VERSION ? List.of() : decodeProofs(reader, version),
-        version == VERSION_STARTING_TERM_HISTORY);
+        version == VERSION_STARTING_TERM_HISTORY,
+        version == VERSION_READ_BARRIER);
   }
 
   private static List<ReadinessProof> decodeProofs(ByteReader reader, int version) {
@@ -125,6 +140,9 @@ public record Payload(
     if (startsTermHistory) {
       return VERSION_STARTING_TERM_HISTORY;
     }
+    if (isReadBarrier) {
+      return VERSION_READ_BARRIER;
+    }
     return readinessProofs.isEmpty() ? VERSION : VERSION_WITH_PROOFS;
   }
 
@@ -137,6 +155,7 @@ public record Payload(
         nextConfiguration,
         importHashes,
         readinessProofs,
-        startsTermHistory);
+        startsTermHistory,
+        isReadBarrier);
   }
 }

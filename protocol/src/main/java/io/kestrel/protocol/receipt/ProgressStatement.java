@@ -7,14 +7,13 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
 
 /**
- * States how far the signer had executed after it saw {@code nonce}. A ledger includes every
- * transfer whose receipt the cluster issued before the nonce was drawn, if it reaches the sizes of
- * n - f drained statements, or those of n monotonic ones (docs/api.md).
+ * States how far the signer had executed after it saw {@code nonce}. A ledger includes every cut
+ * that had committed before the nonce was drawn, if it reaches the sizes of n - f drained
+ * statements (docs/api.md).
  *
- * @param isDrained whether {@code ledgerSize} covers every batch of the cluster that the signer
- *     held, or had voted to commit, when it saw the nonce
- * @param isMonotonic whether {@code ledgerSize} covers every transfer of the cluster in any
- *     checkpoint that the signer has signed, and the signer knows of no end of {@code epoch}
+ * @param isDrained whether {@code ledgerSize} covers a batch of the cluster above all that the
+ *     signer held, or had voted to commit, when it saw the nonce
+ * @param isMonotonic set only by replicas before 0.4.0, and ignored
  */
 public record ProgressStatement(
     int clusterId, long epoch, Hash nonce, long ledgerSize, boolean isDrained, boolean isMonotonic)

@@ -25,6 +25,7 @@ final class BatchEditor {
   final List<ReadinessProof> readinessProofs;
   @Nullable Configuration nextConfiguration;
   boolean startsTermHistory;
+  private final boolean isReadBarrier;
   long height;
   Hash parentHash;
   long timestampMillis;
@@ -43,6 +44,7 @@ final class BatchEditor {
     nextConfiguration = payload.nextConfiguration();
     readinessProofs = new ArrayList<>(payload.readinessProofs());
     startsTermHistory = payload.startsTermHistory();
+    isReadBarrier = payload.isReadBarrier();
     original = batch.getHeader();
     height = original.height();
     parentHash = original.parentHash();
@@ -61,7 +63,8 @@ final class BatchEditor {
                 nextConfiguration,
                 importHashes,
                 readinessProofs,
-                startsTermHistory)
+                startsTermHistory,
+                isReadBarrier)
             .toBytes(),
         payloadHash ->
             new BatchHeader(

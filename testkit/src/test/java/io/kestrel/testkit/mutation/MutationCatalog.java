@@ -50,40 +50,25 @@ final class MutationCatalog {
             "simulator.CurrentReadTest", "includesATransferThatOnlyOneCorrectVoterHasExecuted");
     return List.of(
         new Mutation(
-            "read confirmed by the sizes of a quorum",
-            "client.ProgressPoll",
-            "findSizeReaching(voters.size(),",
-            "findSizeReaching(configuration.getQuorumSize(),",
-            singleExecutor,
-            "includes the receipt"),
-        new Mutation(
             "read confirmed despite a commit vote",
             "core.api.read.ProgressReads",
             "agreement.findLockedHeader()",
             "null",
             Detector.create(
-                "simulator.ApiProgressTest",
-                "isNotDrainedWhileItLacksTheCertificateOfABatchThatItVotedToCommit"),
-            "drained with a lock"),
+                "simulator.ApiProgressTest", "awaitsTheBatchAboveOneThatItVotedToCommit"),
+            "executed height above the lock"),
         new Mutation(
-            "read confirmed by a restarted voter's size",
+            "read confirmed without a new batch",
             "core.api.read.ProgressReads",
-            "state.getExecutedHeight() >= restartHeight",
-            "true",
+            "getNewestHeader().height() + 1;",
+            "chains.getChain(state.getClusterId()).getLastLink().getLastLedgerHeight();",
             Detector.create(
-                "simulator.ApiProgressTest", "isNotMonotonicBeforeItsRestartNonceIsCertified"),
-            "monotonic after a restart"),
-        new Mutation(
-            "read confirmed by a voter without a lease",
-            "core.api.read.ProgressReads",
-            "&& holdsLease(callTime) && nextEpoch",
-            "&& nextEpoch",
-            Detector.create("simulator.ApiProgressTest", "isNotMonotonicWithoutALease"),
-            "monotonic without a lease"),
+                "simulator.CurrentReadTest", "callsNoReadCurrentIfNoClockRevealsTheFreeze"),
+            "stale at a retired home"),
         new Mutation(
             "read confirmed before the voter has drained",
             "core.api.read.ProgressReads",
-            "long height = getNewestHeader().height();",
+            "long height = getNewestHeader().height() + 1;",
             "long height = 0;",
             singleExecutor,
             "includes the receipt"),

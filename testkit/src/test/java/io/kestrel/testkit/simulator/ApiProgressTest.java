@@ -2,20 +2,13 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfirmProgress;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
-import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.FrameBytes;
-import io.kestrel.protocol.receipt.ProgressStatement;
-import io.kestrel.protocol.runtime.Cancellable;
-import io.kestrel.server.ServerHooks;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,93 +16,46 @@ final class ApiProgressTest extends ApiScenario {
   private final SimulatedReplica voter = simulation.getReplicas(HOME).get(2);
 
   @Test
-  void isNotDrainedWhileItLacksTheCertificateOfABatchThatItVotedToCommit() {
+  void awaitsTheBatchAboveOneThatItVotedToCommit() {
     FrameClient reader = connect(HOME, 2).authenticateBank(0);
-    List<Payload> certified = new ArrayList<>();
-    voter.getReplica().addChainListener((_, _, payload) -> certified.add(payload));
+    long[] transferHeight = {Long.MAX_VALUE};
+    voter
+        .getReplica()
+        .addChainListener(
+            (chain, _, payload) -> {
+              if (!payload.requests().isEmpty()) {
+                transferHeight[0] = chain.getHeight();
+              }
+            });
     // A commit vote waits for the disk, so this delays the certificate after the lock.
-    simulation.getReplicas(HOME).forEach(replica -> replica.setDiskDelayFactor(50));
-    long initialSize = readProgress(reader, false).ledgerSize();
+    simulation.getReplicas(HOME).forEach(replica -> replica.setDiskDelayFactor(200));
     var _ = bank.submit(0, List.of(createTransfer(1, 5)));
+    simulation.runFor(Duration.ofMillis(20));
+    assertThat(transferHeight[0]).isEqualTo(Long.MAX_VALUE);
 
-    for (boolean isDrained = true; isDrained; ) {
-      simulation.runFor(Duration.ofMillis(1));
-      isDrained = readProgress(reader, false).isDrained();
-      assertThat(certified).as("drained with a lock").noneMatch(Payload::hasLedgerRecords);
-    }
+    assertThat(confirmProgress(reader).hasStatement()).isTrue();
 
-    simulation.getReplicas(HOME).forEach(replica -> replica.setDiskDelayFactor(1));
-    ProgressStatement drained = readProgress(reader, true);
-    assertThat(drained.isDrained()).isTrue();
-    assertThat(drained.ledgerSize()).isGreaterThan(initialSize);
+    assertThat(voter.getReplica().getStatus().chains().get(HOME).executedHeight())
+        .as("executed height above the lock")
+        .isGreaterThan(transferHeight[0]);
   }
 
   @Test
-  void isNotMonotonicAfterARestartUntilItHasCaughtUp() {
-    settleTransfer(createTransfer(1, 5));
-    Cancellable partition = cutFromPeers();
-    voter.losePower();
-    voter.start();
-    simulation.runFor(Duration.ofSeconds(3));
-    FrameClient reader = connect(HOME, 2).authenticateBank(0);
-
-    assertThat(readProgress(reader, false).isMonotonic()).as("monotonic after a restart").isFalse();
-
-    partition.cancel();
-    simulation.runFor(Duration.ofSeconds(5));
-    assertThat(readProgress(reader, false).isMonotonic()).isTrue();
-  }
-
-  @Test
-  void isNotMonotonicWithoutALease() {
+  void signsNothingOnceItIsCutOff() {
     settleTransfer(createTransfer(1, 5));
     FrameClient reader = connect(HOME, 2).authenticateBank(0);
-    var _ = cutFromPeers();
-    simulation.runFor(Duration.ofSeconds(4));
-
-    assertThat(readProgress(reader, false).isMonotonic()).as("monotonic without a lease").isFalse();
-  }
-
-  @Test
-  void isNotMonotonicBeforeItsRestartNonceIsCertified() {
-    settleTransfer(createTransfer(1, 5));
-    voter.setHooks(
-        new ServerHooks() {
-          @Override
-          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
-            return environment.withNetwork(
-                new InterceptedNetwork(
-                    environment.network(),
-                    (peer, topic, message) -> {
-                      if (topic != Topic.CONTROL_RECORDS && topic != Topic.AGREEMENT) {
-                        environment.network().send(peer, topic, message);
-                      }
-                    }));
-          }
-        });
-    voter.losePower();
-    voter.start();
-    simulation.runFor(Duration.ofSeconds(5));
-    FrameClient reader = connect(HOME, 2).authenticateBank(0);
-
-    // The answer to this call waits for a lease.
-    assertThat(readProgress(reader, true).isMonotonic()).as("monotonic after a restart").isFalse();
-  }
-
-  private Cancellable cutFromPeers() {
+    assertThat(confirmProgress(reader).hasStatement()).isTrue();
     List<Host> hosts = simulation.getReplicas().stream().map(SimulatedReplica::getHost).toList();
-    return simulation
+    simulation
         .getLinks()
         .cutLinks((from, to) -> hosts.contains(from) && to.equals(voter.getHost()));
+
+    assertThat(confirmProgress(reader).getFailure().getCode()).isEqualTo(ErrorCode.BEHIND);
   }
 
-  private static ProgressStatement readProgress(FrameClient reader, boolean awaitsDrained) {
+  private static ServerFrame confirmProgress(FrameClient reader) {
     ConfirmProgress.Builder call =
-        ConfirmProgress.newBuilder()
-            .setNonce(FrameBytes.encode(Hash.ZERO))
-            .setAwaitDrained(awaitsDrained);
-    ServerFrame reply = reader.makeCall(ClientFrame.newBuilder().setConfirmProgress(call));
-    assertThat(reply.hasStatement()).as("%s", reply).isTrue();
-    return reader.verifyStatement(reply.getStatement(), ProgressStatement::decode);
+        ConfirmProgress.newBuilder().setNonce(FrameBytes.encode(Hash.ZERO));
+    return reader.makeCall(ClientFrame.newBuilder().setConfirmProgress(call));
   }
 }

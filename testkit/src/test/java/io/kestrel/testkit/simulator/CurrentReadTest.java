@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of a client that has not seen the receipts that they must include. */
@@ -79,7 +80,7 @@ class CurrentReadTest {
   }
 
   @Test
-  void drainedHeadIncludesACertifiedBatchThatAwaitsTheGlobalOrder() {
+  void headIncludesACertifiedBatchThatAwaitsTheGlobalOrder() {
     simulation.start();
     BankClient reader = openBank("reader", 1);
     simulation.runFor(Duration.ofSeconds(3));
@@ -90,7 +91,7 @@ class CurrentReadTest {
     CompletableFuture<Verified<Checkpoint>> head = reader.getLedgerHead();
     Verified<Checkpoint> drainedHead = await(reader.getDrainedLedgerHead());
 
-    assertThat(await(head).value().size()).isEqualTo(initialSize);
+    assertThat(await(head).value().size()).isEqualTo(initialSize + 1);
     assertThat(drainedHead.value().size()).isEqualTo(initialSize + 1);
     assertThat(drainedHead.freshness()).isEqualTo(Freshness.CURRENT);
   }
@@ -114,17 +115,44 @@ class CurrentReadTest {
     assertThat(simulation.getLog().getCount("read_stale")).isZero();
   }
 
-  @Test
-  void waitsForNoCutUnderLoadWhileEveryVoterAnswers() {
-    simulation.start().getBanks().startTraffic(1_000);
-    BankClient reader = openBank("reader", 1);
-    simulation.runFor(Duration.ofSeconds(2));
+  /** Without a read barrier, an idle network would add up to three heartbeat intervals. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2, 0", "0, 1000", "2, 1000"})
+  void takesNoLongerThanATransfer(int clusterId, int transfersPerSecond) {
+    simulation.start();
+    if (transfersPerSecond > 0) {
+      simulation.getBanks().startTraffic(transfersPerSecond);
+    }
+    BankClient reader = openBank("reader", SimulatedBanks.getFirstBankId(clusterId), clusterId);
+    simulation.runFor(Duration.ofSeconds(3));
 
-    for (int index = 0; index < 50; index++) {
+    for (int index = 0; index < 20; index++) {
+      simulation.runFor(Duration.ofMillis(7L * index));
       assertThat(
-              simulation.await("a read", reader.getLedgerHead(), Duration.ofMillis(20)).freshness())
+              simulation
+                  .await("a read", reader.getLedgerHead(), Duration.ofMillis(400))
+                  .freshness())
           .isEqualTo(Freshness.CURRENT);
     }
+  }
+
+  @Test
+  void includesATransferOfAnotherRegionThatHasAReceipt() {
+    simulation.start();
+    BankClient payer = openBank("payer", 1);
+    BankClient reader = openBank("reader", SimulatedBanks.getFirstBankId(2), 2);
+    simulation.runFor(Duration.ofSeconds(3));
+    long initialSize = await(reader.getCheckpoint()).size();
+    Cancellable partition = cutOffRegion(2);
+    Transfer transfer = simulation.getBanks().createTransfer(1);
+    assertThat(await(simulation.getBanks().submitThrough(payer, transfer)))
+        .isInstanceOf(Outcome.Saved.class);
+
+    CompletableFuture<Verified<Checkpoint>> head = reader.getLedgerHead();
+    partition.cancel();
+
+    assertThat(await(head).freshness()).isEqualTo(Freshness.CURRENT);
+    assertThat(await(head).value().size()).isGreaterThan(initialSize);
   }
 
   @Test
@@ -210,6 +238,36 @@ class CurrentReadTest {
     assertThat(await(openBank("reader", bankId, 2).getLedgerHead()).freshness().isStale()).isTrue();
   }
 
+  /** The voters' clocks lose the whole pause, and are not behind the client's afterwards. */
+  @Test
+  void callsNoReadCurrentIfNoClockRevealsTheFreeze() {
+    List<SimulatedReplica> voters = simulation.getReplicas(2);
+    AtomicLong frozenNanos = new AtomicLong();
+    long leadMillis = 60_000;
+    voters.forEach(voter -> voter.setHooks(FreezableClock.createHooks(frozenNanos)));
+    voters.forEach(voter -> voter.setClockOffsetMillis(leadMillis));
+    simulation.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    long freezeNanos = simulation.getEvents().getNowNanos();
+    cutOffRegion(2);
+    voters.forEach(voter -> voter.setPaused(true));
+    var _ = await(simulation.getOperator().retireRegion(2, 0));
+    int bankId = SimulatedBanks.getFirstBankId(2);
+    Transfer transfer = simulation.getBanks().createTransfer(bankId);
+    assertThat(await(simulation.getBanks().submitThrough(openBank("payer", bankId, 0), transfer)))
+        .isInstanceOf(Outcome.Saved.class);
+
+    frozenNanos.set(simulation.getEvents().getNowNanos() - freezeNanos);
+    for (SimulatedReplica voter : voters) {
+      voter.setClockOffsetMillis(leadMillis - frozenNanos.get() / 1_000_000);
+      voter.setPaused(false);
+    }
+
+    assertThat(await(openBank("reader", bankId, 2).getLedgerHead()).freshness().isStale())
+        .as("stale at a retired home")
+        .isTrue();
+  }
+
   @Test
   void readIsCurrentAlthoughTheClocksOfTheHomeAreBehindTheClient() {
     simulation.getReplicas(2).forEach(voter -> voter.setClockOffsetMillis(-3_600_000));
@@ -222,9 +280,9 @@ class CurrentReadTest {
     }
   }
 
-  private void cutOffRegion(int clusterId) {
+  private Cancellable cutOffRegion(int clusterId) {
     String region = simulation.getRegions().get(clusterId);
-    simulation
+    return simulation
         .getLinks()
         .cutLinks((from, to) -> from.region().equals(region) != to.region().equals(region));
   }

@@ -106,7 +106,6 @@ public final class Submissions {
   private final RequestPool pool;
   private final CheckpointCertifier certifier;
   private final Scheduler scheduler;
-  private final MovedBankDelay movedBankDelay;
   private final LatencyHistogram commitLatency = new LatencyHistogram();
   private final TransferKeyTable<Submission> waits;
   private final Set<Submission> openSubmissions = new LinkedHashSet<>();
@@ -123,7 +122,6 @@ public final class Submissions {
     this.pool = pool;
     this.certifier = certifier;
     this.scheduler = environment.scheduler();
-    this.movedBankDelay = new MovedBankDelay(state, ledger, scheduler);
     this.waits = new TransferKeyTable<>(environment.random().nextLong());
   }
 
@@ -143,7 +141,6 @@ public final class Submissions {
     if (refusal != null) {
       throw new CallException(refusal);
     }
-    movedBankDelay.requireElapsed(LedgerLookups.requireBank(ledger, bankId));
     if (waits.getRowCount() + request.getTransferCount() > MAX_WAITING_TRANSFER_COUNT
         || waitingBytes + estimateBytes(request) > MAX_WAITING_BYTES) {
       throw new CallException(
@@ -200,7 +197,6 @@ public final class Submissions {
 
   /** Ends the calls of suspended banks and revoked keys, whose requests the pool has dropped. */
   public void failBarred() {
-    movedBankDelay.detectRetirement();
     long lastArrivalNanos = scheduler.getMonotonicNanos() - BARRED_TIMEOUT_NANOS;
     for (Submission submission :
         openSubmissions.stream().takeWhile(open -> open.arrivalNanos < lastArrivalNanos).toList()) {
