@@ -72,6 +72,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Reads that are current](current-reads.md)
 - [What a refusal says of an ID](refusals-and-retries.md)
 - [One outcome under all of a payment's keys](payment-identity.md)
+- [One check of a bank's earlier history](former-keys.md)
 - [Payment identity in the gateway, the command line and the TypeScript client](identity-in-interfaces.md)
 - [Reservations, groups and returns outside execution](settlement-interfaces.md)
 - [Addresses that outlive the replicas](bootstrap-addresses.md)

@@ -45,7 +45,7 @@ It is now unknown at once, with that cause. Seeds 1 to 2,000 then passed, once t
 ## Old claims
 
 `alias/ID` is followed like a duplicate. A run that stopped between its claim and its payment left a target that is still payable, so a submission or cancellation of the claimed key is repeated under that target.
-A transfer that has both keys closes a cycle, and is a conflict. Earlier releases paid under a UETR whose `TxId` belonged to another payment, so a settled file payment of theirs is never "keys of two payments".
+A transfer that has both keys would close a cycle, so it is [sent without the claimed one](former-keys.md). Earlier releases paid under a UETR whose `TxId` belonged to another payment, so a settled file payment of theirs is never "keys of two payments".
 
 ## Following costs few reads
 

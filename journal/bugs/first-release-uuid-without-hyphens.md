@@ -6,11 +6,9 @@
 
 **Cause.** That release hashed the text as a name, and recorded no claim. The migration cannot invert the hash, so only a client that holds the UUID can find the payment.
 
-**Fixed.** Look-ups and cancellations of the command line and the gateway also try that key. Such a cancellation links the two keys for good.
-In a network that began under rules 1, their submissions look it up first too (`LegacyIdResolver`), with one read per 512 such IDs.
+**First fix.** The command line and the gateway looked that key up, and for submissions only in a network that began under rules 1. The SDK and the TypeScript client still paid again.
 
-**Open.** The SDK and the TypeScript client take a key as it is. Submissions are also not checked in a later network, against which 0.1.0 can still have run.
-Three of eight random UUIDs start with a letter, so a look-up first would add a read to that share of all plain transfers, and replace their refusals in an outage by read errors.
-The name's key as an alternate ID needs no read, but a client does not know without one whether its bank has an old history. An unverified hint in the session, like that of the request format, would tell it.
+**Fix.** Both clients treat it as a [former key](../former-keys.md), for every bank that did not start migrated.
 
-**Test.** `doesNotPayAUuidThatTheFirstReleasePaidWithoutHyphens` in the gateway's `PaymentIdentityTest`, expected to fail.
+**Tests.** `uuidThatTheFirstReleasePaidAsANameHasThatOutcome` in `BankMigrationTest`, `FalseHistoryHintTest`, `UetrOnlyResendTest` and `payment-identity.test.ts`.
+One test of `UetrOnlyResendTest` replaces the gateway's three earlier ones: they ran on a bank that started migrated, for which 0.1.0 cannot have paid.

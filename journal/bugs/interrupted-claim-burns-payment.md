@@ -10,13 +10,13 @@ the answer was a conflict with the payment's own duplicate entry, and it could b
 
 - Report the cycle as `ID_UNUSABLE`. The answer is true, but the payment still loses its IDs.
 - Read the bank's identity before its first transfer with two keys. That adds a poll of f + 1 voters for new banks too.
-- Chosen: the reply to `Authenticate` has `bank_started_unmigrated`. For such a bank, `ClaimCheck` looks up the alternate IDs of the queue in batches, and omits
-  one that is a claim for the transfer's own ID. It costs one look-up per batch (not measured). A new bank's messages are unchanged.
+- Chosen: look the alternate ID up first, and omit it if it is a claim for the transfer's own ID.
 
 The tests are `BankMigrationTest.claimWithoutItsPaymentIsPaidWithBothKeys` and `claimWithoutItsPaymentIsCancelledWithBothKeys`.
 
-## What remains
+## The first fix was incomplete
 
-- The TypeScript client has no such look-up, and still records the cycle. Submitting the interrupted file again first avoids it.
-- The field is one voter's hint. A Byzantine voter can omit it, unless the client has called `getIdentity` or `migrateBank`.
-- A recorded cycle is still answered as a conflict with its own duplicate entry, although nothing was or can be paid under its keys.
+It existed only in the Java SDK, and ran only if one voter said that the bank had a history. The look-up is now part of [each client's history check](../former-keys.md), which only f + 1 voters can turn off (`FalseHistoryHintTest`, `payment-identity.test.ts`).
+
+A program that speaks the API directly can still record the cycle. Its keys are now refused with `ID_UNUSABLE`, since nothing was or can be paid under them (`recordedCycleIsUnusableAndNoConflict`).
+A first attempt did that for every duplicate without a first entry. `ReleasedFileTest` showed that a claim which rejected a `TxId` must stay a conflict, as the release reported it.

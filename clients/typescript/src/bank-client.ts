@@ -19,6 +19,9 @@ import {
   type Transfer,
 } from "./transfer.js";
 
+const KEY_POLICIES = ["uetr_and_tx_id", "uetr_only"] as const;
+type KeyPolicy = (typeof KEY_POLICIES)[number];
+
 export interface BankClientOptions extends BankKey {
   genesis: Genesis;
   /** The bank's home region. */
@@ -32,6 +35,8 @@ export interface BankClientOptions extends BankKey {
    * per network and bank in `$XDG_STATE_HOME/kestrel`, or else in `~/.local/state/kestrel`.
    */
   stateFile?: string;
+  /** "uetr_only" for a bank that migrated with that policy: `alternateId` is then not recorded. */
+  keyPolicy?: KeyPolicy;
 }
 
 const CLOSED_DETAIL = "CONNECTION_CLOSED: the application closed the client";
@@ -42,6 +47,7 @@ export class BankClient {
   private readonly sentIds: SentIds;
   private readonly openSubmissions: OpenSubmissions;
   private readonly sender: Sender;
+  private readonly keyPolicy: KeyPolicy;
   private readonly calls = new Map<Submission, Promise<Outcome[]>>();
   /** How long after its timeout a call waits for the state file, before it says "unknown". */
   private stateTimeoutMillis = 1_000;
@@ -54,6 +60,10 @@ export class BankClient {
       throw new RangeError(
         `region="${region}", expected one of ${[...genesis.regions.keys()].join(", ")}`,
       );
+    }
+    this.keyPolicy = options.keyPolicy ?? "uetr_and_tx_id";
+    if (!KEY_POLICIES.includes(this.keyPolicy)) {
+      throw new RangeError(`keyPolicy="${this.keyPolicy}", expected ${KEY_POLICIES.join(" or ")}`);
     }
     const { networkId } = genesis;
     const { clusterId } = configuration;
@@ -115,7 +125,12 @@ export class BankClient {
     isResubmission: boolean,
   ): Promise<Outcome[]> {
     const deadlineMillis = performance.now() + timeoutMillis;
-    const submission = new Submission(items, deadlineMillis, this.sentIds.getLogOffset());
+    const submission = new Submission(
+      this.keyPolicy === "uetr_only" ? items.map(omitTxId) : items,
+      deadlineMillis,
+      this.sentIds.getLogOffset(),
+      () => this.cluster.mayHaveHistory(),
+    );
     const outcomes = this.awaitOutcomes(submission, timeoutMillis, isResubmission);
     this.calls.set(submission, outcomes);
     return outcomes.finally(() => this.calls.delete(submission));
@@ -161,6 +176,10 @@ export class BankClient {
     );
     return ids.length === 0 ? new Set() : this.sentIds.refuseIds(ids);
   }
+}
+
+function omitTxId(item: Item): Item {
+  return { ...item, alternateId: undefined, reusedTxIdKey: item.alternateId };
 }
 
 function createPayments(transfers: Transfer[]): Item[] {

@@ -30,6 +30,7 @@ export class Cluster {
   /** By `getEndpointId`. */
   private readonly sessions = new Map<string, Session>();
   private isClosed = false;
+  private hasBankStartedMigrated = false;
 
   constructor(
     private readonly context: SigningContext,
@@ -88,6 +89,14 @@ export class Cluster {
   isBankMigrated(): boolean {
     const claims = this.listClaims().filter(({ isBankMigrated }) => isBankMigrated);
     return claims.length > getFaultTolerance(this.configuration);
+  }
+
+  /** Returns false once f + 1 voters have said that the bank has no entry from before 0.4.0. */
+  mayHaveHistory(): boolean {
+    this.hasBankStartedMigrated ||=
+      this.listClaims().filter((claim) => claim.hasBankStartedMigrated).length >
+      getFaultTolerance(this.configuration);
+    return !this.hasBankStartedMigrated;
   }
 
   /** Returns a time that some correct voter's chain has reached, or 0. */

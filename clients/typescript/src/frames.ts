@@ -42,7 +42,11 @@ export interface ServerFrame {
   hello?: { identityKey: Buffer; challenge: Buffer };
   state?: ReplicaState;
   failure?: Failure;
-  acknowledgement?: { writeRefusal: Failure | null; bankMigrated: boolean };
+  acknowledgement?: {
+    writeRefusal: Failure | null;
+    bankMigrated: boolean;
+    bankStartedMigrated: boolean;
+  };
   receipts?: ProvenEntries;
   transferStatuses?: { recorded: ProvenEntries | null; absence: Buffer };
   configurationProofs?: { proofs: Buffer[]; hasMore: boolean };

@@ -64,22 +64,26 @@ export class OpenSubmissions {
 
   deliverAbsence(id: string): void {
     for (const submission of this.listWaiting(id)) {
-      if (submission.addAbsence(id) && submission.isActive()) {
-        this.onNextStep(submission, []);
-      }
+      this.advanceSubmission(submission, id, () => submission.addAbsence(id));
+    }
+  }
+
+  /** Runs `update`, which decides `id`, and reports the next step that follows from it. */
+  private advanceSubmission(submission: Submission, id: string, update: () => string[]): void {
+    const wasLookingUp = submission.isLookingUp(id);
+    const newIds = update();
+    this.addIds(submission, newIds);
+    if (newIds.length > 0 || (wasLookingUp && submission.isActive())) {
+      this.onNextStep(submission, newIds);
     }
   }
 
   /** Delivers each receipt once the state file prevents a later refusal of its ID. */
   async deliverReceipts(receipts: Receipt[]): Promise<void> {
     const deliverReceipt = (receipt: Receipt) =>
-      this.listWaiting(receipt.id).forEach((submission) => {
-        const newIds = submission.addReceipt(receipt);
-        if (newIds.length > 0) {
-          this.addIds(submission, newIds);
-          this.onNextStep(submission, newIds);
-        }
-      });
+      this.listWaiting(receipt.id).forEach((submission) =>
+        this.advanceSubmission(submission, receipt.id, () => submission.addReceipt(receipt)),
+      );
     receipts.filter((receipt) => this.isWithinDurableExpiry(receipt)).forEach(deliverReceipt);
     const unmarked = receipts.filter(({ id }) => this.listWaiting(id).length > 0);
     const setDetails = (cause: string) => {

@@ -13,8 +13,11 @@ export type Resolution<Entry> =
   | { status: "saved" | "conflict"; entry: Entry }
   /** A claim of an earlier release holds the ID, and names no payment. */
   | { status: "unusable" }
-  /** The entries of the keys of `next` are missing. Only with "send" is it safe to submit it. */
-  | { status: "send" | "look up"; next: Item };
+  /** An earlier release paid the reused TxId without a UETR, in `entry`. */
+  | { status: "ambiguous"; entry: Entry }
+  /** The entries of the keys of `next` are missing, and it is safe to submit it. */
+  | { status: "send"; next: Item }
+  | { status: "look up"; keys: string[] };
 
 interface Path<Entry> {
   /** The duplicates and the first entry, without claims. */
@@ -22,7 +25,7 @@ interface Path<Entry> {
   uetrs: string[];
   lastKey: string;
   /** The entry of a "recorded key" or a "claimed key" is not known yet. */
-  end: "first entry" | "recorded key" | "claimed key" | "unusable";
+  end: "first entry" | "recorded key" | "claimed key" | "unusable" | "cycle";
 }
 
 const ALIAS_CLAIM = /^alias\/([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})$/;
@@ -55,7 +58,7 @@ export function resolveItem<Entry extends TransferEntry>(
   const [id = item.id, alternateId] = missingKeys;
   const next = { ...item, id, alternateId, hasDerivedId: alternateId !== undefined };
   if ([...missingKeys].some((key) => !absentKeys.has(key))) {
-    return { status: "look up", next };
+    return { status: "look up", keys: [...missingKeys] };
   }
   const entries = paths.flatMap((path) => path.entries);
   const hasOneUetr = new Set(paths.flatMap(({ uetrs }) => uetrs)).size <= 1;
@@ -68,7 +71,10 @@ export function resolveItem<Entry extends TransferEntry>(
       // An interrupted file recorded a claim, but not the payment that it names.
       return { status: "send", next };
     }
-    return entries[0] ? { status: "conflict", entry: entries[0] } : { status: "unusable" };
+    const isUnusable = missingKeys.size === 0 && paths.some(({ end }) => end === "cycle");
+    return entries[0] && !isUnusable
+      ? { status: "conflict", entry: entries[0] }
+      : { status: "unusable" };
   }
   const items = [item, ...entries.map((recorded) => recorded.item)];
   const content = items.find(({ kind }) => kind !== Kind.Cancellation);
@@ -80,7 +86,7 @@ export function resolveItem<Entry extends TransferEntry>(
   if (earlier) {
     return earlier === "conflict"
       ? { status: "conflict", entry }
-      : { status: "look up", next: { ...item, id: earlier.missingId, alternateId: undefined } };
+      : { status: "look up", keys: [earlier.missingId] };
   }
   if (isSamePayment && missingKeys.size > 0) {
     // Recording the claimed key as a duplicate keeps a later submission from paying under it.
@@ -148,7 +154,7 @@ function followKey<Entry extends TransferEntry>(
     }
     let nextKey;
     if (isLegacyClaim(entry.item) && !isLegacyClaim(item)) {
-      nextKey = ALIAS_CLAIM.exec(getReferenceText(entry.item))?.[1]!.replaceAll("-", "");
+      nextKey = findClaimTarget(entry.item);
       // The claim of a TxId names a UETR.
       if (nextKey && source.alternateId === lastKey && !source.hasDerivedId) {
         uetrs.push(nextKey);
@@ -162,7 +168,7 @@ function followKey<Entry extends TransferEntry>(
       }
     }
     if (nextKey === undefined || visitedKeys.has(nextKey)) {
-      return { entries, uetrs, lastKey, end: "unusable" };
+      return { entries, uetrs, lastKey, end: nextKey === undefined ? "unusable" : "cycle" };
     }
     lastKey = nextKey;
     source = entry.item;
@@ -204,7 +210,13 @@ function statesNoReference(item: Item, other: Item): boolean {
     : matchesReference(item, TAGGED_REFERENCE);
 }
 
-function isLegacyClaim(item: Item): boolean {
+/** Returns the key for which the ID of `item` stands, if `item` is such a claim. */
+export function findClaimTarget(item: Item): string | undefined {
+  const alias = isLegacyClaim(item) ? ALIAS_CLAIM.exec(getReferenceText(item)) : undefined;
+  return alias?.[1]!.replaceAll("-", "");
+}
+
+export function isLegacyClaim(item: Item): boolean {
   return isPlain(item) && hasEqualHead(item, NO_CONTENT) && item.reference.length > 0;
 }
 

@@ -152,11 +152,12 @@ export class Sender {
         break;
       }
       this.queue.delete(submission);
+      this.openSubmissions.addIds(submission, submission.startHistoryCheck());
       this.startLookups(
         submission,
-        states.filter(({ needsLookup }) => needsLookup),
+        states.filter(({ lookupKeys }) => lookupKeys),
       );
-      for (const state of states.filter(({ needsLookup }) => !needsLookup)) {
+      for (const state of states.filter(({ lookupKeys }) => !lookupKeys)) {
         const ids = listKeys(state.next);
         if (!isBankMigrated && !isPlain(state.next)) {
           submission.stopItem(state, NOT_MIGRATED_DETAIL);
@@ -172,7 +173,7 @@ export class Sender {
   /** Looks up the keys that `states` need, and queues the submission again in case that fails. */
   private startLookups(submission: Submission, states: ItemState[]): void {
     if (states.length > 0) {
-      this.lookups.addIds(states.flatMap(({ next }) => listKeys(next)));
+      this.lookups.addIds(states.flatMap(({ lookupKeys }) => lookupKeys!));
       const retryLookups = () => submission.isActive() && this.addSubmission(submission, []);
       setTimeout(retryLookups, MAX_RETRY_DELAY_MILLIS).unref();
     }

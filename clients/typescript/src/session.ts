@@ -26,6 +26,7 @@ export interface WriteClaim {
   chainTimeMillis: bigint;
   refusal: Failure | null;
   isBankMigrated: boolean;
+  hasBankStartedMigrated: boolean;
 }
 
 /** One bank's stream to one replica. Nothing that it returns is verified. */
@@ -39,8 +40,7 @@ export class Session {
   private readonly unreadBytes = new Map<string, number>();
   private lastCallId = 0;
   private state: ReplicaState | undefined;
-  private authentication:
-    { call: ClientFrame; refusal: Failure | null; isBankMigrated: boolean } | undefined;
+  private authentication: ({ call: ClientFrame } & Omit<WriteClaim, "chainTimeMillis">) | undefined;
   private silenceTimer: NodeJS.Timeout | undefined;
   private endReason: Error | undefined;
 
@@ -71,6 +71,7 @@ export class Session {
           chainTimeMillis: BigInt(this.state.chainTimeMillis),
           refusal: this.authentication.refusal ?? this.state.writeRefusal,
           isBankMigrated: this.authentication.isBankMigrated,
+          hasBankStartedMigrated: this.authentication.hasBankStartedMigrated,
         }
       : undefined;
   }
@@ -132,6 +133,7 @@ export class Session {
       call,
       refusal: acknowledgement?.writeRefusal ?? null,
       isBankMigrated: acknowledgement?.bankMigrated ?? false,
+      hasBankStartedMigrated: acknowledgement?.bankStartedMigrated ?? false,
     };
   }
 

@@ -1,4 +1,5 @@
 import type { TransferEntry } from "./entry.js";
+import { resolveItemWithHistory } from "./history.js";
 import type { Checkpoint, ProvenRange } from "./receipt.js";
 import { resolveItem } from "./resolution.js";
 import { listKeys, MAX_TRANSFER_COUNT, type Item } from "./transfer.js";
@@ -38,8 +39,8 @@ export interface ItemState {
   readonly item: Item;
   /** What to send for the entries that are missing: `item`, or `item` under the keys that it led to. */
   next: Item;
-  /** Whether the keys of `next` must be looked up, and not sent. */
-  needsLookup?: boolean;
+  /** The keys that must be looked up before `next` is sent. */
+  lookupKeys?: string[];
   outcome?: Outcome;
   /** Why it is no longer sent. */
   stopReason?: string;
@@ -47,6 +48,13 @@ export interface ItemState {
 
 const UNUSABLE_DETAIL =
   "ID_UNUSABLE: a claim of an earlier release holds this ID, so nothing is ever paid under it";
+
+function describeAmbiguity({ id, range, resultCode }: Receipt): string {
+  return (
+    `ID_AMBIGUOUS: alternateId names a payment without a UETR, at position=${range.firstPosition} ` +
+    `with resultCode=${resultCode}; for that payment, pass only id=${id}; for another, omit alternateId`
+  );
+}
 
 /** The items of one call, and the receipts that they have so far. */
 export class Submission {
@@ -61,6 +69,7 @@ export class Submission {
   detail = "DEADLINE_EXCEEDED: the call had no receipt within its timeout";
   private readonly receipts = new Map<string, Receipt>();
   private readonly sendableStates: Set<ItemState>;
+  private hasCheckedHistory = false;
   private resolveCompletion!: () => void;
   /** Resolves at `stopSending`. */
   readonly completion = new Promise<void>((resolve) => (this.resolveCompletion = resolve));
@@ -71,6 +80,7 @@ export class Submission {
     private deadlineMillis: number,
     /** The size of the state file when the call began. */
     readonly logOffset: number,
+    private readonly mayHaveHistory: () => boolean,
   ) {
     this.states = items.map((item) => ({ item, next: item }));
     this.sendableStates = new Set(this.states);
@@ -110,6 +120,19 @@ export class Submission {
     this.resolveCompletion();
   }
 
+  /** Makes each item wait for its look-ups in the bank's history, and returns the further keys. */
+  startHistoryCheck(): string[] {
+    if (this.hasCheckedHistory || !this.mayHaveHistory()) {
+      return [];
+    }
+    this.hasCheckedHistory = true;
+    return this.states.flatMap((state) => this.advanceItem(state));
+  }
+
+  isLookingUp(id: string): boolean {
+    return [...this.statesById.get(id)!].some(({ lookupKeys }) => lookupKeys);
+  }
+
   /** Returns the further keys whose receipts the call now needs. */
   addReceipt(receipt: Receipt): string[] {
     this.pendingIds.delete(receipt.id);
@@ -117,26 +140,30 @@ export class Submission {
     return [...this.statesById.get(receipt.id)!].flatMap((state) => this.advanceItem(state));
   }
 
-  /** Notes that f + 1 voters call `id` absent, and returns whether an item was waiting for that. */
-  addAbsence(id: string): boolean {
+  /** Notes that f + 1 voters call `id` absent, and returns the further keys. */
+  addAbsence(id: string): string[] {
     this.absentIds.add(id);
-    const states = [...this.statesById.get(id)!].filter(({ needsLookup }) => needsLookup);
-    states.forEach((state) => this.advanceItem(state));
-    return states.length > 0;
+    const states = [...this.statesById.get(id)!].filter(({ lookupKeys }) => lookupKeys);
+    return states.flatMap((state) => this.advanceItem(state));
   }
 
   private advanceItem(state: ItemState): string[] {
     if (state.outcome) {
       return [];
     }
-    const resolution = resolveItem(state.item, this.receipts, this.absentIds);
-    if ("next" in resolution) {
-      state.needsLookup = resolution.status === "look up";
-      state.next = resolution.next;
+    const resolve =
+      this.hasCheckedHistory || this.mayHaveHistory() ? resolveItemWithHistory : resolveItem;
+    const resolution = resolve(state.item, this.receipts, this.absentIds);
+    state.lookupKeys = resolution.status === "look up" ? resolution.keys : undefined;
+    if (resolution.status === "send" || resolution.status === "look up") {
+      state.next = resolution.status === "send" ? resolution.next : state.next;
       return this.addKeys(state);
     }
     if (resolution.status === "unusable") {
       state.outcome = { status: "refused", detail: UNUSABLE_DETAIL };
+    } else if (resolution.status === "ambiguous") {
+      this.stopItem(state, describeAmbiguity(resolution.entry));
+      return [];
     } else {
       const { resultCode, checkpoint, range } = resolution.entry;
       const position = range.firstPosition;
@@ -147,7 +174,7 @@ export class Submission {
   }
 
   private addKeys(state: ItemState): string[] {
-    const keys = listKeys(state.next);
+    const keys = state.lookupKeys ?? listKeys(state.next);
     const newKeys = keys.filter((key) => !this.statesById.has(key));
     for (const key of newKeys) {
       this.statesById.set(key, new Set());

@@ -42,6 +42,8 @@ export interface Item extends Transfer {
   hasFileHash: boolean;
   /** Whether `id` is no UETR. */
   hasDerivedId: boolean;
+  /** The alternate ID that the key policy "uetr_only" omits. No request or entry has it. */
+  reusedTxIdKey?: string;
 }
 
 export interface BankKey {

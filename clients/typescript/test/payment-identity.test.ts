@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
-import { randomUUID } from "node:crypto";
+import { generateKeyPairSync, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, beforeEach, test, type TestContext } from "node:test";
+import { Cluster } from "../src/cluster.js";
+import { SigningContext } from "../src/crypto.js";
 import type { BankClient, Outcome, Transfer } from "../src/index.js";
 import { createItem, encodeItem, Kind, NO_CONTENT } from "../src/transfer.js";
 import { ScriptedRegion } from "./scripted-region.js";
@@ -119,6 +121,63 @@ test("never gives a claim as an outcome", async () => {
 
   assert.equal(await submitPayment(first), "refused ID_UNUSABLE");
   assert.equal(await submitPayment(third), "refused ID_UNUSABLE");
+});
+
+test("pays under both keys after an interrupted claim", async () => {
+  region.hasBankStartedMigrated = false;
+  recordClaim(second, `alias/${first}`);
+
+  assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+  assert.equal(await cancelPayment(first, second), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("reports a recorded cycle as unusable", async () => {
+  recordClaim(second, `alias/${first}`);
+  region.recordItem(createItem({ ...CONTENT, id: first, alternateId: second }));
+
+  assert.equal(await submitPayment(first, { alternateId: second }), "refused ID_UNUSABLE");
+});
+
+test("does not pay a UUID that release 0.1.0 paid without hyphens", async () => {
+  region.hasBankStartedMigrated = false;
+  const id = "a0000000-0000-4000-8000-00000000000b";
+  region.recordItem(createItem({ ...CONTENT, id: "211423045471dea4456aac4c4c132142" }));
+
+  assert.equal(await submitPayment(id), "saved 0");
+  assert.equal(await submitPayment(id, { amount: 6n }), "conflict 0");
+  assert.equal(await cancelPayment(id), "saved 0");
+  assert.equal(await submitPayment(id, { alternateId: second }), "saved 0");
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("refuses a new UETR beside a reused TxId that an earlier release paid alone", async () => {
+  region.hasBankStartedMigrated = false;
+  client = region.openClient({ keyPolicy: "uetr_only" });
+  region.recordItem(createItem({ ...CONTENT, id: second }));
+
+  assert.equal(await submitPayment(first, { alternateId: second }), "refused ID_AMBIGUOUS");
+  assert.equal(await cancelPayment(first), "saved 160");
+  assert.equal(await cancelPayment(first, second), "conflict 0");
+  assert.equal(await submitPayment(randomUUID(), { alternateId: third }), "saved 0");
+  assert.equal(await submitPayment(randomUUID(), { alternateId: third }), "saved 0");
+  assert.equal(region.paymentCount, 3);
+});
+
+test("consults the bank's history until f + 1 voters say that it has none", () => {
+  const configuration = client.getConfiguration();
+  const voters = Array.from({ length: 4 }, () => configuration.voters[0]!);
+  const key = { bankId: 1, keyId: 0, ...generateKeyPairSync("ed25519") };
+  const cluster = new Cluster(new SigningContext(Buffer.alloc(32)), key, [], {
+    ...configuration,
+    voters,
+  });
+  const [claim] = cluster.listClaims();
+  assert.equal(cluster.mayHaveHistory(), true);
+
+  cluster.listClaims = () => [claim!, claim!];
+  assert.equal(cluster.mayHaveHistory(), false);
 });
 
 test("does not take a reservation with equal accounts and amount for the payment", async () => {

@@ -24,6 +24,7 @@ export class ScriptedRegion extends EventEmitter {
   readonly ledger = new Map<string, Buffer>();
   paymentCount = 0;
   isBankMigrated = true;
+  hasBankStartedMigrated = true;
   lookupCount = 0;
   refusal: Failure | null = null;
   /** Whether it leaves requests and look-ups unanswered. */
@@ -40,6 +41,7 @@ export class ScriptedRegion extends EventEmitter {
         chainTimeMillis: 1n,
         refusal: this.refusal,
         isBankMigrated: this.isBankMigrated,
+        hasBankStartedMigrated: this.hasBankStartedMigrated,
       },
     ]);
   }

@@ -9,10 +9,8 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.RegionConnection;
-import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.GatewayProcess.Reply;
-import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
@@ -28,7 +26,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment's identifiers across the gateway and the command line, on real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -176,52 +173,6 @@ class PaymentIdentityTest {
     assertCommand(
         3, SUBMIT.replace("100", "300") + "--id " + PaymentKeys.findId("ROW-1"), 0, "Saved");
     assertCommand(3, "transfer cancel --id ROW-1", 1, "Not cancelled");
-  }
-
-  @Test
-  void findsAndDoesNotCancelAUuidThatTheFirstReleasePaidWithoutHyphens() throws IOException {
-    UUID id = payUuidAsName();
-
-    assertCommand(1, "transfer get --id " + id, 0, "result ok");
-    assertCommand(1, "transfer cancel --id " + id, 1, "Not cancelled");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only a network that began under rules 1 looks the legacy key up",
-      withExceptions = AssertionError.class)
-  void doesNotPayAUuidThatTheFirstReleasePaidWithoutHyphens() throws IOException {
-    UUID id = payUuidAsName();
-
-    Reply reply = submitPayment("'transfer_id':'" + id + "'");
-
-    assertThat(reply.getJson().at("/transfer/transfer_id").stringValue())
-        .isNotEqualTo(id.toString());
-  }
-
-  @Test
-  void resolvesSuchAUuidInANetworkThatBeganUnderTheFirstRules() throws IOException {
-    Transfer paid = new Transfer(payUuidAsName(), 100, 200, 100, "EUR", new byte[0]);
-    Transfer unpaid = new Transfer(new UUID(-1, 1), 100, 200, 100, "EUR", new byte[0]);
-
-    callSdk(
-        1,
-        bank -> {
-          List<Transfer> resolved =
-              new LegacyIdResolver(bank, CompletableFuture::join, Rules.V1)
-                  .resolveIds(List.of(paid, unpaid));
-          assertThat(resolved.getLast()).isEqualTo(unpaid);
-          return bank.findTransfer(resolved.getFirst().id())
-              .thenAccept(found -> assertThat(found.value()).isPresent());
-        });
-  }
-
-  /** Pays a new UUID as release 0.1.0 did for a CSV row without the hyphens. */
-  private UUID payUuidAsName() throws IOException {
-    UUID id = UUID.fromString("a" + UUID.randomUUID().toString().substring(1));
-    UUID key = PaymentKeys.deriveKey("id", id.toString().replace("-", "").toUpperCase(Locale.ROOT));
-    callSdk(1, bank -> bank.submit(new Transfer(key, 100, 200, 100, "EUR", new byte[0])));
-    return id;
   }
 
   private void callSdk(int bankId, Function<BankClient, CompletableFuture<?>> call)

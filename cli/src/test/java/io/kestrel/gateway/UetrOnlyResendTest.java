@@ -21,11 +21,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A bank pays under a TxId alone, migrates with {@code --uetr-only}, and resends with a UETR. */
+/**
+ * A bank pays under the keys of earlier releases, migrates with {@code --uetr-only}, and resends.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class UetrOnlyResendTest {
   private static final String SUBMIT = "transfer submit --from 1 --to 2 --amount 1 --currency EUR";
   private static final UUID OLD_ID = PaymentKeys.deriveFromTransactionId("OLD");
+  private static final String LETTER_UUID = "a0000000-0000-4000-8000-00000000000b";
+  private static final UUID NAME_KEY =
+      PaymentKeys.deriveKey("id", "A000000000004000800000000000000B");
   private static final String EXPECTED_ERROR =
       "with result=ok; for that payment, pass only the ID " + OLD_ID;
 
@@ -41,6 +46,7 @@ class UetrOnlyResendTest {
             1, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
     network.writeProfile("bank", "lagos", "bank_id = 1\nstate_file = 'operator.state'");
     assertCommand(SUBMIT + " --id " + OLD_ID, 0, "result ok");
+    assertCommand(SUBMIT + " --id " + NAME_KEY, 0, "result ok");
     network.runApprovedCommand("rules", "activate", 4);
     runCommand("bank", "migrate", "--uetr-only", "--profile", profileFile);
   }
@@ -54,8 +60,8 @@ class UetrOnlyResendTest {
   void commandsRejectTheResendUntilTheTxIdIsOmitted() {
     String idOption = " --id " + UUID.randomUUID();
 
-    assertCommand(SUBMIT + idOption + " --tx-id OLD", 2, EXPECTED_ERROR);
-    assertCommand("transfer cancel" + idOption + " --tx-id OLD", 2, EXPECTED_ERROR);
+    assertCommand(SUBMIT + idOption + " --tx-id OLD", 1, EXPECTED_ERROR);
+    assertCommand("transfer cancel" + idOption + " --tx-id OLD", 1, EXPECTED_ERROR);
 
     assertCommand("transfer get" + idOption, 1, "only the IDs that bank 1 submitted");
     assertCommand("transfer cancel --id " + OLD_ID, 1, "Not cancelled");
@@ -68,7 +74,7 @@ class UetrOnlyResendTest {
     String cancellation = "transfer cancel --id " + UUID.randomUUID();
     assertCommand(cancellation, 0, "Cancelled");
 
-    assertCommand(cancellation + " --tx-id OLD", 2, EXPECTED_ERROR);
+    assertCommand(cancellation + " --tx-id OLD", 1, OLD_ID.toString());
   }
 
   @Test
@@ -82,8 +88,25 @@ class UetrOnlyResendTest {
 
       assertPost(gateway, "/v1/transfers", oldKeys + content, 400, EXPECTED_ERROR);
       assertPost(gateway, "/v1/cancellations", oldKeys + "}", 400, EXPECTED_ERROR);
-      assertPost(gateway, "/v1/batches", batch, 400, EXPECTED_ERROR);
+      assertPost(gateway, "/v1/batches", batch, 200, EXPECTED_ERROR);
       assertPost(gateway, "/v1/transfers", newPayment, 200, "saved");
+    }
+  }
+
+  @Test
+  void uuidThatTheFirstReleasePaidWithoutHyphensHasThatOutcome()
+      throws IOException, InterruptedException {
+    assertCommand("transfer get --id " + LETTER_UUID, 0, "result ok");
+    assertCommand(SUBMIT + " --id " + LETTER_UUID, 0, NAME_KEY.toString());
+    assertCommand("transfer cancel --id " + LETTER_UUID, 1, "Not cancelled");
+    try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
+      gateway.waitUntilReady();
+      String body =
+          "{'transfer_id':'"
+              + LETTER_UUID
+              + "','payer_account':1,'payee_account':2,'amount':'1','currency':'EUR'}";
+
+      assertPost(gateway, "/v1/transfers", body, 200, NAME_KEY.toString());
     }
   }
 

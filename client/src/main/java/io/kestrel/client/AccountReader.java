@@ -198,7 +198,7 @@ public abstract sealed class AccountReader extends PrincipalClient
     return runRead(
         (callContext, head) ->
             core.getTransferReads()
-                .followKeys(callContext, head, bankId, keys, new LookupResults())
+                .followKeys(callContext, head, bankId, keys, new LookupResults(mayHaveHistory()))
                 .thenApply(
                     results -> {
                       Map<UUID, T> values = new HashMap<>();
@@ -207,6 +207,11 @@ public abstract sealed class AccountReader extends PrincipalClient
                               find.apply(results, key).ifPresent(value -> values.put(key, value)));
                       return new Verified<>(values, head);
                     }));
+  }
+
+  /** Returns whether look-ups must cover the entries of releases before 0.4.0. */
+  boolean mayHaveHistory() {
+    return core.mayHaveHistory();
   }
 
   static List<UUID> copyLookupIds(List<UUID> ids) {

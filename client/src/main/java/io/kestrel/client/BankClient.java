@@ -32,11 +32,13 @@ public final class BankClient extends AccountReader {
   public static final int MAX_LOOKUP_COUNT = AbsenceStatement.MAX_ID_COUNT;
 
   private final BankQueue bank;
+  private final KeyPolicy keyPolicy;
   private final long timeoutNanos;
 
-  BankClient(ConnectionCore core, Duration timeout, BankQueue bank) {
+  BankClient(ConnectionCore core, Duration timeout, BankQueue bank, KeyPolicy keyPolicy) {
     super(core, timeout);
     this.bank = bank;
+    this.keyPolicy = keyPolicy;
     this.timeoutNanos = timeout.toNanos();
   }
 
@@ -46,7 +48,16 @@ public final class BankClient extends AccountReader {
 
   /** Returns a client of the same bank whose calls have another deadline. */
   public BankClient withTimeout(Duration timeout) {
-    return new BankClient(core, timeout, bank);
+    return new BankClient(core, timeout, bank, keyPolicy);
+  }
+
+  /**
+   * Returns a client of the same bank that applies the bank's key policy. With {@code UETR_ONLY},
+   * the alternate ID beside a UETR is a reused {@code TxId}, which is not recorded. If an earlier
+   * release paid under that {@code TxId} alone, a new UETR is refused with {@code ID_AMBIGUOUS}.
+   */
+  public BankClient withKeyPolicy(KeyPolicy newKeyPolicy) {
+    return new BankClient(core, getTimeout(), bank, requireNonNull(newKeyPolicy, "keyPolicy"));
   }
 
   /**
@@ -90,7 +101,7 @@ public final class BankClient extends AccountReader {
    * payment with other content is a conflict.
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
-    return core.getSubmitter().cancel(bank, transfer, timeoutNanos);
+    return core.getSubmitter().cancel(bank, transfer, keyPolicy, timeoutNanos);
   }
 
   /** Reads the bank's migration and key policy. */
@@ -98,8 +109,8 @@ public final class BankClient extends AccountReader {
     return readBankIdentity(getBankId())
         .thenApply(
             identity -> {
-              if (identity.value().migrationPosition() != 0) {
-                bank.enableClaimCheck();
+              if (identity.value().migrationPosition() == 0) {
+                bank.markStartedMigrated();
               }
               if (identity.value().isMigrated()) {
                 bank.markMigrationVerified();
@@ -163,7 +174,7 @@ public final class BankClient extends AccountReader {
 
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
-    return core.getSubmitter().submit(bank, transfer, timeoutNanos, isResubmission);
+    return core.getSubmitter().submit(bank, transfer, keyPolicy, timeoutNanos, isResubmission);
   }
 
   /** A transfer that no request can hold would fail the transfers that share its request. */
@@ -323,6 +334,11 @@ public final class BankClient extends AccountReader {
    */
   public void rotateKey(int keyId, Signer signer) {
     bank.setPrincipal(core.addBankPrincipal(bank.getBankId(), keyId, signer));
+  }
+
+  @Override
+  boolean mayHaveHistory() {
+    return bank.mayHaveHistory();
   }
 
   @Override

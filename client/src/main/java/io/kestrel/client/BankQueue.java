@@ -52,8 +52,8 @@ final class BankQueue {
   /** What voters have said. If it is wrong, they refuse the request, which is signed again. */
   private boolean migrationHint;
 
-  /** Whether any voter has said that the bank did not start migrated. Set on any thread. */
-  private volatile boolean mayHaveClaims;
+  /** Whether the genesis or f + 1 voters show that the bank started migrated. Set on any thread. */
+  private volatile boolean hasStartedMigrated;
 
   private long minTimeoutNanos = Long.MAX_VALUE;
 
@@ -104,21 +104,31 @@ final class BankQueue {
     migrationHint = isMigrated;
   }
 
-  void enableClaimCheck() {
-    mayHaveClaims = true;
+  void markStartedMigrated() {
+    hasStartedMigrated = true;
+  }
+
+  /** Returns whether the bank may have entries of a release before 0.4.0. */
+  boolean mayHaveHistory() {
+    return !hasStartedMigrated;
+  }
+
+  /** Transfers that arrived during a look-up keep their linger time. Requires a transfer. */
+  boolean canLingerBeforeHistoryCheck(int maxRequestSize) {
+    return isLingering && isBlockedByHistoryCheck() && submissions.size() < maxRequestSize;
   }
 
   /** Requires a queue that is not empty. */
-  boolean isBlockedByClaimCheck() {
-    return needsClaimCheck(submissions.element());
+  boolean isBlockedByHistoryCheck() {
+    return needsHistoryCheck(submissions.element());
   }
 
   List<Submission> listUncheckedSubmissions(int maxCount) {
-    return submissions.stream().filter(this::needsClaimCheck).limit(maxCount).toList();
+    return submissions.stream().filter(this::needsHistoryCheck).limit(maxCount).toList();
   }
 
-  private boolean needsClaimCheck(Submission submission) {
-    return mayHaveClaims && submission.hasUncheckedAlternateId();
+  private boolean needsHistoryCheck(Submission submission) {
+    return mayHaveHistory() && !submission.isHistoryChecked();
   }
 
   void addSubmission(Submission submission) {
@@ -154,7 +164,7 @@ final class BankQueue {
         submissions.stream()
             .limit(maxCount)
             .takeWhile(submission -> sharesRequest(submission.getTransfer().getKind()))
-            .takeWhile(submission -> !needsClaimCheck(submission))
+            .takeWhile(submission -> !needsHistoryCheck(submission))
             .count();
     return takeSubmissions(Math.max((int) sharingCount, 1));
   }
@@ -281,7 +291,7 @@ final class BankQueue {
             check,
             () -> router.findSettledBankSession(bankId),
             FailoverCall.READ_TIMEOUT_NANOS,
-            new AdmissionCheck(bankId, needsMigration))
+            new AdmissionCheck(needsMigration))
         .whenComplete(
             (acknowledgement, failure) -> {
               if (check.isFinished()) {
@@ -290,8 +300,8 @@ final class BankQueue {
               if (failure == null) {
                 runningCheck = null;
                 migrationHint = acknowledgement.getBankMigrated();
-                if (acknowledgement.getBankStartedUnmigrated()) {
-                  enableClaimCheck();
+                if (acknowledgement.getBankStartedMigrated()) {
+                  markStartedMigrated();
                 }
                 onAdmitted.run();
               } else {
@@ -302,8 +312,20 @@ final class BankQueue {
   }
 
   /** Its result has the voter's hints on the bank's migration. */
-  private record AdmissionCheck(int bankId, boolean needsMigration)
-      implements FailoverCall.Exchange<Acknowledgement> {
+  private final class AdmissionCheck implements FailoverCall.Exchange<Acknowledgement> {
+    private final boolean needsMigration;
+    private boolean disablesHistoryCheck;
+
+    AdmissionCheck(boolean needsMigration) {
+      this.needsMigration = needsMigration;
+    }
+
+    /** Only f + 1 voters can turn the {@link HistoryCheck} off. */
+    @Override
+    public boolean isReplyProved() {
+      return !disablesHistoryCheck;
+    }
+
     @Override
     public ClientFrame.Builder createFrame(ClusterSession session) {
       return ClientFrame.newBuilder().setAuthenticate(Authenticate.getDefaultInstance());
@@ -321,6 +343,8 @@ final class BankQueue {
             "bankId=%d has not migrated, so it can submit only plain transfers; run 'kestrel bank migrate' once the network has rules version 4"
                 .formatted(bankId));
       }
+      disablesHistoryCheck =
+          mayHaveHistory() && reply.getAcknowledgement().getBankStartedMigrated();
       return reply.getAcknowledgement();
     }
   }

@@ -21,6 +21,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -63,6 +64,7 @@ final class ConnectionCore {
   private final TransferReads transferReads;
   private final ProofExporter exporter;
   private final TopologyWait topologyWait;
+  private final boolean mayHaveHistory;
 
   private final AtomicInteger principalCount = new AtomicInteger();
 
@@ -131,7 +133,7 @@ final class ConnectionCore {
             sentIdRecorder,
             refusals,
             follower,
-            new ClaimCheck(scheduler, trustedState),
+            new HistoryCheck(scheduler, trustedState, follower),
             settings);
     reads =
         new LedgerReads(
@@ -139,6 +141,7 @@ final class ConnectionCore {
             environment,
             router,
             trustedState);
+    mayHaveHistory = !new Rules(genesis.getRulesVersion()).hasPaymentIdentity();
     transferReads = new TransferReads(reads, scheduler, router, trustedState);
     topologyWait = new TopologyWait(scheduler, router, trustedState);
     exporter = new ProofExporter(scheduler, signing, genesis, router, trustedState);
@@ -152,6 +155,11 @@ final class ConnectionCore {
           scheduler.schedulePeriodically(Router.TICK_NANOS, submitter::onTick);
           scheduler.schedulePeriodically(Router.TICK_NANOS, reads::onTick);
         });
+  }
+
+  /** Returns whether the network began under rules that admit banks without migrating them. */
+  boolean mayHaveHistory() {
+    return mayHaveHistory;
   }
 
   Scheduler getScheduler() {

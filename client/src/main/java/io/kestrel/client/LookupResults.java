@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.state.TrustedState;
 import java.util.HashMap;
@@ -9,11 +11,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Collects what look-ups have proved about one bank's keys. */
 final class LookupResults implements TransferLookup.Listener {
   private final Map<UUID, TransferReceipt> entries = new HashMap<>();
   private final Set<UUID> absentKeys = new HashSet<>();
+  private final boolean followsFormerKeys;
+
+  LookupResults() {
+    this(/* followsFormerKeys= */ false);
+  }
+
+  LookupResults(boolean followsFormerKeys) {
+    this.followsFormerKeys = followsFormerKeys;
+  }
 
   /** Returns a look-up that adds to these results. */
   TransferLookup createLookup(
@@ -45,20 +57,40 @@ final class LookupResults implements TransferLookup.Listener {
     return entries.containsKey(key) || absentKeys.contains(key);
   }
 
+  /** Returns the keys without an entry on which the outcome of {@code key} depends. */
+  Stream<UUID> streamMissingKeys(UUID key) {
+    return Stream.concat(
+        resolveKey(key).listMissingKeys().stream(),
+        getFormerKeys(key).toList().stream().filter(formerKey -> !entries.containsKey(formerKey)));
+  }
+
   Optional<Outcome> findOutcome(UUID key) {
-    return Optional.ofNullable(PaymentResolver.resolveKey(key, entries::get).findOutcome());
+    return Optional.ofNullable(resolveKey(key).findOutcome())
+        .map(outcome -> getFormerKeys(key).checkOutcome(outcome, entries));
   }
 
   /**
-   * Returns the first entry of the key's payment, or for a conflict the duplicate that shows it.
+   * Returns the first entry of the key's payment, or for a conflict the duplicate that shows it. A
+   * conflict with a payment under a former key may have no duplicate, and then gives that payment.
    */
   Optional<TransferReceipt> findReceipt(UUID key) {
-    PaymentResolver resolver = PaymentResolver.resolveKey(key, entries::get);
-    return Optional.ofNullable(resolver.findOutcome())
+    return findOutcome(key)
         .map(
             outcome ->
-                outcome instanceof Outcome.Saved saved
-                    ? saved.receipt()
-                    : resolver.getNearestDuplicate());
+                outcome instanceof Outcome.Conflict conflict
+                    ? requireNonNullElse(resolveKey(key).findNearestDuplicate(), conflict.receipt())
+                    : ((Outcome.Saved) outcome).receipt());
+  }
+
+  private PaymentResolver resolveKey(UUID key) {
+    FormerKeys formerKeys = entries.containsKey(key) ? FormerKeys.NONE : getFormerKeys(key);
+    UUID nameKey = formerKeys.findNameEntry(entries) == null ? null : formerKeys.nameKey();
+    return PaymentResolver.resolveKey(requireNonNullElse(nameKey, key), entries::get);
+  }
+
+  private FormerKeys getFormerKeys(UUID key) {
+    return followsFormerKeys
+        ? new FormerKeys(PaymentKeys.findFirstReleaseKey(key), null)
+        : FormerKeys.NONE;
   }
 }

@@ -9,6 +9,7 @@ import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -87,7 +88,8 @@ final class PaymentFollower {
   private boolean tryReportOutcome(Submission submission, Set<UUID> absentKeys) {
     PaymentResolver resolver = submission.resolvePayment();
     List<UUID> missingKeys = resolver.listMissingKeys();
-    if (!absentKeys.containsAll(missingKeys)) {
+    if (!absentKeys.containsAll(missingKeys)
+        || !absentKeys.containsAll(submission.listUncheckedFormerKeys())) {
       return false;
     }
     Outcome outcome = resolver.findOutcome();
@@ -98,10 +100,10 @@ final class PaymentFollower {
       submission.reportOutcome(
           new Outcome.Refused(
               ErrorCode.ID_UNUSABLE,
-              "a payment file of an earlier release has rejected id=%s, so nothing is ever paid under it; use a new ID"
+              "a claim by a payment file of an earlier release blocks id=%s, so nothing is ever paid under it; use only new IDs"
                   .formatted(submission.getTransfer().id())));
     } else {
-      submission.reportOutcome(outcome);
+      submission.reportOutcome(submission.checkFormerKeys(outcome));
     }
     return true;
   }
@@ -109,10 +111,16 @@ final class PaymentFollower {
   /** An earlier release made a key the alias of {@code targetId}, and stopped before it paid. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void submitUnderTarget(Submission submission, UUID targetId) {
-    Transfer transfer = replaceKeys(submission.getTransfer(), targetId);
+    Transfer transfer =
+        submission.getTransfer().withDerivedId(false).withAlternateId(null).withId(targetId);
     long timeoutNanos = submission.getRemainingNanos(scheduler.getMonotonicNanos());
     requireNonNull(submitter)
-        .submit(submission.getBank(), transfer, timeoutNanos, /* isResubmission= */ true)
+        .submit(
+            submission.getBank(),
+            transfer,
+            KeyPolicy.UETR_AND_TX_ID,
+            timeoutNanos,
+            /* isResubmission= */ true)
         .thenAccept(
             outcome -> {
               if (outcome instanceof Outcome.Unknown) {
@@ -123,19 +131,6 @@ final class PaymentFollower {
                 followSubmission(submission);
               }
             });
-  }
-
-  private static Transfer replaceKeys(Transfer transfer, UUID id) {
-    return new Transfer(
-            id,
-            transfer.payerAccount(),
-            transfer.payeeAccount(),
-            transfer.amount(),
-            transfer.currency(),
-            transfer.reference())
-        .withDetailsHash(transfer.detailsHash())
-        .withFileHash(transfer.fileHash())
-        .withAction(transfer.action());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -151,10 +146,12 @@ final class PaymentFollower {
       return;
     }
     List<Submission> batch =
-        submissions.stream().limit(AbsenceStatement.MAX_ID_COUNT / Transfer.MAX_KEY_COUNT).toList();
+        submissions.stream()
+            .limit(AbsenceStatement.MAX_ID_COUNT / Submission.MAX_LOOKUP_KEY_COUNT)
+            .toList();
     List<UUID> keys =
         batch.stream()
-            .flatMap(submission -> submission.resolvePayment().listMissingKeys().stream())
+            .flatMap(submission -> submission.listMissingKeys().stream())
             .distinct()
             .limit(AbsenceStatement.MAX_ID_COUNT)
             .toList();
@@ -175,7 +172,7 @@ final class PaymentFollower {
   }
 
   private boolean tryApplyResults(Submission submission, LookupResults results) {
-    for (UUID key : submission.resolvePayment().listMissingKeys()) {
+    for (UUID key : submission.listMissingKeys()) {
       TransferReceipt entry = results.getEntries().get(key);
       if (entry != null) {
         submission.addEntry(key, entry);

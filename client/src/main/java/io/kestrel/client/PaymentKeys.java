@@ -112,6 +112,16 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
         : null;
   }
 
+  /**
+   * Returns the key under which release 0.1.0 paid a CSV row that had {@code id} without its
+   * hyphens, which it hashed as a name. Returns null if that text is no name, as for 5 in 8 random
+   * UUIDs.
+   */
+  public static @Nullable UUID findFirstReleaseKey(UUID id) {
+    boolean startsWithLetter = (id.getMostSignificantBits() >>> 60) >= 0xa;
+    return startsWithLetter ? findNameKey(id.toString().replace("-", "")) : null;
+  }
+
   private static @Nullable UUID findNameKey(String text) {
     Matcher number = NUMBER.matcher(text);
     if (number.matches()) {

@@ -33,6 +33,7 @@ public final class PaymentResolver {
   private final List<TransferReceipt> duplicates = new ArrayList<>(0);
   private final Set<UUID> missingKeys = new LinkedHashSet<>();
   private final Set<UUID> uetrs = new HashSet<>();
+  private boolean hasCycle;
 
   /** Whether a UETR on the path has predecessors that no link leads to. */
   private boolean hasUnlinkedUetr;
@@ -79,7 +80,10 @@ public final class PaymentResolver {
     if (firstEntries.isEmpty()) {
       // Only a claim ends a path early. The payment can still be made under the claim's target.
       boolean isPayable = !missingKeys.isEmpty() && uetrs.size() <= 1;
-      return isPayable || duplicates.isEmpty() ? null : new Outcome.Conflict(duplicates.get(0));
+      boolean isUnusable = missingKeys.isEmpty() && hasCycle;
+      return isPayable || isUnusable || duplicates.isEmpty()
+          ? null
+          : new Outcome.Conflict(duplicates.get(0));
     }
     TransferReceipt first =
         firstEntries.stream()
@@ -89,12 +93,11 @@ public final class PaymentResolver {
     return isSamePayment() ? new Outcome.Saved(first) : new Outcome.Conflict(first);
   }
 
-  /** Requires a duplicate on the path, as every conflict of {@link #resolveKey} has. */
-  TransferReceipt getNearestDuplicate() {
-    return duplicates.get(0);
+  @Nullable TransferReceipt findNearestDuplicate() {
+    return duplicates.isEmpty() ? null : duplicates.get(0);
   }
 
-  private static boolean hasTakenEffect(TransferReceipt entry) {
+  static boolean hasTakenEffect(TransferReceipt entry) {
     return entry.getResult().isSuccess() && entry.getResult() != ResultCode.CANCELLED;
   }
 
@@ -138,6 +141,7 @@ public final class PaymentResolver {
               : visitEntry(entry, recorded);
       source = recorded;
     }
+    hasCycle |= key != null;
   }
 
   /** Returns the next key of the path, or null. */

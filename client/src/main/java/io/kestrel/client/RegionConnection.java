@@ -15,6 +15,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Names;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.HostPort;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -101,7 +102,10 @@ public final class RegionConnection implements AutoCloseable {
   /** Returns a client that signs with the bank's registered key {@code keyId}. */
   public BankClient openBank(int bankId, int keyId, Signer signer) {
     BankQueue bank = new BankQueue(bankId, core.addBankPrincipal(bankId, keyId, signer));
-    return new BankClient(core, timeout, bank);
+    if (!core.mayHaveHistory()) {
+      bank.markStartedMigrated();
+    }
+    return new BankClient(core, timeout, bank, KeyPolicy.UETR_AND_TX_ID);
   }
 
   public AuditorClient openAuditor(Signer signer) {

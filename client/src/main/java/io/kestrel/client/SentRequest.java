@@ -265,7 +265,10 @@ final class SentRequest {
     if (isExactReceipt(receipt.range().entries())) {
       RangeReceipt sharedProof = new RangeReceipt(receipt);
       for (int offset = 0; offset < submissions.size(); offset++) {
-        submissions.get(offset).finish(new Outcome.Saved(new TransferReceipt(sharedProof, offset)));
+        Submission submission = submissions.get(offset);
+        submission.finish(
+            submission.checkFormerKeys(
+                new Outcome.Saved(new TransferReceipt(sharedProof, offset))));
       }
       return;
     }

@@ -1,6 +1,9 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.protocol.transfer.TransferKind;
@@ -9,10 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call of {@link BankClient#submit}. After the inbox, only the connection's thread uses it. */
 final class Submission {
+  /** The ID, its name key, and the alternate ID or the reused {@code TxId}. */
+  static final int MAX_LOOKUP_KEY_COUNT = 3;
+
   /** An outcome that is decided at the deadline gets this many ticks for its write. */
   private static final int STORE_GRACE_TICK_COUNT = 3;
 
@@ -23,6 +30,7 @@ final class Submission {
   private final Transfer payment;
 
   private final List<UUID> ids;
+  private final @Nullable UUID reusedTxIdKey;
   private final long timeoutNanos;
   private final OutcomeReporter reporter;
   private final CompletableFuture<Outcome> future = new CompletableFuture<>();
@@ -30,11 +38,12 @@ final class Submission {
   private List<Long> waitCounters = List.of();
   private Map<UUID, TransferReceipt> entries = Map.of();
   private @Nullable Failure waitFailure;
+  private @Nullable FormerKeys formerKeys;
   private long refusalSequence;
   private int readGapCount;
   private int storeTickCount;
   private boolean isWithdrawn;
-  private boolean isClaimChecked;
+  private boolean isHistoryChecked;
   private boolean isSent;
   private boolean isResubmission;
   private boolean isFinished;
@@ -43,13 +52,15 @@ final class Submission {
       BankQueue bank,
       Transfer transfer,
       Transfer payment,
+      KeyPolicy keyPolicy,
       long timeoutNanos,
       boolean isResubmission,
       OutcomeReporter reporter) {
     this.bank = bank;
-    this.transfer = transfer;
-    this.payment = payment;
-    this.ids = new PaymentKeys(transfer.id(), transfer.alternateId()).toList();
+    this.reusedTxIdKey = FormerKeys.findReusedTxIdKey(transfer, keyPolicy);
+    this.transfer = reusedTxIdKey == null ? transfer : transfer.withAlternateId(null);
+    this.payment = reusedTxIdKey == null ? payment : payment.withAlternateId(null);
+    this.ids = new PaymentKeys(transfer.id(), this.transfer.alternateId()).toList();
     this.timeoutNanos = timeoutNanos;
     this.isResubmission = isResubmission;
     this.reporter = reporter;
@@ -93,13 +104,52 @@ final class Submission {
     return !transfer.isPlain() && transfer.getKind() != TransferKind.MIGRATION;
   }
 
-  /** Returns whether {@link ClaimCheck} has yet to look up the alternate ID. */
-  boolean hasUncheckedAlternateId() {
-    return transfer.alternateId() != null && !isClaimChecked && !isSent;
+  boolean isHistoryChecked() {
+    return isHistoryChecked || isSent;
   }
 
-  void markClaimChecked() {
-    isClaimChecked = true;
+  void markHistoryChecked() {
+    isHistoryChecked = true;
+  }
+
+  FormerKeys getFormerKeys() {
+    if (!bank.mayHaveHistory()) {
+      return FormerKeys.NONE;
+    }
+    if (formerKeys == null) {
+      formerKeys = FormerKeys.create(payment, reusedTxIdKey);
+    }
+    return formerKeys;
+  }
+
+  /** Returns the keys that {@link HistoryCheck} decides. A sole key needs no look-up. */
+  List<UUID> listHistoryKeys() {
+    return ids.size() == 1 && getFormerKeys().isEmpty()
+        ? List.of()
+        : Stream.concat(ids.stream(), getFormerKeys().toList().stream()).toList();
+  }
+
+  /** In an outage, a submission can get the entries of its own keys before its history check. */
+  List<UUID> listUncheckedFormerKeys() {
+    return isHistoryChecked()
+        ? List.of()
+        : getFormerKeys().toList().stream().filter(key -> !entries.containsKey(key)).toList();
+  }
+
+  /** Returns the keys whose entries the outcome needs, if they have any. */
+  List<UUID> listMissingKeys() {
+    return Stream.concat(
+            resolvePayment().listMissingKeys().stream(), listUncheckedFormerKeys().stream())
+        .toList();
+  }
+
+  Outcome checkFormerKeys(Outcome outcome) {
+    return entries.isEmpty() ? outcome : getFormerKeys().checkOutcome(outcome, entries);
+  }
+
+  /** Makes a request record the alternate ID as a duplicate of the name key's entry. */
+  void replaceIdByNameKey() {
+    transfer = transfer.withId(requireNonNull(getFormerKeys().nameKey())).withDerivedId(true);
   }
 
   /** Omits the alternate ID from requests. Its entry must have been added. */

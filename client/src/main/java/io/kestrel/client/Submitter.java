@@ -7,6 +7,7 @@ import io.kestrel.client.session.Router;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -54,7 +55,7 @@ final class Submitter {
   private final SentIdRecorder sentIds;
   private final RefusalCheck refusals;
   private final PaymentFollower follower;
-  private final ClaimCheck claimCheck;
+  private final HistoryCheck historyCheck;
   private final ClientSettings settings;
 
   // Shared with the application's threads.
@@ -85,7 +86,7 @@ final class Submitter {
       SentIdRecorder sentIds,
       RefusalCheck refusals,
       PaymentFollower follower,
-      ClaimCheck claimCheck,
+      HistoryCheck historyCheck,
       ClientSettings settings) {
     this.scheduler = scheduler;
     this.connectionExecutor = connectionExecutor;
@@ -95,7 +96,7 @@ final class Submitter {
     this.sentIds = sentIds;
     this.refusals = refusals;
     this.follower = follower;
-    this.claimCheck = claimCheck;
+    this.historyCheck = historyCheck;
     this.settings = settings;
     tracker.setCapacityListener(this::scheduleSend);
     follower.setSubmitter(this);
@@ -103,19 +104,31 @@ final class Submitter {
 
   /** Runs on any thread. */
   CompletableFuture<Outcome> submit(
-      BankQueue bank, Transfer transfer, long timeoutNanos, boolean isResubmission) {
+      BankQueue bank,
+      Transfer transfer,
+      KeyPolicy keyPolicy,
+      long timeoutNanos,
+      boolean isResubmission) {
     return addSubmission(
-        new Submission(bank, transfer, transfer, timeoutNanos, isResubmission, reporter));
+        new Submission(
+            bank, transfer, transfer, keyPolicy, timeoutNanos, isResubmission, reporter));
   }
 
   /** Runs on any thread. */
-  CompletableFuture<Outcome> cancel(BankQueue bank, Transfer payment, long timeoutNanos) {
+  CompletableFuture<Outcome> cancel(
+      BankQueue bank, Transfer payment, KeyPolicy keyPolicy, long timeoutNanos) {
     Transfer cancellation =
         Transfer.createCancellation(payment.id(), payment.alternateId())
             .withDerivedId(payment.hasDerivedId());
     return addSubmission(
         new Submission(
-            bank, cancellation, payment, timeoutNanos, /* isResubmission= */ false, reporter));
+            bank,
+            cancellation,
+            payment,
+            keyPolicy,
+            timeoutNanos,
+            /* isResubmission= */ false,
+            reporter));
   }
 
   private CompletableFuture<Outcome> addSubmission(Submission submission) {
@@ -259,7 +272,7 @@ final class Submitter {
             : null;
     if (session == null
         || link == null
-        || !claimCheck.checkQueue(session, bank, () -> flushBank(bank))) {
+        || !historyCheck.checkQueue(session, bank, () -> flushBank(bank))) {
       blockedBanks.add(bank);
       return;
     }
@@ -271,7 +284,8 @@ final class Submitter {
     }
     tracker.sendOrRefuse(
         session, link, bank.takeRequest(Math.min(allowedCount, settings.maxTransfersPerRequest())));
-    if (bank.getSize() > 0) {
+    if (bank.getSize() > 0
+        && !bank.canLingerBeforeHistoryCheck(settings.maxTransfersPerRequest())) {
       readyBanks.add(bank);
     }
   }

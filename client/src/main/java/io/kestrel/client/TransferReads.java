@@ -4,6 +4,7 @@ import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Router;
 import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
@@ -24,10 +25,10 @@ record TransferReads(
       LookupResults results) {
     List<UUID> openKeys =
         keys.stream()
-            .map(key -> PaymentResolver.resolveKey(key, results.getEntries()::get))
-            .flatMap(resolver -> resolver.listMissingKeys().stream())
+            .flatMap(results::streamMissingKeys)
             .filter(key -> !results.isDecided(key))
             .distinct()
+            .limit(AbsenceStatement.MAX_ID_COUNT)
             .toList();
     return openKeys.isEmpty()
         ? CompletableFuture.completedFuture(results)

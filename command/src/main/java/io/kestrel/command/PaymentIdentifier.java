@@ -80,11 +80,6 @@ public record PaymentIdentifier(
         .withDerivedId(keys.hasDerivedId());
   }
 
-  /** Returns the key under which release 0.1.0 paid this UUID if a CSV row omitted its hyphens. */
-  @Nullable UUID findLegacyKey() {
-    return hasUuid ? LegacyIdResolver.findLegacyKey(keys.id()) : null;
-  }
-
   /** Returns why a payment with this identifier may be recorded under none of its keys, or null. */
   @Nullable String findCoverageGap(BankIdentity identity) {
     if (hasUuid) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +35,7 @@ public record PaymentLookup(
    */
   public static Verified<PaymentLookup> findPayment(
       AccountReader reader, int bankId, PaymentIdentifier identifier, CallAwaiter awaiter) {
-    List<UUID> keys =
-        Stream.concat(
-                identifier.possibleKeys().stream(), Stream.ofNullable(identifier.findLegacyKey()))
-            .distinct()
-            .toList();
+    List<UUID> keys = identifier.possibleKeys();
     Verified<Map<UUID, Outcome>> answer =
         awaiter.awaitCall(
             switch (reader) {

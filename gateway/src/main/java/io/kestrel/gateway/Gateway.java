@@ -10,7 +10,6 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
-import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,18 +39,12 @@ final class Gateway implements AutoCloseable {
   private final HttpServer server;
 
   /** {@code token} permits every call, and {@code readToken} those with the method GET. */
-  Gateway(
-      AccessToken token,
-      @Nullable AccessToken readToken,
-      BankClient bank,
-      LegacyIdResolver legacyIds)
-      throws IOException {
+  Gateway(AccessToken token, @Nullable AccessToken readToken, BankClient bank) throws IOException {
     this.token = token;
     this.readToken = readToken;
     this.bank = bank;
     BodyReader bodyReader = new BodyReader(bank.getTimeout());
-    SubmissionRoutes submissions =
-        new SubmissionRoutes(bank, legacyIds, metrics, bodyReader, responseWriter);
+    SubmissionRoutes submissions = new SubmissionRoutes(bank, metrics, bodyReader, responseWriter);
     ReadRoutes reads = new ReadRoutes(bank);
     routes.addAll(submissions.listRoutes());
     routes.addAll(reads.listRoutes());

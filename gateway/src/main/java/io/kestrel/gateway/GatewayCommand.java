@@ -91,11 +91,7 @@ public final class GatewayCommand implements Callable<Integer> {
           "--read-token-file=%s has the token that permits payments, expected another"
               .formatted(readTokenFile));
     }
-    return new Gateway(
-        token,
-        readToken,
-        connection.getBank(),
-        connection.createLegacyIdResolver(HttpError::awaitAnswer));
+    return new Gateway(token, readToken, connection.getBank());
   }
 
   private void startListening(Gateway gateway, InetSocketAddress address) {

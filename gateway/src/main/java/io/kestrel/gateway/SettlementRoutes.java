@@ -69,10 +69,12 @@ record SettlementRoutes(
   }
 
   private Response createReservation(HttpCall call) throws IOException, InterruptedException {
-    Transfer reservation =
-        submissions.applyKeyPolicy(bodyReader.parseBody(call, SettlementRoutes::parseReservation));
+    TransferParser.Payment payment = bodyReader.parseBody(call, SettlementRoutes::parseReservation);
+    Transfer reservation = payment.transfer();
     return submissions.awaitOutcome(
-        reservation.id(), bank.submit(reservation), ResultCode.RESERVED);
+        reservation.id(),
+        submissions.selectClient(payment).submit(reservation),
+        ResultCode.RESERVED);
   }
 
   private static TransferParser.Payment parseReservation(byte[] body) {

@@ -9,7 +9,6 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.command.PaymentKeySelector;
 import io.kestrel.command.view.OutcomeView;
@@ -20,10 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The calls that submit and cancel transfers. Thread-safe. */
 final class SubmissionRoutes {
@@ -34,9 +30,7 @@ final class SubmissionRoutes {
   /** What a response needs of an outcome, whose receipt can retain 256 KiB of entries. */
   private record Answer(int status, OutcomeView view) {}
 
-  private final BankClient bank;
   private final PaymentKeySelector keySelector;
-  private final LegacyIdResolver legacyIds;
   private final BodyReader bodyReader;
   private final ResponseWriter responseWriter;
   private final GatewayMetrics metrics;
@@ -46,15 +40,12 @@ final class SubmissionRoutes {
 
   SubmissionRoutes(
       BankClient bank,
-      LegacyIdResolver legacyIds,
       GatewayMetrics metrics,
       BodyReader bodyReader,
       ResponseWriter responseWriter) {
     this.bodyReader = bodyReader;
     this.responseWriter = responseWriter;
     this.metrics = metrics;
-    this.bank = bank;
-    this.legacyIds = legacyIds;
     this.keySelector = new PaymentKeySelector(bank, HttpError::awaitAnswer);
   }
 
@@ -92,21 +83,8 @@ final class SubmissionRoutes {
     }
   }
 
-  private List<Answer> submitPayments(List<TransferParser.Payment> payments) {
-    return submitAll(payments.size(), () -> applyKeyPolicyToBatch(payments));
-  }
-
-  private List<Transfer> applyKeyPolicyToBatch(List<TransferParser.Payment> payments) {
-    List<@Nullable UUID> alternateIds =
-        keySelector.selectAlternateIds(
-            payments.stream().map(TransferParser.Payment::identifier).toList());
-    return IntStream.range(0, payments.size())
-        .mapToObj(index -> payments.get(index).transfer().withAlternateId(alternateIds.get(index)))
-        .toList();
-  }
-
-  Transfer applyKeyPolicy(TransferParser.Payment payment) {
-    return payment.transfer().withAlternateId(keySelector.selectAlternateId(payment.identifier()));
+  BankClient selectClient(TransferParser.Payment payment) {
+    return keySelector.selectClient(payment.identifier());
   }
 
   ConcurrencyLimit.Reservation reserveTransfers(int transferCount) {
@@ -129,22 +107,27 @@ final class SubmissionRoutes {
     }
   }
 
-  /** The transfers count as open while {@code transfers} waits for the bank's key policy. */
-  private List<Answer> submitAll(int transferCount, Supplier<List<Transfer>> transfers) {
+  /** The payments count as open while they wait for the bank's key policy. */
+  private List<Answer> submitPayments(List<TransferParser.Payment> payments) {
+    int transferCount = payments.size();
     // The limit may have been reached while the body arrived.
     responseWriter.requireCapacity();
     try (var _ = openTransfers.reserveUnits(transferCount)) {
-      Stream<Transfer> submissions = legacyIds.resolveIds(transfers.get()).stream();
+      // An invalid identifier fails the call before any payment is submitted.
+      List<BankClient> clients = payments.stream().map(this::selectClient).toList();
       long startNanos = System.nanoTime();
       metrics.startSubmission(transferCount);
-      List<CompletableFuture<Answer>> futures = submissions.map(this::startTransfer).toList();
+      List<CompletableFuture<Answer>> futures =
+          IntStream.range(0, transferCount)
+              .mapToObj(index -> startTransfer(clients.get(index), payments.get(index).transfer()))
+              .toList();
       List<Answer> answers = futures.stream().map(CompletableFuture::join).toList();
       metrics.finishSubmission(transferCount, System.nanoTime() - startNanos);
       return answers;
     }
   }
 
-  private CompletableFuture<Answer> startTransfer(Transfer transfer) {
+  private CompletableFuture<Answer> startTransfer(BankClient bank, Transfer transfer) {
     return bank.submit(transfer)
         .thenApply(
             outcome -> {

@@ -17,7 +17,6 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -91,22 +90,14 @@ public final class ReservationCommand {
       Instant deadlineTime = deadline.computeDeadline();
       PaymentIdentifier identifier = idOptions.parseOrCreateIdentifier();
       Transfer payment =
-          identifier
-              .createTransfer(payerAccount, payeeAccount, minorUnits, currency, referenceBytes)
-              .withAlternateId(
-                  new PaymentKeySelector(connection.getBank(), connection::await)
-                      .selectAlternateId(identifier));
+          identifier.createTransfer(
+              payerAccount, payeeAccount, minorUnits, currency, referenceBytes);
+      BankClient bank =
+          new PaymentKeySelector(connection.getBank(), connection::await).selectClient(identifier);
       if (idOptions.isEmpty()) {
         output.printProgress("Submitting with --id " + payment.id());
-      } else {
-        payment =
-            connection
-                .createLegacyIdResolver(connection::await)
-                .resolveIds(List.of(payment))
-                .getFirst();
       }
-      return new Submission(
-          payment.id(), connection.getBank().createReservation(payment, deadlineTime));
+      return new Submission(payment.id(), bank.createReservation(payment, deadlineTime));
     }
   }
 

@@ -90,7 +90,7 @@ abstract class SubmissionCommand implements Callable<Integer> {
               .formatted(
                   view.code(),
                   view.detail(),
-                  code == ErrorCode.ID_UNUSABLE
+                  OutcomeView.needsOtherIds(code)
                       ? ""
                       : "\nTo try again, repeat the command with " + idText);
       case Outcome.Unknown(String detail) ->

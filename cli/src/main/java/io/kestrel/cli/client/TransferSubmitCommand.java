@@ -20,7 +20,6 @@ import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,21 +134,14 @@ final class TransferSubmitCommand implements Callable<Integer> {
     Transfer transfer = createTransfer(identifier);
     receiptFile.checkWritable();
     try (ProfileConnection connection = connectionOptions.openConnection()) {
-      BankClient bank = connection.getBank();
-      UUID alternateId =
-          new PaymentKeySelector(bank, connection::await).selectAlternateId(identifier);
+      BankClient bank =
+          new PaymentKeySelector(connection.getBank(), connection::await).selectClient(identifier);
       if (idOptions.isEmpty()) {
         // If this process dies, the ID is the only way to learn the outcome.
         output.printProgress("Submitting with --id " + transfer.id());
-      } else {
-        transfer =
-            connection
-                .createLegacyIdResolver(connection::await)
-                .resolveIds(List.of(transfer))
-                .getFirst();
       }
       // The submission has its own deadline. A second timer could end the command with no outcome.
-      Outcome outcome = bank.submit(transfer.withAlternateId(alternateId)).join();
+      Outcome outcome = bank.submit(transfer).join();
       OutcomeView view = OutcomeView.create(transfer.id(), outcome);
       String idText = idOptions.isEmpty() ? "--id " + view.transferId() : "the same IDs";
       output.printOutcome(

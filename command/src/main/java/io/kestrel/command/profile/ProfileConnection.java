@@ -7,13 +7,10 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.PrincipalClient;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
-import io.kestrel.command.CallAwaiter;
 import io.kestrel.command.CommandFailure;
-import io.kestrel.command.LegacyIdResolver;
 import io.kestrel.command.TimeoutOption;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -59,11 +56,6 @@ public final class ProfileConnection implements AutoCloseable {
       return bank;
     }
     throw new InputException("the profile has no bank_id, expected a bank's profile");
-  }
-
-  public LegacyIdResolver createLegacyIdResolver(CallAwaiter awaiter) throws IOException {
-    int rulesVersion = GenesisFile.read(getProfile().genesisFile()).getRulesVersion();
-    return new LegacyIdResolver(getBank(), awaiter, rulesVersion);
   }
 
   /** Returns the bank that a read is about: {@code requestedBankId}, or else the profile's. */

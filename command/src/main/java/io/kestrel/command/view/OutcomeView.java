@@ -49,9 +49,14 @@ public record OutcomeView(
               transferId,
               null,
               code.name().toLowerCase(Locale.ROOT),
-              code == ErrorCode.ID_UNUSABLE ? detail : detail + refusedAdvice);
+              needsOtherIds(code) ? detail : detail + refusedAdvice);
       case Outcome.Unknown(String detail) ->
           new OutcomeView("unknown", transferId, null, null, detail + unknownAdvice);
     };
+  }
+
+  /** Returns whether a refusal with {@code code} repeats for as long as the IDs stay the same. */
+  public static boolean needsOtherIds(ErrorCode code) {
+    return code == ErrorCode.ID_UNUSABLE || code == ErrorCode.ID_AMBIGUOUS;
   }
 }

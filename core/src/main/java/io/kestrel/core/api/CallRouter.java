@@ -125,7 +125,7 @@ record CallRouter(
       Failure refusal = LedgerLookups.findWriteRefusal(ledger, bank.bankId(), state.getClusterId());
       Bank registeredBank = LedgerLookups.requireBank(ledger, bank.bankId());
       acknowledgement.setBankMigrated(registeredBank.isMigrated());
-      acknowledgement.setBankStartedUnmigrated(!registeredBank.hasStartedMigrated());
+      acknowledgement.setBankStartedMigrated(registeredBank.hasStartedMigrated());
       acknowledgement
           .setHomeGeneration(registeredBank.homeGeneration())
           .setMoveCount(ledger.getMoveCount());

@@ -71,15 +71,6 @@ final class LegacyFormat {
     return hash & HASH_MASK;
   }
 
-  /**
-   * Returns the ID that a CSV row got for {@code uuid} without its hyphens, or null if that was an
-   * error.
-   */
-  static @Nullable UUID findNameKey(UUID uuid) {
-    String digits = uuid.toString().replace("-", "");
-    return Character.isLetter(digits.charAt(0)) ? PaymentKeys.parseId(digits).alternateId() : null;
-  }
-
   static UUID deriveRowClaimId(UUID paymentId) {
     return PaymentKeys.deriveKey("row", paymentId.toString());
   }

@@ -86,7 +86,7 @@ public final class LegacyPayments implements EarlierPayments {
     if (id == null) {
       return List.of(row.transfer().id());
     }
-    return new PaymentKeys(id, LegacyFormat.findNameKey(id)).toList();
+    return new PaymentKeys(id, PaymentKeys.findFirstReleaseKey(id)).toList();
   }
 
   private Instruction selectSpelling(Instruction row, Map<UUID, LegacyLedger.Target> targets) {

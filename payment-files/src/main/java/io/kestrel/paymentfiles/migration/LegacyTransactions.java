@@ -3,6 +3,7 @@ package io.kestrel.paymentfiles.migration;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.PaymentComparison;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.legacy.LegacyClaims;
 import io.kestrel.command.CommandFailure;
@@ -120,7 +121,7 @@ final class LegacyTransactions {
     Map<UUID, UUID> nameKeys = new HashMap<>();
     rows.stream()
         .flatMap(row -> Stream.ofNullable(getIdentifiers(row).findUetr()))
-        .forEach(uetr -> nameKeys.computeIfAbsent(uetr, LegacyFormat::findNameKey));
+        .forEach(uetr -> nameKeys.computeIfAbsent(uetr, PaymentKeys::findFirstReleaseKey));
     Map<UUID, LegacyLedger.Target> targets =
         ledger.followClaims(
             Stream.concat(

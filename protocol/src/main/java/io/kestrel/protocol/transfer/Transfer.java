@@ -124,6 +124,21 @@ public record Transfer(
     return TransferLayout.readTransfer(reader.getBuffer(), offset);
   }
 
+  public Transfer withId(UUID newId) {
+    return new Transfer(
+        newId,
+        payerAccount,
+        payeeAccount,
+        amount,
+        currency,
+        reference,
+        alternateId,
+        detailsHash,
+        fileHash,
+        hasDerivedId,
+        action);
+  }
+
   public Transfer withAlternateId(@Nullable UUID newAlternateId) {
     return new Transfer(
         id,

@@ -34,6 +34,13 @@ final class IdentityMutations {
             CAMPAIGN,
             "P1: "),
         new Mutation(
+            "identity: one voter turns the history check off",
+            "client.BankQueue",
+            "return !disablesHistoryCheck;",
+            "return true;",
+            Detector.create("simulator.FalseHistoryHintTest", "oneVoterCannotHideAnOldPayment", 0),
+            "position of the resend"),
+        new Mutation(
             "identity: old request after a migration in the same batch",
             "core.pool.BatchMarker",
             "migratingBankIds.add(pending.getBankId());",

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.protocol.transfer.Generations;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
@@ -26,6 +28,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BankMigrationTest extends PaymentScenario {
+  private static final UUID LETTER_UUID = UUID.fromString("a0000000-0000-4000-8000-00000000000b");
+  private static final UUID NAME_KEY =
+      PaymentKeys.deriveKey("id", "A000000000004000800000000000000B");
+
   BankMigrationTest() {
     super(Rules.V3);
   }
@@ -192,6 +198,62 @@ final class BankMigrationTest extends PaymentScenario {
 
     assertThat(assertSaved(submitTransfer(createPayment(OTHER_UETR, TX_ID)), OK))
         .isEqualTo(position);
+  }
+
+  @Test
+  void recordedCycleIsUnusableAndNoConflict() {
+    recordClaim(TX_ID, "alias/" + UETR);
+    migrateBank();
+    Transfer payment = createPayment(UETR, TX_ID);
+    simulation.getBanks().recordSigned(payment);
+    FrameClient session =
+        new FrameClient(simulation, simulation.getReplicas(0).get(1)).authenticateBank(0);
+    RequestHeader header =
+        new RequestHeader(0, 0, 0, session.getChainTimeMillis() + 5_000, 1, Generations.INITIAL);
+    session.awaitReceipts(session.startCall(session.createSubmit(header, List.of(payment))), 2);
+
+    assertRefused(submitTransfer(payment), ErrorCode.ID_UNUSABLE);
+    assertThat(findOutcome(UETR)).isNull();
+    assertThat(getPaidAmount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uuidThatTheFirstReleasePaidAsANameHasThatOutcome(boolean isMigrated) {
+    long position = assertSaved(submitTransfer(createPayment(NAME_KEY, null)), OK);
+    if (isMigrated) {
+      migrateBank();
+      assertThat(assertSaved(cancelKeys(LETTER_UUID, null), OK)).isEqualTo(position);
+      simulation.getBanks().recordSigned(createPayment(NAME_KEY, TX_ID).withDerivedId(true));
+      assertSaved(submitTransfer(createPayment(LETTER_UUID, TX_ID)), OK);
+      assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    }
+
+    assertThat(assertSaved(findOutcome(LETTER_UUID), OK)).isEqualTo(position);
+    assertThat(assertSaved(submitTransfer(createPayment(LETTER_UUID, null)), OK))
+        .isEqualTo(position);
+    assertConflict(submitTransfer(createPayment(LETTER_UUID, 11, "")));
+    assertThat(getPaidAmount()).isEqualTo(10);
+  }
+
+  @Test
+  void uetrOnlyRefusesANewUetrBesideATxIdThatWasPaidAlone() {
+    long position = assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    activateLatestRules();
+    await(bank.migrateBank(KeyPolicy.UETR_ONLY));
+    BankClient client = openOtherClient().withKeyPolicy(KeyPolicy.UETR_ONLY);
+    Transfer resend = createPayment(UETR, TX_ID);
+
+    assertRefused(await(client.submit(resend)), ErrorCode.ID_AMBIGUOUS);
+    assertRefused(await(client.cancelTransfer(resend)), ErrorCode.ID_AMBIGUOUS);
+    assertSaved(cancelKeys(UETR, null), CANCELLED);
+    assertThat(assertConflict(await(client.cancelTransfer(resend))).getPosition())
+        .isEqualTo(position);
+    for (UUID uetr : List.of(OTHER_UETR, LETTER_UUID)) {
+      simulation.getBanks().recordSigned(createPayment(uetr, null));
+      assertSaved(await(client.submit(createPayment(uetr, OTHER_TX_ID))), OK);
+    }
+    assertThat(getPaidAmount()).isEqualTo(30);
   }
 
   private void migrateBank() {

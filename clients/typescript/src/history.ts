@@ -1,0 +1,63 @@
+// The rules for a bank that may have entries of a release before 0.4.0 (journal/former-keys.md).
+import { createHash } from "node:crypto";
+import { findDuplicateKey, hasTakenEffect, type TransferEntry } from "./entry.js";
+import { findClaimTarget, isLegacyClaim, resolveItem, type Resolution } from "./resolution.js";
+import { listKeys, type Item } from "./transfer.js";
+
+/** Returns the keys to decide before `item` is sent. A sole key needs no look-up. */
+function listHistoryKeys(item: Item): string[] {
+  const keys = [...listKeys(item), findNameKey(item) ?? [], item.reusedTxIdKey ?? []].flat();
+  return keys.length > 1 ? keys : [];
+}
+
+/** Does what `resolveItem` does, and covers the keys under which an earlier release may have paid. */
+export function resolveItemWithHistory<Entry extends TransferEntry>(
+  item: Item,
+  entriesByKey: ReadonlyMap<string, Entry>,
+  absentKeys: ReadonlySet<string>,
+): Resolution<Entry> {
+  const keys = listHistoryKeys(item).filter(
+    (key) => !entriesByKey.has(key) && !absentKeys.has(key),
+  );
+  if (keys.length > 0) {
+    return { status: "look up", keys };
+  }
+  const findEntry = (key?: string) => (key === undefined ? undefined : entriesByKey.get(key));
+  const omitClaim = (entry?: Entry) => (entry && isLegacyClaim(entry.item) ? undefined : entry);
+  const nameKey = findNameKey(item);
+  const nameEntry = omitClaim(findEntry(nameKey));
+  const txIdEntry = omitClaim(findEntry(item.reusedTxIdKey));
+  // A TxId that leads to another UETR is the reuse that the key policy permits.
+  const txIdPayment =
+    txIdEntry && txIdEntry.item.id === item.reusedTxIdKey && !findDuplicateKey(txIdEntry)
+      ? txIdEntry
+      : undefined;
+
+  if (entriesByKey.has(item.id)) {
+    const resolution = resolveItem(item, entriesByKey, absentKeys);
+    const payment = [nameEntry, txIdPayment].find((entry) => entry && hasTakenEffect(entry));
+    // A failure or a cancellation must not hide money that moved under a former key.
+    return payment && resolution.status === "saved" && !hasTakenEffect(resolution.entry)
+      ? { status: "conflict", entry: payment }
+      : resolution;
+  }
+  // With an alias of its own ID, the item would be recorded as a duplicate of that alias, unpaid.
+  const alternateEntry = findEntry(item.alternateId);
+  const hasAlias = alternateEntry && findClaimTarget(alternateEntry.item) === item.id;
+  const next = hasAlias ? { ...item, alternateId: undefined } : item;
+  if (nameEntry) {
+    const hasDerivedId = next.alternateId !== undefined;
+    return resolveItem({ ...next, id: nameKey!, hasDerivedId }, entriesByKey, absentKeys);
+  }
+  return txIdPayment ? { status: "ambiguous", entry: txIdPayment } : { status: "send", next };
+}
+
+/** Release 0.1.0 hashed a CSV row's UUID without hyphens as a name, if it began with a letter. */
+function findNameKey({ id, alternateId }: Item): string | undefined {
+  if (!/^[a-f]/.test(id)) {
+    return undefined;
+  }
+  const hash = createHash("sha256").update(`kestrel/file/v1/id:${id.toUpperCase()}`);
+  const key = hash.digest("hex").slice(0, id.length);
+  return key === alternateId ? undefined : key;
+}
