@@ -139,3 +139,13 @@ tests:
         exp_alerts:
           - exp_labels: {region: lagos, severity: warning}
             exp_annotations: {summary: "The p99 of lagos is above 500 ms. Its replicas log the cause as slow_second."}
+  - name: an archive that stays unusable, damaged and behind alerts
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_archive_unusable{region="lagos", instance="a"}', values: 1+0x130}
+      - {series: 'kestrel_archive_damaged_ranges{region="lagos", instance="a"}', values: 2+0x130}
+      - {series: 'kestrel_archive_refill_entries{region="lagos", instance="a"}', values: 1000+0x130}
+      - {series: 'kestrel_archive_overdue_entries{region="lagos", instance="a"}', values: 16000000+0x130}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 4}]}

@@ -101,3 +101,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full. A replica stops when it is full."
+      - alert: KestrelArchiveUnusable
+        expr: kestrel_archive_unusable == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its archive. `kestrel archive status` gives the reason."
+      - alert: KestrelArchiveDamaged
+        expr: max by (region) (kestrel_archive_damaged_ranges) > 0
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.region }} has damage that is not repaired."
+      - alert: KestrelArchiveRefillStalled
+        expr: kestrel_archive_refill_entries > 0 and delta(kestrel_archive_refill_entries[1h]) >= 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The region of {{ $labels.instance }} does not hold its dropped history again. Keep its former archive."
+      - alert: KestrelArchiveOverdue
+        # Normal operation stays below three ranges of 4.2 million entries.
+        expr: kestrel_archive_overdue_entries > 15e6
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot drop old entries. Check the archive of every region."

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.UnsupportedRulesException;
 import io.kestrel.server.local.RunFailure;
 import io.kestrel.support.InputException;
@@ -56,6 +57,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
       case CommandFailure e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case UnsupportedRulesException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case KestrelException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
+      case ArchiveUnavailableException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case RunFailure e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case UncheckedIOException e when e.getCause() instanceof FileSystemException cause ->
           report(cause, output);

@@ -13,6 +13,7 @@ import io.kestrel.cli.client.TransferCommand;
 import io.kestrel.cli.dashboard.DashboardCommand;
 import io.kestrel.cli.genesis.GenesisCommand;
 import io.kestrel.cli.genesis.KeygenCommand;
+import io.kestrel.cli.operator.ArchiveCommand;
 import io.kestrel.cli.operator.AuditorCommand;
 import io.kestrel.cli.operator.BankCommand;
 import io.kestrel.cli.operator.EvidenceCommand;
@@ -68,6 +69,7 @@ public final class Main {
           MoveCommand.class,
           MemberCommand.class,
           RegionCommand.class,
+          ArchiveCommand.class,
           BankCommand.class,
           AuditorCommand.class,
           OperatorCommand.class,

@@ -1,7 +1,10 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.storage.archive.ObjectArchives;
+import io.kestrel.storage.archive.ObjectStore;
 import io.kestrel.storage.balances.FileBalanceIndex;
 import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
@@ -9,6 +12,7 @@ import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentStore;
 import io.kestrel.storage.index.FileIdStore;
 import io.kestrel.storage.log.FileLog;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The stores of one data directory, on a real or a simulated disk. */
@@ -32,6 +36,7 @@ public final class DirectoryStorage implements AutoCloseable {
       Directory directory,
       StorageSettings settings,
       StorageThreads threads,
+      Function<ArchiveLocation, ObjectStore> objectStores,
       SignatureScheme scheme,
       RandomGenerator random) {
     Directory root = new BadSectorDirectory(directory);
@@ -66,7 +71,8 @@ public final class DirectoryStorage implements AutoCloseable {
             new FileSnapshotStore(snapshots),
             proofs,
             new FileEpochKeyStore(root.openSubdirectory(EPOCH_KEYS_DIRECTORY), scheme),
-            new FileEvidenceStore(root.openSubdirectory("evidence")));
+            new FileEvidenceStore(root.openSubdirectory("evidence")),
+            new ObjectArchives(objectStores, root, settings.layout()));
   }
 
   public ReplicaStorage getStorage() {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileOperation;
 import io.kestrel.storage.disk.FileSystemDirectory;
@@ -58,6 +59,7 @@ public final class FileStorage implements AutoCloseable {
               decorator.apply(root),
               StorageSettings.DEFAULT,
               new StorageThreads(name -> createWriter(name, onFailure), replicaThread),
+              ObjectStores.createForDataDirectory(dataDirectory)::openStore,
               Ed25519.INSTANCE,
               new SecureRandom());
     } catch (RuntimeException exception) {
@@ -95,8 +97,12 @@ public final class FileStorage implements AutoCloseable {
    * @throws UncheckedIOException if the directory is absent, or has missing or damaged entries
    */
   public static long scanEntries(Path dataDirectory, EntryVisitor visitor) {
-    Path entries = dataDirectory.resolve(DirectoryStorage.ENTRIES_DIRECTORY);
-    return SegmentScanner.scanEntries(new FileSystemDirectory(entries), visitor);
+    return SegmentScanner.scanEntries(openEntries(dataDirectory), visitor);
+  }
+
+  /** Returns the read-only entries of a data directory or a backup, archived ones included. */
+  public static Directory openEntries(Path dataDirectory) {
+    return new WholeEntriesDirectory(dataDirectory);
   }
 
   public static boolean isDataDirectory(Path directory) {

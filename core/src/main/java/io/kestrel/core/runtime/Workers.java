@@ -18,7 +18,11 @@ public interface Workers {
     /** Clients' reads, feeds and retries. */
     CLIENT_READS,
     /** Snapshots, backfill and flushes. */
-    MAINTENANCE
+    MAINTENANCE,
+    /** Reads of an archive that a call or a peer waits for. A store that hangs can fill it. */
+    ARCHIVE_READS,
+    /** Uploads to an archive, and their verification. */
+    ARCHIVE_MAINTENANCE
   }
 
   /**

@@ -87,6 +87,9 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
 
   long getRetentionFloor();
 
+  /** Lets an {@link EntryTask} read below the retention floor. Called before any read. */
+  default void setPageLoader(EntryTask.Loader loader) {}
+
   /**
    * Deletes at most {@code maxFileCount} files below the retention floor, and returns their number.
    * The roots of their segments are kept durably first. Blocks; thread-safe.

@@ -101,6 +101,15 @@ public interface IdStore extends EntrySink {
   /** Deletes the written filters of a run that will not be added. Blocks. */
   void discardFilters(RunManifest manifest);
 
+  /** Returns the number of positions of the largest runs, which are never merged. */
+  long getFinalRangeEntryCount();
+
+  /** Returns the filter, the directory and the rows of a local run's partition, or null. Blocks. */
+  byte @Nullable [] readPartition(IdRun run, int partition);
+
+  /** Durably replaces a local run with a remote one. Blocks. */
+  void deleteBlocks(IdRun run);
+
   /** Durably deletes a run. Blocks. */
   void deleteRun(IdRun run);
 

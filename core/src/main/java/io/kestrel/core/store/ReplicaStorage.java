@@ -11,7 +11,8 @@ public record ReplicaStorage(
     SnapshotStore snapshots,
     ConfigurationProofStore proofs,
     EpochKeyStore epochKeys,
-    EvidenceStore evidence) {
+    EvidenceStore evidence,
+    ArchiveStore.Factory archives) {
 
   /**
    * Returns the sink for executed entries. An entry's IDs are indexed as soon as it is appended.

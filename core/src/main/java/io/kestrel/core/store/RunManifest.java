@@ -74,6 +74,13 @@ public final class RunManifest implements Encodable {
           : (partition - 1L) * getFilterBytes(0) + getFilterBytes(partition - 1);
     }
 
+    /** Returns the size of a partition's filter, directory and rows. */
+    public int getPartitionBytes(int partition) {
+      return getFilterBytes(partition)
+          + getBlockCount(partition) * DIRECTORY_RECORD_BYTES
+          + getRowCount(partition) * IdRows.SIZE_BYTES;
+    }
+
     public int computeManifestBytes() {
       return toBytes().length + getPartitionCount() * PARTITION_RECORD_BYTES;
     }
@@ -177,6 +184,24 @@ public final class RunManifest implements Encodable {
           Hash.compute(Domain.ID_RUN_PART, filters, offset, header.getFilterBytes(partition));
       int hashOffset = partition * PARTITION_RECORD_BYTES + IdRows.SIZE_BYTES;
       requireHash("filter", actual, partitions, hashOffset);
+    }
+  }
+
+  /** Throws unless {@code bytes} are the filter, the directory and the rows of a partition. */
+  public void verifyPartition(int partition, byte[] bytes) {
+    if (bytes.length != header.getPartitionBytes(partition)) {
+      throw new VerificationException(
+          "partition=%d of %s has sizeBytes=%d, expected %d"
+              .formatted(partition, run, bytes.length, header.getPartitionBytes(partition)));
+    }
+    int filterBytes = header.getFilterBytes(partition);
+    int offset = filterBytes + header.getBlockCount(partition) * DIRECTORY_RECORD_BYTES;
+    byte[] directory = Arrays.copyOfRange(bytes, filterBytes, offset);
+    verifyFilters(partition, partition + 1, Arrays.copyOf(bytes, filterBytes));
+    verifyDirectory(partition, directory);
+    int blockBytes = IdRows.SIZE_BYTES << header.blockLevel();
+    for (int block = 0; offset < bytes.length; block++, offset += blockBytes) {
+      verifyBlock(directory, block, bytes, offset, Math.min(blockBytes, bytes.length - offset));
     }
   }
 

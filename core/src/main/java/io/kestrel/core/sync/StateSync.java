@@ -16,6 +16,8 @@ import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.sync.archive.ArchiveContext;
+import io.kestrel.core.sync.archive.ArchiveSync;
 import io.kestrel.core.sync.history.BackfillSources;
 import io.kestrel.core.sync.history.ClusterHistoryPoll;
 import io.kestrel.core.sync.history.Confirmations;
@@ -35,6 +37,7 @@ import io.kestrel.core.sync.index.RunMaintenance;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.BackfillThrottle;
 import io.kestrel.core.sync.request.PeerSelector;
 import io.kestrel.core.sync.request.ResponseQueue;
@@ -107,6 +110,7 @@ public final class StateSync implements ExecutionListener {
   private final IdResolver idResolver;
   private final RunMaintenance runMaintenance;
   private final RunCertifier runCertifier;
+  private final ArchiveSync archiveSync;
   private final EntryScrubber scrubber;
   private final ProofScrubber proofScrubber;
   private final SegmentEndCheck segmentEndCheck;
@@ -158,6 +162,7 @@ public final class StateSync implements ExecutionListener {
             storage,
             ledger,
             () -> isCompleteVoter(ledger.findMember(settings.clusterId(), identityKey)),
+            this::isArchiveIntact,
             workers);
     client = new SyncClient(environment);
     idResolver = new IdResolver(indexer, ledger, directory, client, environment);
@@ -167,6 +172,11 @@ public final class StateSync implements ExecutionListener {
     ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
     additionCollector =
         new AdditionCollector(settings.clusterId(), ledger, directory, importer, client);
+    archiveSync =
+        new ArchiveSync(
+            new ArchiveContext(offerSigner, storage, directory, client, environment),
+            indexer,
+            new LocalHistory());
     server =
         new SyncServer(
             storage,
@@ -175,6 +185,7 @@ public final class StateSync implements ExecutionListener {
             runCertifier,
             additionCollector,
             storedHistory,
+            archiveSync,
             directory,
             bytesPerSecond,
             environment);
@@ -288,9 +299,13 @@ public final class StateSync implements ExecutionListener {
     return idResolver;
   }
 
-  /** Returns the certification of ID runs that this replica should submit, or null. */
+  /** Returns the certification of ID runs or history that this replica should submit, or null. */
   public @Nullable Operation findRunCertification() {
-    return diverged ? null : runCertifier.findOperation();
+    if (diverged) {
+      return null;
+    }
+    Operation runCertification = runCertifier.findOperation();
+    return runCertification != null ? runCertification : archiveSync.findOperation();
   }
 
   public IndexCoverage getIndexCoverage() {
@@ -337,7 +352,8 @@ public final class StateSync implements ExecutionListener {
         unindexedEntryCount,
         indexer.areAllBanksComplete(),
         entryBackfill.getFetchedBytes(),
-        holdsWholeHistory() && unindexedEntryCount == 0);
+        holdsWholeHistory() && unindexedEntryCount == 0,
+        archiveSync.getStatus());
   }
 
   /** Handles a message of either sync topic. {@code sender} need not be a known peer. */
@@ -386,6 +402,7 @@ public final class StateSync implements ExecutionListener {
   public void onRestored() {
     catchUp.onProgress();
     handover.onRestored();
+    archiveSync.onRestored();
     throttle.restart();
     entryBackfill.onRestored(/* isRegionWide= */ indexer.hasCoveredGaps());
     proofBackfill.onRestored();
@@ -397,6 +414,7 @@ public final class StateSync implements ExecutionListener {
     catchUp.onTick(locator);
     pendingRegionConnector.onTick();
     additionCollector.onTick();
+    archiveSync.onTick();
     storedHistory.onTick();
     runMaintenance.startNextStep();
     handover.requestConfirmations();
@@ -407,11 +425,18 @@ public final class StateSync implements ExecutionListener {
     return member != null
         && member.getRole() == MemberRole.VOTER
         && !diverged
-        && holdsWholeHistory();
+        && holdsWholeHistory()
+        // Without their entries, nobody can build the runs again.
+        && (archiveSync.getStatus().retentionFloor() == 0 || indexer.countUnindexedEntries() == 0);
+  }
+
+  private boolean isArchiveIntact() {
+    return archiveSync.isArchiveIntact();
   }
 
   private boolean holdsWholeHistory() {
     return entryBackfill.isComplete()
+        && archiveSync.isComplete()
         && segmentEndCheck.hasEnded()
         && proofScrubber.hasReadAllProofs()
         && proofBackfill.isComplete();
@@ -423,5 +448,27 @@ public final class StateSync implements ExecutionListener {
     entryBackfill.requestEntries(urgentPositions);
     indexer.recordMissing(entryBackfill.getMissingPositions());
     indexer.indexStoredEntries(entryBackfill.getMissingPositions(), runMaintenance::isOverdue);
+  }
+
+  private final class LocalHistory implements ArchiveSync.LocalHistory {
+    @Override
+    public boolean isComplete() {
+      return !diverged && holdsWholeHistory() && indexer.countUnindexedEntries() == 0;
+    }
+
+    @Override
+    public boolean confirmSize(long size) {
+      return storedHistory.confirmLocalSize(size) instanceof SyncResponse.Stored;
+    }
+
+    @Override
+    public long getSnapshotSize() {
+      return archive.getNewestLedgerSize();
+    }
+
+    @Override
+    public void onFloorChanged() {
+      entryBackfill.reloadMissingRanges();
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.archive.ArchiveSync;
 import io.kestrel.core.sync.history.StoredHistory;
 import io.kestrel.core.sync.index.RunCertifier;
 import io.kestrel.core.sync.message.SnapshotManifest;
@@ -18,8 +19,10 @@ import io.kestrel.core.sync.trust.AdditionCollector;
 import io.kestrel.core.sync.trust.OfferSigner;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.command.IdRunStatement;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.receipt.AdditionStatement;
@@ -57,11 +60,15 @@ final class SyncServer {
   private final RunCertifier runCertifier;
   private final AdditionCollector additions;
   private final StoredHistory storedHistory;
+  private final ArchiveSync archiveSync;
   private final PeerDirectory directory;
   private final ResponseQueue memberResponses;
 
   /** Transfers wait for the blocks of ID runs, so those do not queue behind a backfill. */
   private final ResponseQueue blockResponses;
+
+  /** A slow archive delays no response from the disk. */
+  private final ResponseQueue archiveResponses;
 
   private final ResponseQueue unknownPeerResponses;
   private boolean makesClaims = true;
@@ -73,6 +80,7 @@ final class SyncServer {
       RunCertifier runCertifier,
       AdditionCollector additions,
       StoredHistory storedHistory,
+      ArchiveSync archiveSync,
       PeerDirectory directory,
       long bytesPerSecond,
       Environment environment) {
@@ -82,6 +90,10 @@ final class SyncServer {
     this.runCertifier = runCertifier;
     this.additions = additions;
     this.storedHistory = storedHistory;
+    this.archiveSync = archiveSync;
+    this.archiveResponses =
+        new ResponseQueue(
+            environment, Workers.Pool.ARCHIVE_READS, bytesPerSecond, MAX_PENDING_COUNT);
     this.directory = directory;
     this.memberResponses = new ResponseQueue(environment, bytesPerSecond, MAX_PENDING_COUNT);
     this.blockResponses =
@@ -104,22 +116,33 @@ final class SyncServer {
             || request instanceof SyncRequest.GetChunk
             || request instanceof SyncRequest.GetEntries;
     if (directory.findPeer(recipient.peer()) != null && (makesClaims || isVerifiable)) {
+      Supplier<SyncResponse> archiveRead = archiveSync.prepareArchiveRead(request);
+      Supplier<SyncResponse> localRead = prepareResponse(recipient.peer(), request);
+      if (archiveRead != null) {
+        archiveResponses.submit(
+            recipient,
+            () -> {
+              SyncResponse response = localRead.get();
+              return response instanceof SyncResponse.Unavailable ? archiveRead.get() : response;
+            });
+        return;
+      }
       ResponseQueue queue =
           request instanceof SyncRequest.GetRunBlocks ? blockResponses : memberResponses;
-      queue.submit(recipient, prepareResponse(request));
+      queue.submit(recipient, localRead);
     } else if (request instanceof SyncRequest.GetProofs
         || request instanceof SyncRequest.GetAdditions
         || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
             && storedHistory.isRetirementSize(ledgerSize))) {
-      unknownPeerResponses.submit(recipient, prepareResponse(request));
+      unknownPeerResponses.submit(recipient, prepareResponse(recipient.peer(), request));
     } else {
       unknownPeerResponses.sendUnavailable(recipient);
     }
   }
 
   /** Reads the state of the replica thread, and returns the part of the work for a worker. */
-  private Supplier<SyncResponse> prepareResponse(SyncRequest request) {
+  private Supplier<SyncResponse> prepareResponse(PublicKey requester, SyncRequest request) {
     return switch (request) {
       case SyncRequest.GetProofs getProofs -> () -> readProofs(getProofs);
       case SyncRequest.SignAddition(int clusterId) -> offerSigner.prepareAddition(clusterId);
@@ -156,6 +179,14 @@ final class SyncServer {
               createResponse(storage.idIndex().readBlocks(run, keys), SyncResponse.RunBlocks::new);
       case SyncRequest.SignRuns(IdRunStatement statement) ->
           runCertifier.prepareSignature(statement);
+      case SyncRequest.GetRunPartition(IdRun run, int partition) ->
+          () ->
+              createResponse(
+                  storage.idIndex().readPartition(run, partition), SyncResponse.RunPartition::new);
+      case SyncRequest.SignHistory(HistoryStatement statement) ->
+          archiveSync.prepareSignature(requester, statement);
+      case SyncRequest.GetSegmentRoots getRoots -> archiveSync.prepareRoots(getRoots);
+      case SyncRequest.GetBalancePart getPart -> archiveSync.prepareBalancePart(getPart);
       case SyncRequest.ConfirmEpochStored(long epoch) -> {
         SyncResponse response = storedHistory.confirmEpoch(epoch);
         yield () -> response;

@@ -1,6 +1,7 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.membership.HistoryStatus;
+import io.kestrel.core.sync.archive.ArchiveStatus;
 
 /**
  * How much of the ledger a replica holds.
@@ -10,7 +11,7 @@ import io.kestrel.core.membership.HistoryStatus;
  * @param unindexedEntryCount the entries whose transfer IDs it has yet to index
  * @param knowsAllIds whether it can check every ID of its banks, if need be by remote runs
  * @param backfilledBytes the size of the entries that this process has fetched, with their proofs
- * @param historyComplete whether it holds all entries and configuration proofs, and a whole index
+ * @param historyComplete whether it holds the entries, proofs and ID runs that its region requires
  */
 public record SyncStatus(
     long snapshotSequence,
@@ -19,5 +20,6 @@ public record SyncStatus(
     long unindexedEntryCount,
     boolean knowsAllIds,
     long backfilledBytes,
-    boolean historyComplete)
+    boolean historyComplete,
+    ArchiveStatus archive)
     implements HistoryStatus {}

@@ -3,6 +3,7 @@ package io.kestrel.core.verification;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.entry.Entry;
@@ -102,8 +103,11 @@ final class ReturnChecker {
     }
 
     private void compareOnWorker(Transfer transfer, long previousPosition) {
-      workers.submit(
-          Workers.Pool.READS, () -> findMismatch(transfer, previousPosition), this::applyResult);
+      EntryTask.submitTask(
+          workers,
+          Workers.Pool.READS,
+          () -> findMismatch(transfer, previousPosition),
+          this::applyResult);
     }
 
     private Optional<Mismatch> findMismatch(Transfer transfer, long previousPosition) {

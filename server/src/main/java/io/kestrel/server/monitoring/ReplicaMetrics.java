@@ -8,6 +8,7 @@ import io.kestrel.core.replica.ReplicaStatus.ChainStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers.Pool;
 import io.kestrel.core.sync.SyncStatus;
+import io.kestrel.core.sync.archive.ArchiveStatus;
 import io.kestrel.server.api.ApiEndpoint;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.runtime.SoftwareVersion;
@@ -145,6 +146,31 @@ public final class ReplicaMetrics {
         "kestrel_ids_known", "Whether this replica can check every ID.", sync.knowsAllIds());
     text.add("kestrel_backfilled_bytes_total", "The history fetched.", sync.backfilledBytes());
     text.add("kestrel_snapshot_sequence", "The newest snapshot.", sync.snapshotSequence());
+    ArchiveStatus archive = sync.archive();
+    text.addFlag(
+        "kestrel_archive_unusable",
+        "Whether this replica cannot use its region's archive.",
+        !archive.problem().isEmpty());
+    text.add(
+        "kestrel_archive_held_entries",
+        "The prefix that the region is certified to hold.",
+        archive.heldSize());
+    text.add(
+        "kestrel_retention_floor",
+        "The first position that this replica stores.",
+        archive.retentionFloor());
+    text.add(
+        "kestrel_archive_overdue_entries",
+        "The entries that are stored beyond the retention.",
+        archive.overdueEntryCount());
+    text.add(
+        "kestrel_archive_refill_entries",
+        "The dropped entries that the region has yet to hold again.",
+        archive.refillEntryCount());
+    text.add(
+        "kestrel_archive_damaged_ranges",
+        "The archived ranges that await repair.",
+        archive.damagedRangeCount());
   }
 
   private void addDivergenceMetrics(PrometheusText text, DivergenceStatus divergence) {

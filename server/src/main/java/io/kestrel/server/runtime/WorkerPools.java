@@ -17,6 +17,8 @@ public final class WorkerPools implements Workers, AutoCloseable {
   private static final int CERTIFICATE_THREAD_COUNT = 2;
   private static final int READ_THREAD_COUNT = 2;
   private static final int MAINTENANCE_THREAD_COUNT = 6;
+  private static final int ARCHIVE_READ_THREAD_COUNT = 16;
+  private static final int ARCHIVE_MAINTENANCE_THREAD_COUNT = 3;
   private static final int IDLE_TIMEOUT_SECONDS = 30;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
   private static final long WAKEUP_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -33,6 +35,8 @@ public final class WorkerPools implements Workers, AutoCloseable {
     addPool(Pool.READS, READ_THREAD_COUNT);
     addPool(Pool.CLIENT_READS, READ_THREAD_COUNT);
     addPool(Pool.MAINTENANCE, MAINTENANCE_THREAD_COUNT);
+    addPool(Pool.ARCHIVE_READS, ARCHIVE_READ_THREAD_COUNT);
+    addPool(Pool.ARCHIVE_MAINTENANCE, ARCHIVE_MAINTENANCE_THREAD_COUNT);
   }
 
   /** Returns an executor of at most {@code threadCount} daemon threads, which end when idle. */
@@ -56,7 +60,9 @@ public final class WorkerPools implements Workers, AutoCloseable {
         createExecutor(
             pool.name().toLowerCase(Locale.ROOT),
             threadCount,
-            pool == Pool.MAINTENANCE ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY));
+            pool == Pool.MAINTENANCE || pool == Pool.ARCHIVE_MAINTENANCE
+                ? Thread.MIN_PRIORITY
+                : Thread.NORM_PRIORITY));
   }
 
   private ThreadPoolExecutor getExecutor(Pool pool) {

@@ -13,6 +13,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.transfer.TransferLayout;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +21,19 @@ import org.jspecify.annotations.Nullable;
  * Adds up the stored entries from position 0, and samples each account's running balance. It needs
  * nothing from execution, so executed, backfilled and upgraded histories are indexed alike.
  *
- * <p>Only the caller of {@link #indexEntries} changes the accounts and samples, under this object's
- * lock. That caller may therefore read them without it.
+ * <p>Only the holder of {@link #updateLock} changes the accounts and samples, under this object's
+ * lock. That holder may therefore read them without it.
  */
 public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   private static final int STEP_BYTES = 1 << 20;
   private static final int PREFETCH_ENTRY_COUNT = 128;
 
-  // The state is saved after both of these, which keeps its writes near one byte per entry.
-  private static final int MIN_ENTRIES_PER_SAVE = 1 << 18;
+  private static final String SAMPLES_FILE_NAME = "samples";
+  private static final String IMPORTED_FILE_NAME = "samples.tmp";
+
+  // The interval of saves is near the larger of these, which keeps its writes near one byte per
+  // entry.
+  private static final long MIN_SEGMENTS_PER_SAVE = 4;
   private static final long ENTRIES_PER_SAVED_ACCOUNT = 16;
 
   private static final int COLUMN_COUNT = 3;
@@ -50,7 +55,10 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
   /** Null until the first update, so that a replica's start does not wait for the index. */
   private @Nullable SampleFile samples;
 
-  private long savedSize;
+  /** Held during a step or an import. */
+  private final Object updateLock = new Object();
+
+  private volatile long savedSampleBytes;
   private volatile long indexedSize;
   private volatile boolean isDamaged;
 
@@ -69,6 +77,67 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
 
   @Override
   public boolean indexEntries() {
+    synchronized (updateLock) {
+      return indexNextPage();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readSavedPart(boolean isState, long offset, int length) {
+    synchronized (updateLock) {
+      if (isObsolete() || indexedSize == 0 || (!isState && offset > savedSampleBytes - length)) {
+        return null;
+      }
+      try (DiskFile file =
+          directory.openForReading(isState ? IndexState.FILE_NAME : SAMPLES_FILE_NAME)) {
+        return file == null || offset > file.getSize() ? null : file.read(offset, length);
+      }
+    }
+  }
+
+  @Override
+  public long countSampleBytes(byte[] state) {
+    IndexState decoded = IndexState.decodeFile(state, entries, COLUMN_COUNT);
+    return decoded == null || decoded.frontier().getSize() <= getIndexedSize()
+        ? -1
+        : decoded.sampleCount() * SampleFile.FRAME_BYTES;
+  }
+
+  @Override
+  public void importSamples(long offset, byte[] bytes) {
+    try (DiskFile file = directory.openForWriting(IMPORTED_FILE_NAME)) {
+      file.write(offset, bytes, bytes.length);
+      file.startWriteback();
+    }
+  }
+
+  @Override
+  public void importState(byte[] state) {
+    synchronized (updateLock) {
+      int revision = entries.getRevision();
+      IndexState decoded = IndexState.decodeFile(state, entries, COLUMN_COUNT);
+      if (decoded == null) {
+        return;
+      }
+      try (DiskFile file = directory.openForWriting(IMPORTED_FILE_NAME)) {
+        file.sync();
+      }
+      IndexState.deleteFile(directory);
+      directory.rename(IMPORTED_FILE_NAME, SAMPLES_FILE_NAME);
+      directory.sync();
+      decoded.writeFile(directory);
+      var _ = restoreState(decoded, revision);
+    }
+  }
+
+  private long computeSaveInterval() {
+    return Long.highestOneBit(
+        Math.max(
+            MIN_SEGMENTS_PER_SAVE * entries.getSegmentEntryCount(),
+            ENTRIES_PER_SAVED_ACCOUNT * accounts.getRowCount()));
+  }
+
+  private boolean indexNextPage() {
     SampleFile file = samples;
     if (file == null || isObsolete()) {
       int revision = entries.getRevision();
@@ -77,12 +146,11 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
               isObsolete() ? null : IndexState.readFile(directory, entries, COLUMN_COUNT),
               revision);
     }
-    List<byte[]> page =
-        entries.readEntries(new PositionRange(indexedSize, entries.getSize()), STEP_BYTES);
+    long minInterval = MIN_SEGMENTS_PER_SAVE * entries.getSegmentEntryCount();
+    long end = Math.min(entries.getSize(), (indexedSize / minInterval + 1) * minInterval);
+    List<byte[]> page = entries.readEntries(new PositionRange(indexedSize, end), STEP_BYTES);
     addEntries(file, page);
-    if (!isDamaged
-        && indexedSize - savedSize
-            >= Math.max(MIN_ENTRIES_PER_SAVE, ENTRIES_PER_SAVED_ACCOUNT * accounts.getRowCount())) {
+    if (!isDamaged && !page.isEmpty() && indexedSize % computeSaveInterval() == 0) {
       saveState(file);
     }
     return !page.isEmpty();
@@ -127,9 +195,9 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     }
     samples =
         new SampleFile(
-            directory.openForWriting("samples"), state == null ? 0 : state.sampleCount());
-    savedSize = state == null ? 0 : state.frontier().getSize();
-    indexedSize = savedSize;
+            directory.openForWriting(SAMPLES_FILE_NAME), state == null ? 0 : state.sampleCount());
+    savedSampleBytes = samples.getSampleCount() * SampleFile.FRAME_BYTES;
+    indexedSize = state == null ? 0 : state.frontier().getSize();
     isDamaged = false;
     indexedRevision = revision;
     return samples;
@@ -153,7 +221,7 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     new IndexState(frontier, file.getSampleCount(), image, heldImage).writeFile(directory);
     heldAmounts.release(heldImage);
     accounts.release(image);
-    savedSize = indexedSize;
+    savedSampleBytes = file.getSampleCount() * SampleFile.FRAME_BYTES;
   }
 
   private synchronized void addEntries(SampleFile file, List<byte[]> page) {

@@ -28,7 +28,7 @@ record IndexState(
 
   static final int HELD_COLUMN_COUNT = 2;
 
-  private static final String FILE_NAME = "state";
+  static final String FILE_NAME = "state";
   private static final String TEMPORARY_FILE_NAME = "state.tmp";
 
   /**
@@ -36,7 +36,12 @@ record IndexState(
    * entries}.
    */
   static @Nullable IndexState readFile(Directory directory, EntryStore entries, int columnCount) {
-    byte[] content = directory.readFile(FILE_NAME);
+    return decodeFile(directory.readFile(FILE_NAME), entries, columnCount);
+  }
+
+  /** Does the same for the content of a file. */
+  static @Nullable IndexState decodeFile(
+      byte @Nullable [] content, EntryStore entries, int columnCount) {
     ByteReader body = content == null ? null : Frames.decode(content, 0, 0);
     if (body == null || body.readByte() != VERSION) {
       return null;

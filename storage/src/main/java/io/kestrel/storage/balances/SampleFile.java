@@ -44,7 +44,7 @@ final class SampleFile implements AutoCloseable {
   /** The next frame has the held amount as its balance. */
   private static final int HELD_AMOUNT_VERSION = 2;
 
-  private static final int FRAME_BYTES = Frames.HEADER_BYTES + 1 + 5 * Long.BYTES;
+  static final int FRAME_BYTES = Frames.HEADER_BYTES + 1 + 5 * Long.BYTES;
 
   /** Has number 0, precedes every list, and is not stored. */
   private static final Node SENTINEL = new Node(VERSION, Entry.NO_POSITION, 0, 0, 0, 0);

@@ -4,27 +4,27 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@code capacity} most recently used values. Thread-safe. */
-final class LruCache<K, V> {
+public final class LruCache<K, V> {
   private final int capacity;
   private final LinkedHashMap<K, V> values;
 
-  LruCache(int capacity) {
+  public LruCache(int capacity) {
     this.capacity = capacity;
     this.values = new LinkedHashMap<>(capacity, 0.75f, /* accessOrder= */ true);
   }
 
-  synchronized @Nullable V get(K key) {
+  public synchronized @Nullable V get(K key) {
     return values.get(key);
   }
 
-  synchronized void put(K key, V value) {
+  public synchronized void put(K key, V value) {
     values.put(key, value);
     if (values.size() > capacity) {
       values.pollFirstEntry();
     }
   }
 
-  synchronized void remove(K key) {
+  public synchronized void remove(K key) {
     values.remove(key);
   }
 }

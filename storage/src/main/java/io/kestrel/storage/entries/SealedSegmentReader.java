@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
@@ -9,7 +10,6 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleHashes;
-import io.kestrel.protocol.merkle.MerkleNodeSource;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.storage.disk.ByteRangeSource;
@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  * it returns is verified against the segment's Merkle root. Invalid bytes cause a {@link
  * VerificationException}; the source's own exceptions pass through. Thread-safe if the source is.
  */
-public final class SealedSegmentReader implements MerkleNodeSource {
+public final class SealedSegmentReader implements ArchiveStore.Segment {
   private static final int MAX_READ_BYTES = 1 << 20;
 
   private final ByteRangeSource source;
@@ -65,6 +65,7 @@ public final class SealedSegmentReader implements MerkleNodeSource {
    * Returns consecutive entries from {@code range.start}, stopping after {@code maxBytes} or at the
    * end of the segment.
    */
+  @Override
   public List<byte[]> readEntries(PositionRange range, int maxBytes) {
     Objects.checkIndex(range.start() - segment.start(), segment.end() - segment.start());
     List<byte[]> entries = new ArrayList<>();

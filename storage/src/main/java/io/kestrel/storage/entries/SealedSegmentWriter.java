@@ -13,17 +13,27 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Writes a whole segment as one file of full, compressed blocks, for {@link SealedSegmentReader}.
  * Its identity is its Merkle root: another version of zstd may produce other bytes.
  */
 public final class SealedSegmentWriter {
-  private final OutputStream output;
+  private final SegmentLayout layout;
+  private final ObjLongConsumer<ByteWriter> output;
+  private final SegmentIndex index;
+  private final MerkleFrontier frontier = new MerkleFrontier();
+  private long position;
   private long sizeBytes;
 
-  private SealedSegmentWriter(OutputStream output) {
+  /** {@code output} receives each frame and its offset. */
+  public SealedSegmentWriter(
+      SegmentLayout layout, long segmentIndex, ObjLongConsumer<ByteWriter> output) {
+    this.layout = layout;
     this.output = output;
+    position = layout.getSegmentRange(segmentIndex).start();
+    index = new SegmentIndex(layout, position);
   }
 
   /**
@@ -37,34 +47,48 @@ public final class SealedSegmentWriter {
       long segmentIndex,
       Function<PositionRange, List<byte[]>> entries,
       OutputStream output) {
-    SealedSegmentWriter writer = new SealedSegmentWriter(output);
-    PositionRange segment = layout.getSegmentRange(segmentIndex);
-    SegmentIndex index = new SegmentIndex(layout, segment.start());
-    MerkleFrontier frontier = new MerkleFrontier();
-    for (long start = segment.start(); start < segment.end(); start = layout.getBlockEnd(start)) {
-      long end = layout.getBlockEnd(start);
-      EntryBlock block = EntryBlock.copyOf(start, entries.apply(new PositionRange(start, end)));
-      if (block.getEnd() != end) {
-        throw new VerificationException(
-            "the entries from position=%d have end=%d, expected %d"
-                .formatted(start, block.getEnd(), end));
-      }
-      byte[] nodes = StoredBlock.computeNodes(layout, block.readEntries(), frontier);
-      writer.writeFrame(new StoredBlock(block.compressEntries(), nodes));
-      index.addBlock(end, writer.sizeBytes, nodes);
+    SealedSegmentWriter writer =
+        new SealedSegmentWriter(layout, segmentIndex, (frame, _) -> copyFrame(frame, output));
+    while (writer.position < layout.getSegmentRange(segmentIndex).end()) {
+      writer.writeBlock(
+          entries.apply(new PositionRange(writer.position, layout.getBlockEnd(writer.position))));
     }
-    writer.writeFrame(index);
-    writer.writeFrame(new SegmentTrailer(index.getBlocksEndOffset()));
+    return writer.finishSegment();
+  }
+
+  /** Writes all entries of the next block. */
+  public void writeBlock(List<byte[]> entries) {
+    long end = layout.getBlockEnd(position);
+    EntryBlock block = EntryBlock.copyOf(position, entries);
+    if (block.getEnd() != end) {
+      throw new VerificationException(
+          "the entries from position=%d have end=%d, expected %d"
+              .formatted(position, block.getEnd(), end));
+    }
+    byte[] nodes = StoredBlock.computeNodes(layout, block.readEntries(), frontier);
+    writeFrame(new StoredBlock(block.compressEntries(), nodes));
+    index.addBlock(end, sizeBytes, nodes);
+    position = end;
+  }
+
+  /** Ends the file after its last block, and returns the segment's Merkle root. */
+  public Hash finishSegment() {
+    writeFrame(index);
+    writeFrame(new SegmentTrailer(index.getBlocksEndOffset()));
     return frontier.getRoot();
   }
 
   private void writeFrame(Encodable body) {
     ByteWriter frame = Frames.encode(sizeBytes, body);
+    output.accept(frame, sizeBytes);
+    sizeBytes += frame.getSize();
+  }
+
+  private static void copyFrame(ByteWriter frame, OutputStream output) {
     try {
       output.write(frame.getBuffer(), 0, frame.getSize());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    sizeBytes += frame.getSize();
   }
 }

@@ -58,8 +58,8 @@ final class SegmentFiles implements AutoCloseable {
    */
   private long sealedPrefixEnd;
 
-  /** Guarded by this. */
-  private long retentionFloor;
+  /** Changes are guarded by this. */
+  private volatile long retentionFloor;
 
   private final AtomicInteger quarantineCount = new AtomicInteger();
 
@@ -143,7 +143,7 @@ final class SegmentFiles implements AutoCloseable {
     retentionFloor = position;
   }
 
-  synchronized long getRetentionFloor() {
+  long getRetentionFloor() {
     return retentionFloor;
   }
 

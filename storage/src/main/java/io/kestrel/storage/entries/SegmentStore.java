@@ -3,6 +3,7 @@ package io.kestrel.storage.entries;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.InvariantViolation;
@@ -45,10 +46,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   private final Executor replicaThread;
   private final AtomicBoolean isWriteQueued = new AtomicBoolean();
 
-  /** Counts the resets that may have dropped refuted entries from memory. */
+  /** Counts the steps that may have refuted entries of which no file was left. */
   private final AtomicInteger discardCount = new AtomicInteger();
 
   private int quarantineCountAtReset;
+  private volatile EntryTask.@Nullable Loader pageLoader;
 
   /** Blocks are written in runs of this volume, which is too small to delay the log's syncs. */
   private final int writeThresholdBytes;
@@ -153,7 +155,8 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     for (long position = range.start(); position < end && totalBytes < maxBytes; position++) {
       byte[] entry = findEntry(cursor, position, end, maxBytes - totalBytes);
       if (entry == null) {
-        break;
+        EntryTask.Loader loader = entries.isEmpty() ? findPageLoader(position) : null;
+        return loader == null ? entries : EntryTask.readEntries(loader, range, maxBytes);
       }
       entries.add(entry);
       totalBytes += entry.length;
@@ -221,7 +224,19 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
       throw new MissingNodeException(level, index);
     }
     hasher.awaitFrontier((index + 1) << level);
-    return resolveNode(level, index, getProofCursor());
+    try {
+      return resolveNode(level, index, getProofCursor());
+    } catch (MissingNodeException exception) {
+      EntryTask.Loader loader = findPageLoader(index << level);
+      if (loader == null || level >= layout.segmentLevel()) {
+        throw exception;
+      }
+      return EntryTask.getNode(loader, level, index);
+    }
+  }
+
+  private EntryTask.@Nullable Loader findPageLoader(long position) {
+    return position < getRetentionFloor() ? pageLoader : null;
   }
 
   @Override
@@ -229,6 +244,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     InvariantViolation.check(
         position == layout.getSegmentStart(position), "the retention floor is inside a segment");
     files.setRetentionFloor(position);
+  }
+
+  @Override
+  public void setPageLoader(EntryTask.Loader loader) {
+    pageLoader = loader;
   }
 
   @Override
@@ -392,6 +412,9 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     pinnedNodes.removeDescendants(level, index, layout.getSegmentStart(lastPosition));
     pinnedNodes.addNode(level, index, node);
     pinnedNodes.sync();
+    if (lastPosition < getRetentionFloor()) {
+      discardCount.incrementAndGet();
+    }
   }
 
   private void submitFlush() {

@@ -246,6 +246,40 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   }
 
   @Override
+  public long getFinalRangeEntryCount() {
+    return 1L << layout.rangeLevels().getLast();
+  }
+
+  @Override
+  public byte @Nullable [] readPartition(IdRun run, int partition) {
+    return readRun(
+        run,
+        file -> file.isLocal() && partition < file.manifest.getHeader().getPartitionCount(),
+        file -> file.readPartition(partition));
+  }
+
+  /** It copies the filters, since a truncation would also shorten the file's hard links. */
+  @Override
+  public void deleteBlocks(IdRun run) {
+    RunFile local = catalog.getView().runs.findFile(run);
+    if (local == null || !local.isLocal()) {
+      return;
+    }
+    RunWriter writer = catalog.createWriter(local.manifest.getHeader());
+    for (int partition = 0;
+        partition < local.manifest.getHeader().getPartitionCount();
+        partition++) {
+      byte[] filter = readFilters(run, partition, partition + 1);
+      if (filter == null) {
+        catalog.discardWriter(writer);
+        return;
+      }
+      writer.writeFilter(partition, filter);
+    }
+    catalog.replaceWithFilters(local, writer);
+  }
+
+  @Override
   public void deleteRun(IdRun run) {
     catalog.deleteRuns(file -> file.getRun().equals(run));
   }

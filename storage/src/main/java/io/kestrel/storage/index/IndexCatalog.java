@@ -134,6 +134,22 @@ final class IndexCatalog implements AutoCloseable {
     discardWriter(writer);
   }
 
+  /** Replaces {@code local} in one step, since its remote run is obsolete while both exist. */
+  void replaceWithFilters(RunFile local, RunWriter filters) {
+    filters.finishFilters(local.manifest);
+    String name = filters.layout.formatName(RunFileLayout.REMOTE_SUFFIX);
+    synchronized (fileLock) {
+      if (view.runs.containsFile(local) && !runsByName.containsKey(name)) {
+        directory.rename(filters.temporaryName, name);
+        directory.sync();
+        replaceRuns(List.of(local), openOrDelete(name));
+        directory.delete(local.name);
+        directory.sync();
+      }
+    }
+    discardWriter(filters);
+  }
+
   void discardWriter(RunWriter writer) {
     writer.close();
     directory.delete(writer.temporaryName);

@@ -6,6 +6,7 @@ import io.kestrel.core.store.RunFilter;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
@@ -132,6 +133,19 @@ final class RunFile implements AutoCloseable {
     byte[] directory = readDirectory(partition);
     return new RunManifest.ProvedBlock(
         directory, readBlocks(partition, RunManifest.findBlock(directory, keys, keyOffset), 1));
+  }
+
+  /** Returns the verified filter, directory and rows of a partition. */
+  byte[] readPartition(int partition) {
+    byte[] filter = readFilters(partition, partition + 1);
+    int sizeBytes = header.getPartitionBytes(partition);
+    byte[] bytes =
+        new ByteWriter(sizeBytes)
+            .writeRaw(filter)
+            .writeRaw(file.read(layout.getDirectoryOffset(partition), sizeBytes - filter.length))
+            .toByteArray();
+    manifest.verifyPartition(partition, bytes);
+    return bytes;
   }
 
   /** The caller verifies the result. */

@@ -74,6 +74,17 @@ final class RunWriter implements AutoCloseable {
     partition++;
   }
 
+  /** Writes one filter of a remote run. */
+  void writeFilter(int partitionIndex, byte[] filter) {
+    file.write(
+        layout.filtersOffset() + header.getFilterOffset(partitionIndex), filter, filter.length);
+    file.startWriteback();
+  }
+
+  void finishFilters(RunManifest manifest) {
+    writeManifest(file, manifest);
+  }
+
   void finishFile() {
     writeManifest(file, new RunManifest(header, partitionRecords.toByteArray()));
   }

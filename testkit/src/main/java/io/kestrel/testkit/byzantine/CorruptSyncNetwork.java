@@ -19,9 +19,12 @@ import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -88,6 +91,9 @@ public final class CorruptSyncNetwork extends LyingNetwork {
           new SyncResponse.RunFilters(RunForger.createEmptyFilters(idIndex, bytes));
       case SyncResponse.RunBlocks(List<RunManifest.ProvedBlock> blocks) ->
           new SyncResponse.RunBlocks(blocks.stream().map(RunForger::replaceKeys).toList());
+      case SyncResponse.RunPartition(byte[] bytes) -> new SyncResponse.RunPartition(flipBit(bytes));
+      case SyncResponse.Roots(List<Hash> roots, MerkleProof proof) ->
+          new SyncResponse.Roots(Collections.nCopies(roots.size(), Hash.ZERO), proof);
       case SyncResponse.RunSignature(Signature signature) ->
           new SyncResponse.RunSignature(
               ByteReader.decode(flipBit(signature.toBytes()), Signature::decode));
@@ -141,7 +147,7 @@ public final class CorruptSyncNetwork extends LyingNetwork {
   }
 
   private byte[] flipBit(byte[] bytes) {
-    byte[] flipped = bytes.clone();
+    byte[] flipped = Arrays.copyOf(bytes, Math.max(1, bytes.length));
     flipped[random.nextInt(flipped.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     return flipped;
   }

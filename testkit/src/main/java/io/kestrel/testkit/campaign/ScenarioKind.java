@@ -12,6 +12,7 @@ public enum ScenarioKind {
   ROTATION,
   HANDOVER,
   IDENTITY,
+  ARCHIVE,
   RUNS,
   /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
   SETTLEMENT;
@@ -32,6 +33,7 @@ public enum ScenarioKind {
       case ROTATION -> new RotationScenario(seed);
       case IDENTITY -> new IdentityScenario(seed);
       case HANDOVER -> new HandoverScenario(seed);
+      case ARCHIVE -> new ArchiveScenario(seed);
       case RUNS -> new IdRunScenario(seed);
     };
   }

@@ -1,15 +1,18 @@
 package io.kestrel.testkit.disk;
 
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.storage.DirectoryStorage;
 import io.kestrel.storage.StorageSettings;
+import io.kestrel.storage.archive.ObjectStore;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentLayout;
 import io.kestrel.storage.index.RunLayout;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Opens the real storage classes on a {@link SimulatedDisk}, with small files and buffers. */
@@ -37,12 +40,20 @@ public final class SimulatedStorage {
       Executor replicaThread,
       SignatureScheme scheme,
       RandomGenerator random) {
-    return open(SETTINGS.runLayout(), disk, diskThread, replicaThread, scheme, random);
+    return open(
+        SETTINGS.runLayout(),
+        _ -> new SimulatedObjectStore(),
+        disk,
+        diskThread,
+        replicaThread,
+        scheme,
+        random);
   }
 
-  /** Does the same with another layout of the ID runs. */
+  /** Does the same with another layout of the ID runs, and the stores of archives. */
   public static ReplicaStorage open(
       RunLayout runLayout,
+      Function<ArchiveLocation, ObjectStore> objectStores,
       SimulatedDisk disk,
       Executor diskThread,
       Executor replicaThread,
@@ -56,6 +67,7 @@ public final class SimulatedStorage {
             new StorageThreads(
                 name -> name.equals(StorageThreads.HASHING_QUEUE_NAME) ? replicaThread : diskThread,
                 replicaThread),
+            objectStores,
             scheme,
             random)
         .getStorage();

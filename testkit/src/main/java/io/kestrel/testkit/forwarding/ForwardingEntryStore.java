@@ -1,6 +1,7 @@
 package io.kestrel.testkit.forwarding;
 
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.crypto.Hash;
@@ -127,6 +128,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   @Override
   public void setRetentionFloor(long position) {
     delegate.setRetentionFloor(position);
+  }
+
+  @Override
+  public void setPageLoader(EntryTask.Loader loader) {
+    delegate.setPageLoader(loader);
   }
 
   @Override

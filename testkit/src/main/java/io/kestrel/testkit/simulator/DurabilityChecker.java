@@ -3,10 +3,12 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.ReplicaOperation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.CommandEntry;
@@ -24,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * the regions that ordered it. So it survives f faulty replicas per region and the destruction of
  * any minority of regions. Those count cumulatively: a destroyed or retired region keeps the count
  * that it had. A replica does not count from its release until it is admitted again.
+ *
+ * <p>A region's archive takes the place of its replicas, once it has the entry and every other
+ * active region holds it too.
  *
  * <p>An entry is checked when it is first executed, and whenever a replica drops it.
  */
@@ -48,6 +54,7 @@ final class DurabilityChecker {
   private record SnapshotKey(long sequence, long checksum) {}
 
   private final OrderChecker orderChecker;
+  private final ArchiveRecords archives;
   private final NavigableMap<Integer, ExecutedCut> cutByLedgerSize = new TreeMap<>();
   private final Map<SnapshotKey, SnapshotPoint> snapshotByKey = new HashMap<>();
 
@@ -60,12 +67,13 @@ final class DurabilityChecker {
   private final Set<PublicKey> releasedKeys = new HashSet<>();
   private int checkedSize;
 
-  DurabilityChecker(OrderChecker orderChecker) {
+  DurabilityChecker(OrderChecker orderChecker, ArchiveRecords archives) {
+    this.archives = archives;
     this.orderChecker = orderChecker;
   }
 
   DurableState addReplica(int clusterId, PublicKey identityKey) {
-    DurableState state = new DurableState(this);
+    DurableState state = new DurableState(this, clusterId);
     getStates(clusterId).computeIfAbsent(identityKey, _ -> new ArrayList<>()).add(state);
     return state;
   }
@@ -98,7 +106,10 @@ final class DurabilityChecker {
     checkedSize = (int) ledger.getSize();
     cutByLedgerSize.put(checkedSize, new ExecutedCut(cut, topology, checkedSize));
     checkPosition(firstPosition);
-    orderChecker.getEntries().subList(firstPosition, checkedSize).forEach(this::checkRelease);
+    orderChecker
+        .getEntries()
+        .subList(firstPosition, checkedSize)
+        .forEach(entry -> checkCommand(entry, topology));
   }
 
   void checkPosition(int position) {
@@ -112,6 +123,18 @@ final class DurabilityChecker {
         position,
         holderIds,
         topology.clusterIds());
+  }
+
+  /** Checks that a replica may drop the entries, or the ID runs, below {@code end}. */
+  void checkDrop(int clusterId, long end) {
+    SimulationFailure.check(
+        end <= archives.getDroppableSize(clusterId),
+        "P1",
+        "a replica of clusterId=%d drops the positions below %d, but its archive and all other"
+            + " regions hold only %d",
+        clusterId,
+        end,
+        archives.getDroppableSize(clusterId));
   }
 
   /** Returns the cut that adds the entry at {@code position}, or null if none has executed. */
@@ -142,7 +165,7 @@ final class DurabilityChecker {
     checkAllCuts();
   }
 
-  private void checkRelease(Entry entry) {
+  private void checkCommand(Entry entry, Topology topology) {
     if (!(entry instanceof CommandEntry command) || command.result() != ResultCode.OK) {
       return;
     }
@@ -154,9 +177,27 @@ final class DurabilityChecker {
             releasedKeys.remove(addition.member().identityKey());
         case MemberOperation.ReplaceMember change ->
             releasedKeys.remove(change.replacement().identityKey());
+        case SetArchive settings ->
+            archives.recordSettings(
+                ((Scope.RegionScope) command.getCommand().scope()).clusterId(), settings, topology);
+        case ReplicaOperation.CertifyHistory(HistoryStatement statement, _) ->
+            checkRecord(statement, topology);
         default -> {}
       }
     }
+  }
+
+  private void checkRecord(HistoryStatement statement, Topology topology) {
+    int clusterId = statement.clusterId();
+    SimulationFailure.check(
+        archives.hasArchive(clusterId)
+            || LongStream.range(statement.range().start(), statement.range().end())
+                .allMatch(position -> isHeldByReplicas(clusterId, (int) position)),
+        "P1",
+        "the ledger records that clusterId=%d stores %s, but fewer than f + 1 replicas do",
+        clusterId,
+        statement.range());
+    archives.recordRange(statement, topology, orderChecker.getEntries());
   }
 
   private void checkAllCuts() {
@@ -164,6 +205,10 @@ final class DurabilityChecker {
   }
 
   private boolean isHeldBy(int clusterId, int position) {
+    return position < archives.getDroppableSize(clusterId) || isHeldByReplicas(clusterId, position);
+  }
+
+  private boolean isHeldByReplicas(int clusterId, int position) {
     long holderCount =
         getStates(clusterId).entrySet().stream()
             .filter(replica -> !releasedKeys.contains(replica.getKey()))

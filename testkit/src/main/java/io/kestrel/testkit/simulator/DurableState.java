@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableState {
   private final DurabilityChecker checker;
+  private final int clusterId;
 
   /** Flushed entries, and all that an injected disk fault took, since that counts toward f. */
   private final BitSet storedPositions = new BitSet();
@@ -43,7 +44,8 @@ final class DurableState {
   /** The ledger size that the snapshot and those batches give. */
   private int executableSize;
 
-  DurableState(DurabilityChecker checker) {
+  DurableState(DurabilityChecker checker, int clusterId) {
+    this.clusterId = clusterId;
     this.checker = checker;
   }
 
@@ -58,12 +60,13 @@ final class DurableState {
         snapshots,
         storage.proofs(),
         storage.epochKeys(),
-        storage.evidence());
+        storage.evidence(),
+        storage.archives());
   }
 
   /** Returns the current state, which later calls to the stores do not change. */
   DurableState copyState() {
-    DurableState copy = new DurableState(checker);
+    DurableState copy = new DurableState(checker, clusterId);
     copy.storedPositions.or(storedPositions);
     addressesByHeaderHash.forEach(
         (hash, addresses) -> copy.addressesByHeaderHash.put(hash, new ArrayList<>(addresses)));
@@ -129,13 +132,22 @@ final class DurableState {
       super(delegate);
     }
 
+    /** The floor also lets the replica drop ID runs, and confirm a history without them. */
+    @Override
+    public void setRetentionFloor(long position) {
+      checker.checkDrop(clusterId, position);
+      storedPositions.clear(0, (int) position);
+      super.setRetentionFloor(position);
+    }
+
     @Override
     public void flush(Runnable onDurable) {
       BitSet flushed = new BitSet();
-      flushed.set(0, (int) getSize());
+      flushed.set((int) getRetentionFloor(), (int) getSize());
       getMissingRanges().forEach(range -> flushed.clear((int) range.start(), (int) range.end()));
       super.flush(
           () -> {
+            flushed.clear(0, (int) getRetentionFloor());
             storedPositions.or(flushed);
             onDurable.run();
           });

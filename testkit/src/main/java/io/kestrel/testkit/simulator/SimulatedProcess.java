@@ -143,7 +143,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
         switch (pool) {
           case VERIFICATION, CERTIFICATES -> MAX_VERIFICATION_NANOS;
           case READS, CLIENT_READS -> MAX_READ_NANOS;
-          case MAINTENANCE -> MAX_MAINTENANCE_NANOS;
+          case MAINTENANCE, ARCHIVE_READS, ARCHIVE_MAINTENANCE -> MAX_MAINTENANCE_NANOS;
         };
     schedule(
         random.nextLong(maxNanos / 2),

@@ -340,6 +340,7 @@ public final class SimulatedReplica {
             durableState.observeStorage(
                 SimulatedStorage.open(
                     simulation.getRunLayout(),
+                    simulation.getArchives()::getStore,
                     disk,
                     task ->
                         process.schedule(

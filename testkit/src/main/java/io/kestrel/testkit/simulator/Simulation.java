@@ -53,7 +53,9 @@ public final class Simulation {
   private final Genesis genesis;
   private final EntryChecker entryChecker;
   private final OrderChecker orderChecker = new OrderChecker(this::checkEntry);
-  private final DurabilityChecker durabilityChecker = new DurabilityChecker(orderChecker);
+  private final SimulatedArchives archives = new SimulatedArchives(this);
+  private final DurabilityChecker durabilityChecker =
+      new DurabilityChecker(orderChecker, new ArchiveRecords(archives::getStore));
   private final SimulatedOperator operator;
   private final SimulatedBanks banks;
   private double[][] roundTripsMillis = {};
@@ -326,6 +328,10 @@ public final class Simulation {
 
   public BackfillFaults getBackfillFaults() {
     return network.getBackfillFaults();
+  }
+
+  public SimulatedArchives getArchives() {
+    return archives;
   }
 
   public SimulatedBootstrap getBootstrap() {

@@ -165,7 +165,8 @@ class VotingRuleTest {
             storage.snapshots(),
             storage.proofs(),
             storage.epochKeys(),
-            storage.evidence());
+            storage.evidence(),
+            storage.archives());
       }
     };
   }

@@ -3,6 +3,7 @@ package io.kestrel.core.api.call;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.EntryTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
  */
 public final class WorkerQueue {
   private static final int MAX_BATCH_TASK_COUNT = 16;
+  private static final int MAX_ARCHIVE_TASK_COUNT = 2;
 
   /**
    * A batch ends with the answer that reaches this size, which bounds what a client leaves unread.
@@ -29,11 +31,16 @@ public final class WorkerQueue {
 
   private record Task(Outbox outbox, Supplier<Result> work) {}
 
+  /** Waits apart from the batches, so that an archive delays no other task. */
+  private record ArchiveTask(Outbox outbox, EntryTask<Result> task) {}
+
   private final Environment environment;
   private final int maxBatchCount;
   private final TokenBucket answerBytes;
   private final Deque<Task> tasks = new ArrayDeque<>(0);
+  private final Deque<ArchiveTask> archiveTasks = new ArrayDeque<>(0);
   private int batchCount;
+  private int archiveTaskCount;
 
   /** Creates a queue that runs up to {@code maxBatchCount} batches at once. */
   public WorkerQueue(int maxBatchCount, int bytesPerSecond, Environment environment) {
@@ -73,21 +80,26 @@ public final class WorkerQueue {
   }
 
   /** Runs on a worker, and returns the results of a prefix of {@code batch}. */
-  private static List<Result> runBatch(List<Task> batch) {
-    List<Result> results = new ArrayList<>(batch.size());
+  private static List<EntryTask<Result>> runBatch(List<Task> batch) {
+    List<EntryTask<Result>> results = new ArrayList<>(batch.size());
     int sizeBytes = 0;
     while (results.size() < batch.size() && sizeBytes < MAX_BATCH_BYTES) {
-      results.add(batch.get(results.size()).work().get());
-      sizeBytes += results.getLast().sizeBytes();
+      results.add(EntryTask.startTask(batch.get(results.size()).work()));
+      Result result = results.getLast().findResult();
+      sizeBytes += result == null ? 0 : result.sizeBytes();
     }
     return results;
   }
 
-  private void finishBatch(List<Task> batch, List<Result> results) {
+  private void finishBatch(List<Task> batch, List<EntryTask<Result>> results) {
     batch.subList(results.size(), batch.size()).reversed().forEach(tasks::addFirst);
-    for (Result result : results) {
-      answerBytes.charge(result.sizeBytes());
-      result.delivery().run();
+    for (int index = 0; index < results.size(); index++) {
+      Result result = results.get(index).findResult();
+      if (result == null) {
+        addArchiveTask(batch.get(index).outbox(), results.get(index));
+      } else {
+        deliverResult(result);
+      }
     }
     long delayNanos = answerBytes.getDelayNanos();
     if (delayNanos == 0) {
@@ -95,6 +107,41 @@ public final class WorkerQueue {
     } else {
       var _ = environment.scheduler().schedule(delayNanos, this::releaseBatch);
     }
+  }
+
+  private void deliverResult(Result result) {
+    answerBytes.charge(result.sizeBytes());
+    result.delivery().run();
+  }
+
+  private void addArchiveTask(Outbox outbox, EntryTask<Result> task) {
+    archiveTasks.add(new ArchiveTask(outbox, task));
+    startArchiveTasks();
+  }
+
+  private void startArchiveTasks() {
+    while (archiveTaskCount < MAX_ARCHIVE_TASK_COUNT && !archiveTasks.isEmpty()) {
+      ArchiveTask next = archiveTasks.remove();
+      if (!next.outbox().isWritable()) {
+        next.outbox().awaitWritable(() -> addArchiveTask(next.outbox(), next.task()));
+        continue;
+      }
+      archiveTaskCount++;
+      next.task()
+          .awaitResult(
+              result -> {
+                deliverResult(result);
+                var _ =
+                    environment
+                        .scheduler()
+                        .schedule(answerBytes.getDelayNanos(), this::releaseArchiveTask);
+              });
+    }
+  }
+
+  private void releaseArchiveTask() {
+    archiveTaskCount--;
+    startArchiveTasks();
   }
 
   private void releaseBatch() {

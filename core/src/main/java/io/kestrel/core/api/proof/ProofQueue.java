@@ -5,6 +5,7 @@ import io.kestrel.core.api.call.Outbox;
 import io.kestrel.core.api.call.WorkerQueue;
 import io.kestrel.core.api.checkpoint.CheckpointCertifier;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
@@ -108,7 +109,7 @@ public final class ProofQueue {
     prover.runStep(
         recent,
         () -> {
-          List<ProvenPage> pages = provePages(checkpoint, covered);
+          List<ProvenPage> pages = provePages(checkpoint, new ArrayDeque<>(covered));
           return new WorkerQueue.Result(
               pages.stream().mapToInt(page -> page.entries().getSerializedSize()).sum(),
               () -> sendPages(checkpoint.statement(), pages));
@@ -121,9 +122,9 @@ public final class ProofQueue {
     List<ProvenPage> pages = new ArrayList<>();
     while (pages.size() < MAX_STEP_PAGE_COUNT
         && startsBelow(covered, checkpoint.statement().size())) {
-      ProvenPage page = provePage(checkpoint, covered);
+      ProvenPage page = provePage(checkpoint, covered, /* isFirst= */ pages.isEmpty());
       pages.add(page);
-      if (page.failure() != null) {
+      if (page.failure() != null || page.entryCount() == 0) {
         break;
       }
       removeEntries(covered, page.entryCount());
@@ -132,7 +133,8 @@ public final class ProofQueue {
   }
 
   /** Stops inside a range when the page or the checkpoint ends there. */
-  private ProvenPage provePage(Certified<Checkpoint> checkpoint, Deque<PendingRange> covered) {
+  private ProvenPage provePage(
+      Certified<Checkpoint> checkpoint, Deque<PendingRange> covered, boolean isFirst) {
     ProofPage page = new ProofPage(store, checkpoint);
     long entryCount = 0;
     try {
@@ -146,6 +148,11 @@ public final class ProofQueue {
       }
     } catch (CallException exception) {
       return new ProvenPage(page.build(), entryCount, exception.getFailure());
+    } catch (EntryTask.PageRequired exception) {
+      // What is proved leaves now, so a repetition proves nothing twice.
+      if (isFirst && entryCount == 0) {
+        throw exception;
+      }
     }
     return new ProvenPage(page.build(), entryCount, null);
   }

@@ -11,6 +11,7 @@ import io.kestrel.core.api.checkpoint.WaitList;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ProvenEntries;
@@ -173,6 +174,8 @@ public final class ReadSteps {
             return new WorkerQueue.Result(
                 result instanceof Message answer ? answer.getSerializedSize() : 0,
                 () -> call.runStep(() -> onResult.accept(result)));
+          } catch (EntryTask.PageRequired exception) {
+            throw exception;
           } catch (RuntimeException exception) {
             return new WorkerQueue.Result(0, () -> call.failWithException(exception));
           }

@@ -157,7 +157,7 @@ public final class EntryBackfill {
   /**
    * Reads the missing ranges from the store: after a restore, and periodically to notice damage.
    */
-  void reloadMissingRanges() {
+  public void reloadMissingRanges() {
     List<PositionRange> ranges = entries.getMissingRanges();
     if (missingPositions.isEmpty() && !ranges.isEmpty()) {
       diagnostics.recordEvent("backfill_started", "firstPosition=%d", ranges.getFirst().start());

@@ -30,7 +30,9 @@ public final class EntryScrubber {
 
   /** Starts at a random position, so that frequent restarts leave no part unread. */
   public void start() {
-    scheduleStep(environment.random().nextLong(entries.getSize() + 1));
+    scheduleStep(
+        environment.random().nextLong(entries.getSize() + 1 - entries.getRetentionFloor())
+            + entries.getRetentionFloor());
   }
 
   private void scheduleStep(long position) {
@@ -48,7 +50,10 @@ public final class EntryScrubber {
         .workers()
         .submit(
             Workers.Pool.MAINTENANCE,
-            () -> entries.scrubEntries(position < size ? position : 0, STEP_BYTES),
+            () ->
+                entries.scrubEntries(
+                    Math.max(entries.getRetentionFloor(), position < size ? position : 0),
+                    STEP_BYTES),
             // At the end it wraps at once: a growing ledger would otherwise keep it there.
             end -> scheduleStep(end < size ? end : 0));
   }

@@ -17,6 +17,7 @@ public final class StoredHistory {
   private final ReplicaStorage storage;
   private final Ledger ledger;
   private final BooleanSupplier isCompleteVoter;
+  private final BooleanSupplier isArchiveIntact;
   private final Workers workers;
   private long durableSize;
   private boolean flushRequested;
@@ -33,7 +34,9 @@ public final class StoredHistory {
       ReplicaStorage storage,
       Ledger ledger,
       BooleanSupplier isCompleteVoter,
+      BooleanSupplier isArchiveIntact,
       Workers workers) {
+    this.isArchiveIntact = isArchiveIntact;
     this.ownClusterId = ownClusterId;
     this.storage = storage;
     this.ledger = ledger;
@@ -55,7 +58,7 @@ public final class StoredHistory {
 
   public SyncResponse confirmEpoch(long epoch) {
     return isCompleteVoter.getAsBoolean() && epoch <= ledger.getConfiguration(ownClusterId).epoch()
-        ? confirmSize(ledger.getClusters().get(ownClusterId).getEpochStartPosition() + 1)
+        ? confirmLocalSize(ledger.getClusters().get(ownClusterId).getEpochStartPosition() + 1)
         : new SyncResponse.Unavailable();
   }
 
@@ -68,10 +71,18 @@ public final class StoredHistory {
         ledger.getClusters().stream()
             .mapToLong(ClusterState::getRetirementPosition)
             .reduce(ledger.getClusters().get(ownClusterId).getEpochStartPosition(), Math::max);
-    return confirmSize(lastPosition + 1) instanceof SyncResponse.Stored;
+    return confirmLocalSize(lastPosition + 1) instanceof SyncResponse.Stored;
   }
 
+  /** Confirms the archive too, on which the retirement of another region relies. */
   public SyncResponse confirmSize(long ledgerSize) {
+    return isArchiveIntact.getAsBoolean()
+        ? confirmLocalSize(ledgerSize)
+        : new SyncResponse.Unavailable();
+  }
+
+  /** Confirms the positions from the retention floor on. */
+  public SyncResponse confirmLocalSize(long ledgerSize) {
     if (ledgerSize > ledger.getSize() || !isCompleteVoter.getAsBoolean()) {
       return new SyncResponse.Unavailable();
     }

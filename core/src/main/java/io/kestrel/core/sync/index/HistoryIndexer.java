@@ -121,7 +121,7 @@ public final class HistoryIndexer implements IndexCoverage {
 
   @Override
   public boolean hasAllIdsLocally() {
-    return !isInvalid && skippedIds.positions().containsAll(store.getUnindexedPositions());
+    return !isInvalid && skippedIds.positions().containsAll(computeUnstoredPositions());
   }
 
   /**
@@ -139,7 +139,16 @@ public final class HistoryIndexer implements IndexCoverage {
   }
 
   public long countUnindexedEntries() {
-    return isInvalid ? entries.getSize() : store.getUnindexedPositions().countPositions();
+    return isInvalid ? entries.getSize() : computeUnstoredPositions().countPositions();
+  }
+
+  /** Returns the positions that lack a local run, except those whose runs are in the archive. */
+  public RangeSet computeUnstoredPositions() {
+    long length = store.getFinalRangeEntryCount();
+    long archivedSize = entries.getRetentionFloor() / length * length;
+    return store
+        .getUnindexedPositions()
+        .computeDifference(new RangeSet(new PositionRange(0, archivedSize)));
   }
 
   /** Returns the positions whose IDs this replica needs, and has not indexed. */
@@ -308,6 +317,7 @@ public final class HistoryIndexer implements IndexCoverage {
     while (!isInvalid && taskCount < MAX_TASK_COUNT && !isPaused.getAsBoolean()) {
       RangeSet blocked = missing.copy();
       blocked.addAll(unverifiedPositions);
+      blocked.add(new PositionRange(0, entries.getRetentionFloor()));
       // Duplicate checks wait for the gaps, and not for what remote runs cover.
       PositionRange range =
           Stream.of(store.getGaps(), store.getUnindexedPositions())

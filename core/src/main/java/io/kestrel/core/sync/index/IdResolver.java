@@ -2,11 +2,13 @@ package io.kestrel.core.sync.index;
 
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.request.FastestPeerClient;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -73,7 +75,10 @@ public final class IdResolver implements TransferIdIndex {
       Environment environment) {
     this.indexer = indexer;
     this.environment = environment;
-    blockReader = new RunBlockReader(ledger, directory, client, environment);
+    blockReader =
+        new RunBlockReader(
+            new FastestPeerClient(ledger, directory, client, Topic.SYNC, environment),
+            environment.diagnostics());
   }
 
   @Override

@@ -1,12 +1,11 @@
 package io.kestrel.core.sync.index;
 
-import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
-import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.core.sync.trust.OfferSigner;
+import io.kestrel.core.sync.trust.SignatureCollector;
 import io.kestrel.ledger.CertifiedRuns;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
@@ -15,9 +14,8 @@ import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.command.IdRunStatement;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.ReplicaOperation;
-import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.membership.VoterSignature;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -25,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +81,7 @@ public final class RunCertifier {
   /** Returns the signing step of a voter that has each run of {@code statement}. */
   public Supplier<SyncResponse> prepareSignature(IdRunStatement statement) {
     return statement.runs().stream().allMatch(run -> store.findManifest(run) != null)
-        ? signer.prepareRunSignature(statement)
+        ? signer.prepareSignature(statement)
         : SyncResponse.Unavailable::new;
   }
 
@@ -116,49 +113,21 @@ public final class RunCertifier {
   }
 
   private void collectSignatures(Configuration configuration, IdRunStatement statement) {
-    List<VoterSignature> signatures = new ArrayList<>();
-    Consumer<VoterSignature> addSignature =
-        signature -> {
-          signatures.add(signature);
-          if (signatures.size() == configuration.getWeakQuorumSize()) {
-            operation =
-                new ReplicaOperation.CertifyIdRuns(
-                    statement, SignatureSet.createSorted(signatures));
-          }
-        };
+    SignatureCollector collector =
+        new SignatureCollector(
+            configuration,
+            statement,
+            signatures -> operation = new ReplicaOperation.CertifyIdRuns(statement, signatures));
     for (Voter voter : configuration.voters()) {
-      int voterIndex = configuration.findVoterIndex(voter.getIdentityKey());
-      if (!voter.getIdentityKey().equals(signer.identityKey())) {
-        requestSignature(configuration, voterIndex, statement, addSignature);
+      PublicKey key = voter.getIdentityKey();
+      if (!key.equals(signer.identityKey())) {
+        collector.requestSignature(
+            client, signer.signing(), key, new SyncRequest.SignRuns(statement));
       } else if (prepareSignature(statement).get() instanceof SyncResponse.RunSignature own) {
-        addSignature.accept(new VoterSignature(voterIndex, own.signature()));
+        collector.addSignature(
+            new VoterSignature(configuration.findVoterIndex(key), own.signature()));
       }
     }
-  }
-
-  private void requestSignature(
-      Configuration configuration,
-      int voterIndex,
-      IdRunStatement statement,
-      Consumer<VoterSignature> onSignature) {
-    client.sendRequest(
-        configuration.voters().get(voterIndex).getIdentityKey(),
-        Topic.SYNC,
-        new SyncRequest.SignRuns(statement),
-        2 * ROUND_NANOS,
-        response -> {
-          VoterSignature signature =
-              new VoterSignature(
-                  voterIndex, response.requireType(SyncResponse.RunSignature.class).signature());
-          new SignatureSet(List.of(signature))
-              .verify(signer.signing(), configuration, 1, Domain.ID_RUN_STATEMENT, statement);
-          return signature;
-        },
-        outcome -> {
-          if (outcome instanceof RequestOutcome.Verified<VoterSignature> verified) {
-            onSignature.accept(verified.value());
-          }
-        });
   }
 
   /** Returns those of {@code runs} that one operation can certify. */

@@ -42,6 +42,12 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case GET_RUN_FILTERS -> SyncRequest.GetRunFilters.decode(reader);
           case GET_RUN_BLOCKS -> SyncRequest.GetRunBlocks.decode(reader);
           case SIGN_RUNS -> SyncRequest.SignRuns.decode(reader);
+          case SIGN_HISTORY -> SyncRequest.SignHistory.decode(reader);
+          case GET_RUN_PARTITION -> SyncRequest.GetRunPartition.decode(reader);
+          case GET_SEGMENT_ROOTS -> SyncRequest.GetSegmentRoots.decode(reader);
+          case GET_BALANCE_PART -> SyncRequest.GetBalancePart.decode(reader);
+          case RUN_PARTITION -> SyncResponse.RunPartition.decode(reader);
+          case SEGMENT_ROOTS -> SyncResponse.Roots.decode(reader);
           case PROOFS -> SyncResponse.Proofs.decode(reader);
           case OFFER -> SyncResponse.Offer.decode(reader);
           case CHUNK -> SyncResponse.Chunk.decode(reader);

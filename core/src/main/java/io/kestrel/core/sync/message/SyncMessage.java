@@ -19,6 +19,10 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     GET_RUN_FILTERS,
     GET_RUN_BLOCKS,
     SIGN_RUNS,
+    SIGN_HISTORY,
+    GET_RUN_PARTITION,
+    GET_SEGMENT_ROOTS,
+    GET_BALANCE_PART,
     PROOFS,
     OFFER,
     CHUNK,
@@ -29,6 +33,8 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     RUN_MANIFEST,
     RUN_FILTERS,
     RUN_BLOCKS,
+    RUN_PARTITION,
+    SEGMENT_ROOTS,
     RUN_SIGNATURE;
 
     public boolean isRequest() {

@@ -4,6 +4,7 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.command.IdRunStatement;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -148,6 +149,92 @@ public sealed interface SyncRequest extends SyncMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.write(run).writeList(keys);
+    }
+  }
+
+  /** Asks for the filter, the directory and the rows of one partition of an ID run. */
+  record GetRunPartition(IdRun run, int partition) implements SyncRequest {
+
+    static GetRunPartition decode(ByteReader reader) {
+      return new GetRunPartition(IdRun.decode(reader), reader.readShort());
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_RUN_PARTITION;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(run).writeShort(partition);
+    }
+  }
+
+  /** Asks a voter to verify the range of {@code statement}, and to sign it. */
+  record SignHistory(HistoryStatement statement) implements SyncRequest {
+
+    static SignHistory decode(ByteReader reader) {
+      return new SignHistory(HistoryStatement.decode(reader));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.SIGN_HISTORY;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(statement);
+    }
+  }
+
+  /** Asks for the roots of consecutive segments, with their proof in a tree of whole segments. */
+  record GetSegmentRoots(long firstIndex, int count, long treeSegmentCount) implements SyncRequest {
+    public static final int MAX_COUNT = 4096;
+
+    static GetSegmentRoots decode(ByteReader reader) {
+      long firstIndex = reader.readNonNegativeLong("firstIndex");
+      int count = reader.readShort();
+      long treeSegmentCount = reader.readNonNegativeLong("treeSegmentCount");
+      if (count < 1 || count > Math.min(MAX_COUNT, treeSegmentCount - firstIndex)) {
+        throw new DecodeException(
+            "root request has count=%d, expected 1 to %d within the tree"
+                .formatted(count, MAX_COUNT));
+      }
+      return new GetSegmentRoots(firstIndex, count, treeSegmentCount);
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_SEGMENT_ROOTS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(firstIndex).writeShort(count).writeLong(treeSegmentCount);
+    }
+  }
+
+  /** Asks for bytes of the balance index's saved state or of its samples, or for their hash. */
+  record GetBalancePart(boolean isState, long offset, int length, boolean isHashOnly)
+      implements SyncRequest {
+
+    static GetBalancePart decode(ByteReader reader) {
+      return new GetBalancePart(
+          reader.readBoolean(),
+          reader.readNonNegativeLong("offset"),
+          Math.clamp(reader.readInt(), 0, SnapshotManifest.CHUNK_SIZE_BYTES),
+          reader.readBoolean());
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_BALANCE_PART;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeBoolean(isState).writeLong(offset).writeInt(length).writeBoolean(isHashOnly);
     }
   }
 

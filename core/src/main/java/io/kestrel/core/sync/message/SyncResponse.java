@@ -9,6 +9,7 @@ import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.AdditionStatement;
@@ -200,6 +201,44 @@ public sealed interface SyncResponse extends SyncMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeList(blocks);
+    }
+  }
+
+  /** The filter, the directory and the rows of a partition. */
+  record RunPartition(byte[] bytes) implements SyncResponse {
+
+    static RunPartition decode(ByteReader reader) {
+      return new RunPartition(reader.readBytes(Network.MAX_MESSAGE_BYTES));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.RUN_PARTITION;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeBytes(bytes);
+    }
+  }
+
+  /** The roots of consecutive segments, and the range proof of their entries. */
+  record Roots(List<Hash> roots, MerkleProof proof) implements SyncResponse {
+
+    static Roots decode(ByteReader reader) {
+      return new Roots(
+          reader.readList(SyncRequest.GetSegmentRoots.MAX_COUNT, Hash::decode),
+          MerkleProof.decode(reader));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.SEGMENT_ROOTS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeList(roots).write(proof);
     }
   }
 

@@ -6,7 +6,7 @@ import io.kestrel.core.sync.message.SnapshotOffer;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;
-import io.kestrel.protocol.command.IdRunStatement;
+import io.kestrel.protocol.command.VoterStatement;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Signs snapshot offers, additions and ID runs as a voter of the own cluster's executed
+ * Signs snapshot offers, additions and statements as a voter of the own cluster's executed
  * configuration.
  */
 public record OfferSigner(
@@ -44,7 +44,7 @@ public record OfferSigner(
   }
 
   /** Does the same for {@code statement}, which the caller knows to be true. */
-  public Supplier<SyncResponse> prepareRunSignature(IdRunStatement statement) {
+  public Supplier<SyncResponse> prepareSignature(VoterStatement statement) {
     if (!ledger.getTopology().clusterIds().contains(clusterId)) {
       return SyncResponse.Unavailable::new;
     }
@@ -53,8 +53,7 @@ public record OfferSigner(
     if (key == null || !statement.matchesConfiguration(configuration)) {
       return SyncResponse.Unavailable::new;
     }
-    return () ->
-        new SyncResponse.RunSignature(signing.sign(key, Domain.ID_RUN_STATEMENT, statement));
+    return () -> new SyncResponse.RunSignature(signing.sign(key, statement.getDomain(), statement));
   }
 
   /** Does the same for a statement that {@code addedClusterId} was added. */

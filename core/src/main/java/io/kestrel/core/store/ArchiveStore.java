@@ -1,0 +1,61 @@
+package io.kestrel.core.store;
+
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.merkle.MerkleNodeSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The untrusted store at one {@link ArchiveLocation}. Thread-safe. Its methods block, and throw
+ * {@link ArchiveUnavailableException} if the store fails, or {@link VerificationException} if an
+ * object is absent or damaged.
+ */
+public interface ArchiveStore {
+  /** Opens stores. Thread-safe. */
+  interface Factory {
+    ArchiveStore openStore(ArchiveLocation location);
+  }
+
+  /** A segment whose entries and nodes are verified as they are read. */
+  interface Segment extends MerkleNodeSource {
+    List<byte[]> readEntries(PositionRange range, int maxBytes);
+  }
+
+  /** Collects one segment on the local disk. Calls must not overlap. */
+  interface SegmentUpload extends AutoCloseable {
+    void addEntries(List<byte[]> entries);
+
+    /** Creates the object, unless the added entries lack {@code expectedRoot}. */
+    void createObject(Hash expectedRoot);
+
+    @Override
+    void close();
+  }
+
+  /** Returns the name of the region for which an operator has initialized the store, or null. */
+  @Nullable String readOwner();
+
+  /** Returns whether the store refuses to replace and to delete an object that this creates. */
+  boolean isWriteOnce();
+
+  SegmentUpload startUpload(ArchivedRange range, long segmentIndex);
+
+  Segment openSegment(ArchivedRange range, long segmentIndex, Hash root);
+
+  /** Verifies each byte of a segment without a cache, and returns its size. */
+  long verifySegment(ArchivedRange range, long segmentIndex, Hash root);
+
+  boolean hasSegment(ArchivedRange range, long segmentIndex);
+
+  /** Checks that an object exists, and that the store has committed it. */
+  void requireDurable(String name);
+
+  /** Creates an object, unless one has that name. */
+  void createObject(String name, byte[] content);
+
+  /** Returns {@code length} bytes, or fewer if the object ends first. */
+  byte[] readObject(String name, long offset, int length);
+}

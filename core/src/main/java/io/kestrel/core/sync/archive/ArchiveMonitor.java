@@ -1,0 +1,112 @@
+package io.kestrel.core.sync.archive;
+
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.ArchiveStore;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.SetArchive;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the region's store responds, is its own, and is write-once. Used on the replica
+ * thread.
+ */
+final class ArchiveMonitor {
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A check that succeeds leaves one object in the store. */
+  private static final long PROTECTION_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(6);
+
+  private static final String NOT_CHECKED = "the store has not responded";
+
+  private record Probe(@Nullable String owner, boolean isWriteOnce) {}
+
+  private final ArchiveContext context;
+  private SetArchive settings = SetArchive.NO_ARCHIVE;
+  private String problem = "";
+  private boolean isReachable = true;
+  private boolean isProbing;
+  private long nextProbeNanos;
+  private long protectionExpiryNanos;
+
+  ArchiveMonitor(ArchiveContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns why nothing may be recorded or dropped; empty if the store is usable or there is none.
+   */
+  String getProblem() {
+    return isProbeOverdue() || !settings.equals(context.getHistory().settings())
+        ? NOT_CHECKED
+        : problem;
+  }
+
+  /** Returns whether a read is worth an attempt. A former archive is not probed. */
+  boolean mayServeReads() {
+    return (isReachable && !isProbeOverdue()) || context.getHistory().formerArchive() != null;
+  }
+
+  void onTick() {
+    if (isProbing) {
+      return;
+    }
+    long nowNanos = context.getNowNanos();
+    if (!settings.equals(context.getHistory().settings())) {
+      settings = context.getHistory().settings();
+      problem = settings.location() == null ? "" : NOT_CHECKED;
+      nextProbeNanos = nowNanos;
+      protectionExpiryNanos = nowNanos;
+    }
+    ArchiveLocation location = settings.location();
+    if (location == null || nowNanos < nextProbeNanos) {
+      return;
+    }
+    isProbing = true;
+    nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    String regionName =
+        context.signer().ledger().getClusters().get(context.signer().clusterId()).getName();
+    boolean checksProtection = !settings.allowsMutableStore() && nowNanos >= protectionExpiryNanos;
+    context.submitTask(
+        Workers.Pool.ARCHIVE_READS,
+        () -> {
+          ArchiveStore store = context.storage().archives().openStore(location);
+          String owner = store.readOwner();
+          return new Probe(
+              owner, regionName.equals(owner) && (!checksProtection || store.isWriteOnce()));
+        },
+        outcome -> {
+          Probe probe = outcome.value();
+          isProbing = false;
+          isReachable = probe != null;
+          setProblem(probe == null ? outcome.problem() : describeProblem(probe, regionName));
+          if (checksProtection && problem.isEmpty()) {
+            protectionExpiryNanos = nowNanos + PROTECTION_LIFETIME_NANOS;
+          }
+        });
+  }
+
+  private boolean isProbeOverdue() {
+    return isProbing && context.getNowNanos() > nextProbeNanos;
+  }
+
+  private static String describeProblem(Probe probe, String regionName) {
+    if (probe.owner() == null) {
+      return "the store has no owner; mount it, or run `kestrel archive init`";
+    }
+    if (!probe.owner().equals(regionName)) {
+      return "the store has owner=%s, expected %s; each region needs its own store"
+          .formatted(probe.owner(), regionName);
+    }
+    return probe.isWriteOnce()
+        ? ""
+        : "this replica can replace or delete objects, expected a write-once store";
+  }
+
+  private void setProblem(String newProblem) {
+    if (!newProblem.isEmpty() && (problem.isEmpty() || problem.equals(NOT_CHECKED))) {
+      context.environment().diagnostics().recordEvent("archive_unusable", "%s", newProblem);
+    }
+    problem = newProblem;
+  }
+}

@@ -1,0 +1,159 @@
+package io.kestrel.core.sync.archive;
+
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.sync.index.HistoryIndexer;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.ledger.RegionHistory;
+import io.kestrel.protocol.command.HistoryStatement;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.crypto.PublicKey;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the history that the ledger's {@link RegionHistory} assigns to this replica and its
+ * region's archive. docs/protocol.md has the rule for dropping. Used on the replica thread.
+ */
+public final class ArchiveSync {
+  private static final long CALL_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long BULK_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** What the rest of the replica knows about its stored history. */
+  public interface LocalHistory {
+    /** Returns whether this replica holds and has verified all that it must. */
+    boolean isComplete();
+
+    /** Returns whether that is durable up to {@code size}. Otherwise it may start a flush. */
+    boolean confirmSize(long size);
+
+    long getSnapshotSize();
+
+    void onFloorChanged();
+  }
+
+  private final ArchiveContext context;
+  private final LocalHistory local;
+  private final ArchiveMonitor monitor;
+  private final ArchiveReader reader;
+  private final ArchiveScrubber scrubber;
+  private final HistorySigner signer;
+  private final HistoryCertifier certifier;
+  private final HistoryPruner pruner;
+  private final RootBackfill roots;
+  private final BalanceIndexBackfill balances;
+
+  public ArchiveSync(ArchiveContext context, HistoryIndexer indexer, LocalHistory local) {
+    this.context = context;
+    this.local = local;
+    monitor = new ArchiveMonitor(context);
+    reader = new ArchiveReader(context);
+    scrubber = new ArchiveScrubber(context, reader);
+    signer = new HistorySigner(context, this::isReady, local::confirmSize);
+    certifier =
+        new HistoryCertifier(
+            context,
+            new ArchiveFetcher(context, reader, monitor, Topic.BULK_SYNC, BULK_READ_TIMEOUT_NANOS));
+    pruner = new HistoryPruner(context);
+    roots = new RootBackfill(context, indexer);
+    balances = new BalanceIndexBackfill(context);
+    ArchiveFetcher fetcher =
+        new ArchiveFetcher(context, reader, monitor, Topic.SYNC, CALL_READ_TIMEOUT_NANOS);
+    context
+        .storage()
+        .entries()
+        .setPageLoader(new PageLoader(fetcher, context.environment().workers()));
+  }
+
+  /** Called before the backfill reads the missing ranges. */
+  public void onRestored() {
+    pruner.onRestored();
+    roots.onRestored();
+  }
+
+  public void onTick() {
+    monitor.onTick();
+    if (pruner.updateFloor(local.getSnapshotSize(), isArchiveIntact())) {
+      if (!local.isComplete()) {
+        roots.requireAllRoots();
+      }
+      local.onFloorChanged();
+    }
+    pruner.startNextStep();
+    roots.startNextStep(pruner.getPrunedFloor());
+    if (roots.isComplete()) {
+      balances.startNextSteps();
+    }
+    boolean isReady = isReady();
+    if (isReady) {
+      scrubber.startNextStep();
+    }
+    certifier.onTick(isReady, scrubber.listDamagedRanges());
+  }
+
+  /**
+   * Returns whether the ledger allows this replica's floor, and it can verify each dropped segment.
+   */
+  public boolean isComplete() {
+    return roots.isComplete()
+        && context.storage().entries().getRetentionFloor()
+            <= context.getHistory().getRetentionFloor();
+  }
+
+  /** Returns whether the region's archive has all that it must, as far as this replica knows. */
+  public boolean isArchiveIntact() {
+    RegionHistory history = context.getHistory();
+    return history.getRetentionFloor() == 0
+        || (history.holdsDroppedPrefix()
+            && monitor.getProblem().isEmpty()
+            && scrubber.listDamagedRanges().isEmpty());
+  }
+
+  /** Returns the record that this replica should submit, or null. */
+  public @Nullable Operation findOperation() {
+    return certifier.findOperation();
+  }
+
+  /** Returns the blocking read of the archive that answers {@code request}, or null if none can. */
+  public @Nullable Supplier<SyncResponse> prepareArchiveRead(SyncRequest request) {
+    return monitor.mayServeReads() ? reader.prepareResponse(request) : null;
+  }
+
+  public Supplier<SyncResponse> prepareSignature(PublicKey requester, HistoryStatement statement) {
+    return signer.prepareSignature(requester, statement);
+  }
+
+  public Supplier<SyncResponse> prepareRoots(SyncRequest.GetSegmentRoots request) {
+    return () -> RootBackfill.readRoots(context, request);
+  }
+
+  /** The index of an incomplete replica may have summed entries that it will refute. */
+  public Supplier<SyncResponse> prepareBalancePart(SyncRequest.GetBalancePart request) {
+    return local.isComplete()
+        ? () -> BalanceIndexBackfill.readPart(context.storage().balanceIndex(), request)
+        : SyncResponse.Unavailable::new;
+  }
+
+  public ArchiveStatus getStatus() {
+    RegionHistory history = context.getHistory();
+    long floor = context.storage().entries().getRetentionFloor();
+    long retainedCount = history.settings().retainedEntryCount();
+    return new ArchiveStatus(
+        Objects.toString(history.settings().location(), ""),
+        monitor.getProblem(),
+        retainedCount,
+        history.heldSize(),
+        floor,
+        history.archive() == null
+            ? 0
+            : Math.max(0, context.signer().ledger().getSize() - floor - retainedCount),
+        Math.max(0, history.droppedSize() - history.heldSize()),
+        scrubber.listDamagedRanges().size());
+  }
+
+  private boolean isReady() {
+    return local.isComplete() && monitor.getProblem().isEmpty();
+  }
+}

@@ -1,0 +1,223 @@
+package io.kestrel.core.sync.archive;
+
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.BalanceIndex;
+import io.kestrel.core.store.EntryTask;
+import io.kestrel.core.sync.message.SnapshotManifest;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.core.sync.request.RequestOutcome;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the {@link BalanceIndex} up to the retention floor. It copies the index of one region's
+ * voters, each part once f + 1 of them agree on it. Meanwhile, and for what that index lacks, it
+ * reads the archive. Used on the replica thread.
+ */
+final class BalanceIndexBackfill {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ArchiveContext context;
+  private final BalanceIndex index;
+  private ByteWriter state = new ByteWriter();
+
+  /** Negative until the state is complete. */
+  private long totalSampleBytes = -1;
+
+  private long copiedSampleBytes;
+  private int failureCount;
+  private long retryNanos = Long.MIN_VALUE;
+  private boolean isCopying;
+  private boolean isIndexing;
+
+  BalanceIndexBackfill(ArchiveContext context) {
+    this.context = context;
+    index = context.storage().balanceIndex();
+  }
+
+  /** Runs on a worker. */
+  static SyncResponse readPart(BalanceIndex index, SyncRequest.GetBalancePart request) {
+    byte[] bytes = index.readSavedPart(request.isState(), request.offset(), request.length());
+    if (bytes == null) {
+      return new SyncResponse.Unavailable();
+    }
+    return new SyncResponse.Chunk(request.isHashOnly() ? computeHash(bytes).toBytes() : bytes);
+  }
+
+  void startNextSteps() {
+    if (index.getIndexedSize() >= context.storage().entries().getRetentionFloor()) {
+      if (!isCopying && state.getSize() > 0) {
+        restartCopy();
+      }
+      return;
+    }
+    if (!isCopying && context.getNowNanos() >= retryNanos) {
+      copyNextPart();
+    }
+    if (!isIndexing) {
+      isIndexing = true;
+      EntryTask.submitTask(
+          context.environment().workers(),
+          Workers.Pool.MAINTENANCE,
+          index::indexEntries,
+          _ -> isIndexing = false);
+    }
+  }
+
+  private void copyNextPart() {
+    isCopying = true;
+    boolean isState = totalSampleBytes < 0;
+    long offset = isState ? state.getSize() : copiedSampleBytes;
+    int length =
+        (int)
+            Math.min(
+                SnapshotManifest.CHUNK_SIZE_BYTES,
+                isState ? Long.MAX_VALUE : totalSampleBytes - offset);
+    new PartVote(selectConfiguration(), bytes -> storePart(bytes, length))
+        .sendRequests(isState, offset, length);
+  }
+
+  /**
+   * The own region comes first. After a failure with each of its voters as the source, the next one
+   * does.
+   */
+  private Configuration selectConfiguration() {
+    Ledger ledger = context.signer().ledger();
+    List<Configuration> rotation =
+        ledger.getTopology().clusterIds().stream()
+            .sorted(Comparator.comparing(clusterId -> clusterId != context.signer().clusterId()))
+            .map(ledger::getConfiguration)
+            .flatMap(
+                configuration ->
+                    Collections.nCopies(configuration.voters().size(), configuration).stream())
+            .toList();
+    return rotation.get(failureCount % rotation.size());
+  }
+
+  private void storePart(byte @Nullable [] bytes, int requestedLength) {
+    if (bytes == null) {
+      isCopying = false;
+      failureCount++;
+      return;
+    }
+    context
+        .environment()
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> applyPart(bytes, requestedLength),
+            continues -> {
+              isCopying = false;
+              if (!continues) {
+                if (totalSampleBytes >= 0) {
+                  context.environment().diagnostics().countEvent("balance_index_copied");
+                }
+                restartCopy();
+              }
+              startNextSteps();
+            });
+  }
+
+  /**
+   * Runs on a worker, while no other thread uses the copy. Returns whether a further part is
+   * needed.
+   */
+  private boolean applyPart(byte[] bytes, int requestedLength) {
+    if (totalSampleBytes >= 0) {
+      index.importSamples(copiedSampleBytes, bytes);
+      copiedSampleBytes += bytes.length;
+    } else {
+      state.writeRaw(bytes);
+      if (bytes.length == requestedLength) {
+        return true;
+      }
+      totalSampleBytes = index.countSampleBytes(state.toByteArray());
+    }
+    if (copiedSampleBytes == totalSampleBytes) {
+      index.importState(state.toByteArray());
+    }
+    return copiedSampleBytes < totalSampleBytes;
+  }
+
+  private void restartCopy() {
+    state = new ByteWriter();
+    totalSampleBytes = -1;
+    copiedSampleBytes = 0;
+    retryNanos = context.getNowNanos() + RETRY_DELAY_NANOS;
+  }
+
+  private static Hash computeHash(byte[] bytes) {
+    return Hash.compute(Domain.BALANCE_INDEX_PART, bytes);
+  }
+
+  /** Asks one voter for a part, and the others for its hash. */
+  private final class PartVote {
+    private final Configuration configuration;
+    private final Consumer<byte @Nullable []> onFinished;
+    private final List<ByteBuffer> hashes = new ArrayList<>();
+    private byte[] part = new byte[0];
+    private @Nullable ByteBuffer partHash;
+    private int pendingCount;
+    private boolean isFinished;
+
+    PartVote(Configuration configuration, Consumer<byte @Nullable []> onFinished) {
+      this.configuration = configuration;
+      this.onFinished = onFinished;
+    }
+
+    void sendRequests(boolean isState, long offset, int length) {
+      List<PublicKey> voters =
+          configuration.voters().reversed().stream()
+              .map(Voter::getIdentityKey)
+              .filter(key -> !key.equals(context.signer().identityKey()))
+              .toList();
+      pendingCount = voters.size();
+      for (PublicKey voter : voters) {
+        boolean isSource = voter.equals(voters.get(failureCount % voters.size()));
+        context
+            .client()
+            .sendRequest(
+                voter,
+                Topic.BULK_SYNC,
+                new SyncRequest.GetBalancePart(isState, offset, length, !isSource),
+                TIMEOUT_NANOS,
+                response -> response.requireType(SyncResponse.Chunk.class).bytes(),
+                outcome -> recordOutcome(isSource, outcome));
+      }
+    }
+
+    private void recordOutcome(boolean isSource, RequestOutcome<byte[]> outcome) {
+      pendingCount--;
+      if (outcome instanceof RequestOutcome.Verified<byte[]> verified) {
+        hashes.add(
+            ByteBuffer.wrap(isSource ? computeHash(verified.value()).toBytes() : verified.value()));
+        if (isSource) {
+          part = verified.value();
+          partHash = hashes.getLast();
+        }
+      }
+      boolean isAgreed =
+          Collections.frequency(hashes, partHash) >= configuration.getWeakQuorumSize();
+      if (!isFinished && (isAgreed || pendingCount == 0)) {
+        isFinished = true;
+        onFinished.accept(isAgreed ? part : null);
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.kestrel.core.sync.archive;
+
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.ledger.Archive;
+import io.kestrel.ledger.CertifiedRuns;
+import io.kestrel.ledger.RegionHistory;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when this voter proposes the region's next range, or the repair of a damaged one. Every
+ * voter would, but each after another delay, so usually one does. Used on the replica thread.
+ */
+final class HistoryCertifier {
+  private final ArchiveContext context;
+  private final ArchiveFetcher fetcher;
+  private final NavigableMap<Long, HistoryProposal> proposalsByStart = new TreeMap<>();
+  private final RankDelay appendDelay = new RankDelay();
+  private final RankDelay repairDelay = new RankDelay();
+
+  /** Measures how long the range at one position has been due. */
+  private final class RankDelay {
+    private long position = Entry.NO_POSITION;
+    private long startNanos;
+
+    boolean hasElapsed(long duePosition, long delayNanos) {
+      if (position != duePosition) {
+        position = duePosition;
+        startNanos = context.getNowNanos();
+      }
+      return context.getNowNanos() - startNanos >= delayNanos;
+    }
+
+    void reset() {
+      position = Entry.NO_POSITION;
+    }
+  }
+
+  HistoryCertifier(ArchiveContext context, ArchiveFetcher fetcher) {
+    this.context = context;
+    this.fetcher = fetcher;
+  }
+
+  /** Returns the operation that this replica should submit now, or null. */
+  @Nullable Operation findOperation() {
+    Configuration configuration = context.findConfiguration();
+    return configuration == null
+        ? null
+        : proposalsByStart.values().stream()
+            .flatMap(proposal -> Stream.ofNullable(proposal.findOperation(configuration)))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** {@code isReady} tells that this replica is complete, and its region's store is usable. */
+  void onTick(boolean isReady, Collection<ArchivedRange> damagedRanges) {
+    proposalsByStart.values().removeIf(HistoryProposal::cancelIfObsolete);
+    Configuration configuration = context.findConfiguration();
+    if (configuration == null || !isReady) {
+      appendDelay.reset();
+      repairDelay.reset();
+      return;
+    }
+    // A range that no source has delays no other.
+    PositionRange damaged =
+        damagedRanges.stream()
+            .filter(range -> !awaitsRetry(range.start()))
+            .map(range -> new PositionRange(range.start(), range.end()))
+            .findFirst()
+            .orElse(null);
+    continueProposal(configuration, damaged, repairDelay);
+    continueProposal(configuration, findNextRange(), appendDelay);
+  }
+
+  private boolean awaitsRetry(long start) {
+    HistoryProposal proposal = proposalsByStart.get(start);
+    return proposal != null && proposal.awaitsRetry();
+  }
+
+  private void continueProposal(
+      Configuration configuration, @Nullable PositionRange due, RankDelay delay) {
+    if (due == null) {
+      delay.reset();
+      return;
+    }
+    HistoryProposal proposal = proposalsByStart.get(due.start());
+    if (proposal == null) {
+      boolean hasArchive = context.getHistory().archive() != null;
+      Hash nameSeed =
+          hasArchive
+              ? NameSeeds.createSeed(context.signer().identityKey(), context.environment().random())
+              : Hash.ZERO;
+      ArchivedRange range = new ArchivedRange(due.start(), due.end(), nameSeed);
+      List<ArchiveObject> objects =
+          hasArchive ? ArchiveObject.listObjects(context, range) : List.of();
+      if (objects == null
+          || !delay.hasElapsed(
+              due.start(),
+              computeRank(configuration, due.start())
+                  * HistoryProposal.computeTimeoutNanos(objects.size()))) {
+        return;
+      }
+      proposal = new HistoryProposal(context, fetcher, range, objects);
+      proposalsByStart.put(due.start(), proposal);
+    }
+    proposal.continueProposal(configuration);
+  }
+
+  /** A region without an archive certifies only what another region has archived. */
+  private @Nullable PositionRange findNextRange() {
+    RegionHistory history = context.getHistory();
+    long start = history.heldSize();
+    if (history.archive() == null) {
+      long end =
+          context.signer().ledger().getClusters().stream()
+              .filter(cluster -> cluster.isListed() && cluster.getHistory().archive() != null)
+              .mapToLong(cluster -> cluster.getHistory().heldSize())
+              .reduce(context.getSegmentRange(history.droppedSize() - 1).end(), Math::max);
+      return end > start ? new PositionRange(start, end) : null;
+    }
+    long end = Math.min(computeArchivableSize(), start + getMaxRangeEntryCount());
+    return end - start >= getMinRangeEntryCount() || (end > start && !history.holdsDroppedPrefix())
+        ? new PositionRange(start, end)
+        : null;
+  }
+
+  /**
+   * A cut with a command commits later than others, so ranges are as long as the retention allows.
+   */
+  private long getMinRangeEntryCount() {
+    return Math.clamp(
+        context.getHistory().settings().retainedEntryCount() / 4, 1, getMaxRangeEntryCount());
+  }
+
+  private long getMaxRangeEntryCount() {
+    return (long) HistorySigner.MAX_RANGE_SEGMENT_COUNT << context.getSegmentLevel();
+  }
+
+  /** A range includes the final runs that end in it, so it waits for their certification. */
+  private long computeArchivableSize() {
+    CertifiedRuns certified = context.signer().ledger().getCertifiedRuns();
+    long length = context.storage().idIndex().getFinalRangeEntryCount();
+    long finalRunCount =
+        certified.runs().stream().takeWhile(run -> run.end() - run.start() == length).count();
+    return context
+        .getSegmentRange(Math.min(certified.getEnd(), (finalRunCount + 1) * length - 1))
+        .start();
+  }
+
+  /** The uploader of the preceding range comes first, so a failed voter delays only one range. */
+  private long computeRank(Configuration configuration, long position) {
+    Archive archive = context.getHistory().archive();
+    ArchivedRange preceding = archive == null ? null : archive.findRange(position - 1);
+    return configuration.voters().stream()
+        .map(Voter::getIdentityKey)
+        .sorted(
+            Comparator.comparing(
+                key -> preceding == null || !NameSeeds.isUploadedBy(preceding, key)))
+        .takeWhile(key -> !key.equals(context.signer().identityKey()))
+        .filter(context::isAvailableVoter)
+        .count();
+  }
+}

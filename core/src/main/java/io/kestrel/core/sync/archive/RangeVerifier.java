@@ -1,0 +1,42 @@
+package io.kestrel.core.sync.archive;
+
+import io.kestrel.core.runtime.Workers;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads the objects of a range back, one at a time. Used on the replica thread. */
+record RangeVerifier(ArchiveContext context, ArchiveLocation location) {
+  /** {@code onOutcome} receives the first failure, or the success of the last object. */
+  void verifyRange(ArchivedRange range, Consumer<ArchiveOutcome<Long>> onOutcome) {
+    List<ArchiveObject> objects = ArchiveObject.listObjects(context, range);
+    if (objects == null) {
+      onOutcome.accept(
+          ArchiveOutcome.createFailure("this replica lacks the manifest of an ID run"));
+    } else {
+      verifyObjects(objects.iterator(), onOutcome);
+    }
+  }
+
+  void verifyObject(ArchiveObject object, Consumer<ArchiveOutcome<Long>> onOutcome) {
+    context.submitTask(
+        Workers.Pool.ARCHIVE_MAINTENANCE,
+        () -> object.verifyContent(context, context.storage().archives().openStore(location)),
+        onOutcome);
+  }
+
+  private void verifyObjects(
+      Iterator<ArchiveObject> objects, Consumer<ArchiveOutcome<Long>> onOutcome) {
+    verifyObject(
+        objects.next(),
+        outcome -> {
+          if (outcome.value() != null && objects.hasNext()) {
+            verifyObjects(objects, onOutcome);
+          } else {
+            onOutcome.accept(outcome);
+          }
+        });
+  }
+}

@@ -1,0 +1,82 @@
+package io.kestrel.core.sync.archive;
+
+import io.kestrel.core.store.ArchiveStore;
+import io.kestrel.core.store.IdRows;
+import io.kestrel.core.store.RunManifest;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.List;
+
+/**
+ * The objects of an archived ID run: its manifest, and its partitions in groups. A partition is its
+ * filter, its directory and its rows. Thread-safe; methods with a store block, and verify what they
+ * read.
+ */
+record RunObjects(ArchivedRange range, RunManifest manifest) {
+  /** About 7 MB. */
+  private static final int GROUP_PARTITION_COUNT = 16;
+
+  static RunManifest readManifest(ArchiveStore store, ArchivedRange range, IdRun run) {
+    return RunManifest.decodeVerified(
+        run, store.readObject(formatManifestName(range, run), 0, RunManifest.MAX_SIZE_BYTES));
+  }
+
+  static String formatManifestName(ArchivedRange range, IdRun run) {
+    return range.formatObjectName("run-" + run.start());
+  }
+
+  String formatGroupName(int group) {
+    return range.formatObjectName("run-" + manifest.getRun().start() + "-" + group);
+  }
+
+  int getGroupCount() {
+    return Math.ceilDiv(manifest.getHeader().getPartitionCount(), GROUP_PARTITION_COUNT);
+  }
+
+  /** Returns the first partition of {@code group}, which may be the count of groups. */
+  int getFirstPartition(int group) {
+    return Math.min(group * GROUP_PARTITION_COUNT, manifest.getHeader().getPartitionCount());
+  }
+
+  byte[] readPartition(ArchiveStore store, int partition) {
+    byte[] bytes =
+        readBytes(store, partition, 0, manifest.getHeader().getPartitionBytes(partition));
+    manifest.verifyPartition(partition, bytes);
+    return bytes;
+  }
+
+  RunManifest.ProvedBlock readBlock(ArchiveStore store, TransferKey key) {
+    RunManifest.Header header = manifest.getHeader();
+    long[] row = IdRows.encodeKeys(List.of(key));
+    int partition = manifest.findPartition(row, 0);
+    int directoryOffset = header.getFilterBytes(partition);
+    byte[] directory =
+        readBytes(
+            store,
+            partition,
+            directoryOffset,
+            header.getBlockCount(partition) * RunManifest.DIRECTORY_RECORD_BYTES);
+    manifest.verifyDirectory(partition, directory);
+    int blockBytes = IdRows.SIZE_BYTES << header.blockLevel();
+    int offset =
+        directoryOffset + directory.length + RunManifest.findBlock(directory, row, 0) * blockBytes;
+    var proved =
+        new RunManifest.ProvedBlock(
+            directory,
+            readBytes(
+                store,
+                partition,
+                offset,
+                Math.min(blockBytes, header.getPartitionBytes(partition) - offset)));
+    var _ = manifest.findPosition(row, 0, proved);
+    return proved;
+  }
+
+  private byte[] readBytes(ArchiveStore store, int partition, int offset, int length) {
+    long partitionOffset =
+        (long) (partition % GROUP_PARTITION_COUNT) * manifest.getHeader().getPartitionBytes(0);
+    return store.readObject(
+        formatGroupName(partition / GROUP_PARTITION_COUNT), partitionOffset + offset, length);
+  }
+}

@@ -1,0 +1,125 @@
+package io.kestrel.storage;
+
+import io.kestrel.core.store.ArchiveUnavailableException;
+import io.kestrel.ledger.Archive;
+import io.kestrel.ledger.RegionHistory;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.storage.archive.ObjectFile;
+import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileNames;
+import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.entries.SegmentLayout;
+import java.nio.file.Path;
+import java.nio.file.ReadOnlyFileSystemException;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of a data directory, with the segments that its replica has dropped read from the
+ * archive. Read-only. The replica may be running, and drop further segments.
+ */
+final class WholeEntriesDirectory implements Directory {
+  private static final int SEGMENT_LEVEL = SegmentLayout.DEFAULT.segmentLevel();
+  private static final Pattern SEALED_NAME = Pattern.compile("(0[0-9]{18})-[0-9]+\\.segment");
+
+  private final Path dataDirectory;
+  private final Directory local;
+  private final ObjectStores stores;
+  private volatile RegionHistory history = RegionHistory.INITIAL;
+
+  WholeEntriesDirectory(Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
+    local = new FileSystemDirectory(dataDirectory.resolve(DirectoryStorage.ENTRIES_DIRECTORY));
+    stores = ObjectStores.createForDataDirectory(dataDirectory);
+  }
+
+  @Override
+  public List<String> listFiles(String suffix) {
+    List<String> names = local.listFiles("");
+    // A replica drops its first file first.
+    boolean hasFirstFile =
+        !names.isEmpty() && names.getFirst().startsWith(FileNames.formatName(0, ""));
+    long droppedCount = hasFirstFile ? 0 : reloadHistory().getRetentionFloor() >>> SEGMENT_LEVEL;
+    String firstLocalName = FileNames.formatName(droppedCount << SEGMENT_LEVEL, "");
+    return Stream.concat(
+            LongStream.range(0, droppedCount).mapToObj(WholeEntriesDirectory::formatName),
+            names.stream().filter(name -> droppedCount == 0 || name.compareTo(firstLocalName) >= 0))
+        .filter(name -> name.endsWith(suffix))
+        .toList();
+  }
+
+  @Override
+  public @Nullable DiskFile openForReading(String name) {
+    DiskFile file = local.openForReading(name);
+    Matcher sealed = SEALED_NAME.matcher(name);
+    if (file != null || !sealed.matches()) {
+      return file;
+    }
+    long start = Long.parseLong(sealed.group(1));
+    RegionHistory current = start < history.getRetentionFloor() ? history : reloadHistory();
+    if (start >= current.getRetentionFloor() || !name.equals(formatName(start >>> SEGMENT_LEVEL))) {
+      return null;
+    }
+    for (Archive archive : current.listReadableArchives()) {
+      ArchivedRange range = archive.findRange(start);
+      file =
+          range == null
+              ? null
+              : ObjectFile.openSegment(
+                  stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
+      if (file != null) {
+        return file;
+      }
+    }
+    throw new ArchiveUnavailableException(
+        "the archive lacks the segment with start=%d; wait for its repair, or read another region"
+            .formatted(start),
+        null);
+  }
+
+  @Override
+  public Directory openSubdirectory(String name) {
+    throw new ReadOnlyFileSystemException();
+  }
+
+  @Override
+  public DiskFile openForWriting(String name) {
+    throw new ReadOnlyFileSystemException();
+  }
+
+  @Override
+  public void rename(String oldName, String newName) {
+    throw new ReadOnlyFileSystemException();
+  }
+
+  @Override
+  public void delete(String name) {
+    throw new ReadOnlyFileSystemException();
+  }
+
+  @Override
+  public void sync() {}
+
+  private RegionHistory reloadHistory() {
+    Integer clusterId = DataLabel.read(new FileSystemDirectory(dataDirectory)).clusterId();
+    Backup newest = clusterId == null ? null : Backup.find(dataDirectory);
+    if (newest != null) {
+      newest.getSnapshot().ledgerState().getClusters().stream()
+          .filter(cluster -> Objects.equals(cluster.getClusterId(), clusterId))
+          .forEach(cluster -> history = cluster.getHistory());
+    }
+    return history;
+  }
+
+  private static String formatName(long segmentIndex) {
+    return FileNames.formatName(segmentIndex << SEGMENT_LEVEL, "-")
+        + FileNames.formatName((segmentIndex + 1) << SEGMENT_LEVEL, ".segment");
+  }
+}

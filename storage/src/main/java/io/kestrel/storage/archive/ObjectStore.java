@@ -1,0 +1,33 @@
+package io.kestrel.storage.archive;
+
+import io.kestrel.core.store.ArchiveUnavailableException;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.storage.disk.ByteRangeSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Named, immutable objects. Thread-safe. Its methods block, and throw {@link
+ * ArchiveUnavailableException} if the store fails.
+ */
+public interface ObjectStore {
+  long ABSENT = -1;
+
+  /** Returns an object's size, or {@link #ABSENT}. */
+  long getSize(String name);
+
+  /** Returns {@code length} bytes, fewer if the object ends first, or null if it is absent. */
+  byte @Nullable [] readRange(String name, long offset, int length);
+
+  /** Durably creates an object, unless one has that name. */
+  void createObject(String name, ByteRangeSource content);
+
+  /** Creates a probe object, and returns whether the store refuses to replace and to delete it. */
+  boolean isWriteOnce();
+
+  /** Throws {@link VerificationException} unless an existing object is stored as a new one is. */
+  default void requireDurable(String name) {}
+
+  /** Returns the names with {@code prefix}. Only offline tools list, since anyone can add names. */
+  List<String> listNames(String prefix);
+}

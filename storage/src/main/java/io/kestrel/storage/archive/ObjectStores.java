@@ -1,0 +1,55 @@
+package io.kestrel.storage.archive;
+
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.genesis.Names;
+import io.kestrel.storage.disk.ByteRangeSource;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the real stores, each once. Thread-safe. */
+public final class ObjectStores {
+  /** The file beside a data directory with the keys of buckets, in the format of the AWS CLI. */
+  public static final String CREDENTIALS_FILE_NAME = "archive-credentials";
+
+  private static final String OWNER_OBJECT_NAME = "owner";
+
+  private final Path credentialsFile;
+  private final Map<ArchiveLocation, ObjectStore> stores = new ConcurrentHashMap<>();
+
+  public ObjectStores(Path credentialsFile) {
+    this.credentialsFile = credentialsFile;
+  }
+
+  public static ObjectStores createForDataDirectory(Path dataDirectory) {
+    return new ObjectStores(
+        dataDirectory.toAbsolutePath().normalize().resolveSibling(CREDENTIALS_FILE_NAME));
+  }
+
+  /** Assigns {@code store} to a region unless it has an owner, and returns its owner. */
+  public static @Nullable String claimStore(ObjectStore store, String regionName) {
+    store.createObject(
+        OWNER_OBJECT_NAME, ByteRangeSource.wrap(regionName.getBytes(StandardCharsets.UTF_8)));
+    return readOwner(store);
+  }
+
+  static @Nullable String readOwner(ObjectStore store) {
+    byte[] bytes = store.readRange(OWNER_OBJECT_NAME, 0, Names.MAX_NAME_BYTES);
+    return bytes == null
+        ? null
+        : new String(bytes, StandardCharsets.UTF_8).replaceAll("[^!-~]", "?");
+  }
+
+  public ObjectStore openStore(ArchiveLocation location) {
+    return stores.computeIfAbsent(location, this::createStore);
+  }
+
+  private ObjectStore createStore(ArchiveLocation location) {
+    ArchiveLocation.Bucket bucket = location.findBucket();
+    return bucket == null
+        ? new DirectoryObjectStore(Path.of(location.text()))
+        : new S3ObjectStore(bucket, credentialsFile);
+  }
+}

@@ -1,0 +1,73 @@
+package io.kestrel.testkit.simulator;
+
+import io.kestrel.ledger.Archive;
+import io.kestrel.ledger.RegionHistory;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SetArchive;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import io.kestrel.testkit.disk.SimulatedStorage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The stores of the regions' archives, and what an operator does with them. */
+public final class SimulatedArchives {
+  private final Simulation simulation;
+  private final Map<ArchiveLocation, SimulatedObjectStore> stores = new HashMap<>();
+
+  SimulatedArchives(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  public SimulatedObjectStore getStore(ArchiveLocation location) {
+    return stores.computeIfAbsent(location, _ -> new SimulatedObjectStore());
+  }
+
+  /** Initializes a new store for a region. */
+  public ArchiveLocation createStore(int clusterId) {
+    ArchiveLocation location = new ArchiveLocation("/archive-" + stores.size());
+    initializeStore(location, clusterId);
+    return location;
+  }
+
+  public void initializeStore(ArchiveLocation location, int clusterId) {
+    var _ = ObjectStores.claimStore(getStore(location), simulation.getRegions().get(clusterId));
+  }
+
+  /** With a null {@code location}, the region's voters store everything again. */
+  public CompletableFuture<ResultCode> setArchive(
+      int clusterId, @Nullable ArchiveLocation location, long retainedEntryCount) {
+    return simulation
+        .getOperator()
+        .submit(
+            new Scope.RegionScope(clusterId),
+            List.of(new SetArchive(location, retainedEntryCount, /* allowsMutableStore= */ false)));
+  }
+
+  public RegionHistory getHistory(int clusterId) {
+    return simulation.getNewestLedger().getClusters().get(clusterId).getHistory();
+  }
+
+  /**
+   * Returns whether the region holds all that it has dropped, and each recorded segment is intact.
+   */
+  public boolean isIntact(int clusterId) {
+    RegionHistory history = getHistory(clusterId);
+    Archive archive = history.archive();
+    int level = SimulatedStorage.SETTINGS.layout().segmentLevel();
+    return history.holdsDroppedPrefix()
+        && (archive == null
+            || archive.ranges().stream()
+                .flatMap(
+                    range ->
+                        LongStream.range(range.start() >>> level, range.end() >>> level)
+                            .mapToObj(index -> range.formatObjectName("segment-" + index)))
+                .allMatch(getStore(archive.location())::isIntact));
+  }
+}
