@@ -38,7 +38,7 @@ final class IdentityMutations {
             "client.BankQueue",
             "return !disablesHistoryCheck;",
             "return true;",
-            Detector.create("simulator.FalseHistoryHintTest", "oneVoterCannotHideAnOldPayment", 0),
+            Detector.create("simulator.FalseHistoryHintTest", "oneVoterCannotHideAnOldPayment"),
             "position of the resend"),
         new Mutation(
             "identity: old request after a migration in the same batch",

@@ -17,16 +17,21 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.forwarding.ForwardingSink;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One voter says that a bank started migrated, which would turn its history check off. */
 final class FalseHistoryHintTest {
-  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4), Rules.V3);
+  @Test
+  void oneVoterCannotHideAnOldPayment() {
+    for (int liarIndex = 0; liarIndex < 4; liarIndex++) {
+      assertResendIsNotPaid(liarIndex);
+    }
+  }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3})
-  void oneVoterCannotHideAnOldPayment(int liarIndex) {
+  private static void assertResendIsNotPaid(int liarIndex) {
+    Simulation simulation = new Simulation(SimulationSettings.create(1, 4), Rules.V3);
     simulation
         .getReplicas()
         .get(liarIndex)
@@ -39,12 +44,12 @@ final class FalseHistoryHintTest {
             });
     simulation.start();
     UUID id = new UUID(-1, 1);
-    long position = submitPayment(requireNonNull(PaymentKeys.findFirstReleaseKey(id)));
+    long position = submitPayment(simulation, requireNonNull(PaymentKeys.findFirstReleaseKey(id)));
 
-    assertThat(submitPayment(id)).as("position of the resend").isEqualTo(position);
+    assertThat(submitPayment(simulation, id)).as("position of the resend").isEqualTo(position);
   }
 
-  private long submitPayment(UUID id) {
+  private static long submitPayment(Simulation simulation, UUID id) {
     Transfer payment = createPayment(id, null);
     simulation.getBanks().recordSigned(payment);
     BankClient bank = simulation.getBanks().getClient(0);
