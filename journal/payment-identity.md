@@ -50,3 +50,13 @@ A transfer that has both keys would close a cycle, so it is [sent without the cl
 ## Following costs few reads
 
 A resend under a key that only a duplicate has needs a further entry. One call for each would exceed a bank's 2,000 reads a second on a large file, so `PaymentFollower` has one look-up per bank at a time, for up to 512 submissions.
+
+## A CSV `id` and a `TxId` stay different identifiers
+
+One text as a row's `id` and as a `TxId` is two payments. A row's alternate ID is free, so it could carry the `TxId`'s key, as `--id` does. That was rejected:
+
+- **It would lose payments.** The two come from different systems of a bank, and both are often counters. Row `1001` and `TxId` `1001` with equal accounts and amount would be one payment, and the second would be reported as settled without moving money. With other content, the conflict would use up a UETR.
+- **It cannot be exact.** An `id` ignores letter case and leading zeros, and a `TxId` does not. The rows `pay-1` and `PAY-1` are one payment, which would have to be the `TxId`s `pay-1` and `PAY-1`, which are two. The derivations cannot change, since old files must still collide.
+- **It would change old answers.** Where a release paid both, repeating either paid file would become a conflict, "keys of two payments". Repeating any other old CSV file would add a duplicate entry for each row.
+
+A text as `--id` or `transfer_id` has no stated kind, so it takes both keys, and a look-up tries both. Each identifier is therefore the same key in every interface that can state it.

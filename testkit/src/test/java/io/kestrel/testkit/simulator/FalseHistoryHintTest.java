@@ -18,8 +18,6 @@ import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.forwarding.ForwardingSink;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One voter says that a bank started migrated, which would turn its history check off. */
 final class FalseHistoryHintTest {
