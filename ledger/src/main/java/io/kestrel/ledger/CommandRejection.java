@@ -22,7 +22,6 @@ final class CommandRejection extends RuntimeException {
     this.code = code;
   }
 
-  /** Rejects {@code key} unless it is a point of full order, which alone resists forgery. */
   /** Requires the signatures of f + 1 voters of the active {@code cluster}'s current epoch. */
   static void requireWeakQuorum(
       SigningContext signing,
@@ -52,6 +51,7 @@ final class CommandRejection extends RuntimeException {
     }
   }
 
+  /** Rejects {@code key} unless it is a point of full order, which alone resists forgery. */
   static void requireValidKey(SignatureScheme scheme, PublicKey key) {
     if (!scheme.isValidPublicKey(key)) {
       throw new CommandRejection(
