@@ -68,7 +68,9 @@ export class BankClient {
     const { networkId } = genesis;
     const { clusterId } = configuration;
     const context = new SigningContext(networkId);
-    this.cluster = new Cluster(context, options, seedAddresses, configuration);
+    this.cluster = new Cluster(context, options, seedAddresses, configuration, [
+      ...genesis.regions.values(),
+    ]);
     this.sentIds = new SentIds({ networkId, bankId, clusterId }, options.stateFile);
     this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds, (submission, ids) =>
       this.sender.addSubmission(submission, ids),

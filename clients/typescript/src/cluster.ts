@@ -1,5 +1,6 @@
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { isDeepStrictEqual } from "node:util";
 import { ByteReader, requireValid } from "./codec.js";
 import {
   getFaultTolerance,
@@ -25,10 +26,13 @@ interface Endpoint {
   identityKey?: Buffer;
 }
 
-/** Follows one cluster's configuration by proofs, and keeps sessions to its replicas. */
+/** Follows the home cluster's configuration by proofs, and keeps sessions to its replicas. */
 export class Cluster {
   /** By `getEndpointId`. */
   private readonly sessions = new Map<string, Session>();
+  /** The newest verified configuration of each cluster to which the bank can move. */
+  private readonly otherConfigurations: Map<number, Configuration>;
+  private homeGeneration = 0;
   private isClosed = false;
   private hasBankStartedMigrated = false;
 
@@ -37,7 +41,16 @@ export class Cluster {
     private readonly key: BankKey,
     private readonly seedAddresses: string[],
     private configuration: Configuration,
-  ) {}
+    otherConfigurations: Configuration[] = [],
+  ) {
+    this.otherConfigurations = new Map(
+      otherConfigurations.map((other) => [other.clusterId, other]),
+    );
+  }
+
+  getHomeGeneration(): number {
+    return this.homeGeneration;
+  }
 
   /** Returns the newest verified configuration. */
   getConfiguration(): Configuration {
@@ -112,6 +125,9 @@ export class Cluster {
       configuration = this.configuration;
       signal.throwIfAborted();
       await this.pollConfirmations(configuration, signal);
+      if (configuration === this.configuration) {
+        this.followMove();
+      }
     } while (configuration !== this.configuration);
     const voterIds = configuration.voters.map(getEndpointId);
     this.closeSessions((id) => !voterIds.includes(id));
@@ -168,6 +184,28 @@ export class Cluster {
   close(): void {
     this.isClosed = true;
     this.closeSessions(() => true);
+  }
+
+  /** Adopts a later home generation on which f + 1 voters agree, and its cluster. */
+  private followMove(): void {
+    const { clusterId } = this.configuration;
+    const homes = this.listClaims()
+      .filter(({ homeGeneration }) => homeGeneration > this.homeGeneration)
+      .map(({ homeGeneration, refusal }) => ({
+        homeGeneration,
+        homeClusterId: refusal?.code === "WRONG_REGION" ? refusal.homeClusterId! : clusterId,
+      }));
+    const home = homes.find(
+      (candidate) =>
+        homes.filter((other) => isDeepStrictEqual(other, candidate)).length >
+        getFaultTolerance(this.configuration),
+    );
+    this.otherConfigurations.set(clusterId, this.configuration);
+    const configuration = home && this.otherConfigurations.get(home.homeClusterId);
+    if (configuration) {
+      this.homeGeneration = home.homeGeneration;
+      this.configuration = configuration;
+    }
   }
 
   /** Returns once a quorum has confirmed `configuration`, or a proof has replaced it. */

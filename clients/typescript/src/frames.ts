@@ -24,6 +24,7 @@ export interface ClientFrame {
 export interface Failure {
   code: string;
   message: string;
+  homeClusterId?: number;
 }
 
 export interface ReplicaState {
@@ -46,6 +47,7 @@ export interface ServerFrame {
     writeRefusal: Failure | null;
     bankMigrated: boolean;
     bankStartedMigrated: boolean;
+    homeGeneration?: number;
   };
   receipts?: ProvenEntries;
   transferStatuses?: { recorded: ProvenEntries | null; absence: Buffer };

@@ -20,6 +20,7 @@ const ATTEMPT_TIMEOUT_MILLIS = 3_000;
 const MIN_RETRY_DELAY_MILLIS = 100;
 const MAX_RETRY_DELAY_MILLIS = 1_000;
 const REQUEST_LIFETIME_MILLIS = 30_000n;
+const UNBOUNDED_EXPIRY_MILLIS = 1n << 64n;
 /** At either limit, submissions wait unsigned, and then share requests. */
 const MAX_OPEN_REQUEST_COUNT = 32;
 const MAX_OPEN_TRANSFER_COUNT = 8_192;
@@ -119,12 +120,15 @@ export class Sender {
     const expiryMillis = chainTimeMillis + REQUEST_LIFETIME_MILLIS;
     const isBankMigrated = this.cluster.isBankMigrated();
     const batch = this.takeBatch(isBankMigrated);
+    const homeGeneration = this.cluster.getHomeGeneration();
+    // No home can prove that the requests for a moved bank's other homes have expired.
+    const savedExpiryMillis = homeGeneration === 0 ? expiryMillis : UNBOUNDED_EXPIRY_MILLIS;
     const unsentIds = new Set(batch.flatMap(({ item }) => listKeys(item)));
     try {
-      const sendable = batch.length === 0 ? [] : await this.saveBatch(batch, expiryMillis);
+      const sendable = batch.length === 0 ? [] : await this.saveBatch(batch, savedExpiryMillis);
       if (sendable.length > 0) {
         const items = sendable.map(({ item }) => item);
-        const target = { clusterId, expiryMillis, isBankMigrated };
+        const target = { clusterId, expiryMillis, isBankMigrated, homeGeneration };
         const request = signRequest(this.context, this.key, target, items);
         const ids = items.flatMap(listKeys);
         ids.forEach((id) => unsentIds.delete(id));

@@ -27,6 +27,7 @@ export interface WriteClaim {
   refusal: Failure | null;
   isBankMigrated: boolean;
   hasBankStartedMigrated: boolean;
+  homeGeneration: number;
 }
 
 /** One bank's stream to one replica. Nothing that it returns is verified. */
@@ -72,6 +73,7 @@ export class Session {
           refusal: this.authentication.refusal ?? this.state.writeRefusal,
           isBankMigrated: this.authentication.isBankMigrated,
           hasBankStartedMigrated: this.authentication.hasBankStartedMigrated,
+          homeGeneration: this.authentication.homeGeneration,
         }
       : undefined;
   }
@@ -134,6 +136,7 @@ export class Session {
       refusal: acknowledgement?.writeRefusal ?? null,
       isBankMigrated: acknowledgement?.bankMigrated ?? false,
       hasBankStartedMigrated: acknowledgement?.bankStartedMigrated ?? false,
+      homeGeneration: acknowledgement?.homeGeneration ?? 0,
     };
   }
 

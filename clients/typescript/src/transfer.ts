@@ -62,8 +62,8 @@ const EXTENSION_MARKER = 0xff;
 const Flag = { AlternateId: 1, DetailsHash: 2, FileHash: 4, DerivedId: 8 };
 /** The size of the action's fields, by kind. A group's fields start with their size. */
 const ACTION_BYTES = [0, 0, 1, 8, 32, 32, 32, 28, 0, 24];
-/** The home generation and the recovery generation, which are 0. */
-const GENERATIONS = Buffer.alloc(8);
+/** Follows the home generation in a request. */
+const RESERVED_FIELD = Buffer.alloc(4);
 
 /** Validates and copies `transfer`. */
 export function createItem(transfer: Transfer, kind = Kind.Payment): Item {
@@ -172,7 +172,12 @@ export function readItem(reader: ByteReader): Item {
 export function signRequest(
   context: SigningContext,
   key: BankKey,
-  target: { clusterId: number; expiryMillis: bigint; isBankMigrated: boolean },
+  target: {
+    clusterId: number;
+    expiryMillis: bigint;
+    isBankMigrated: boolean;
+    homeGeneration?: number;
+  },
   items: Item[],
 ): Buffer {
   const header = Buffer.concat([
@@ -182,7 +187,9 @@ export function signRequest(
     encodeUnsigned(key.keyId, 4),
     encodeI64(target.expiryMillis),
     encodeUnsigned(items.length, 2),
-    target.isBankMigrated ? GENERATIONS : Buffer.of(),
+    ...(target.isBankMigrated
+      ? [encodeUnsigned(target.homeGeneration ?? 0, 4), RESERVED_FIELD]
+      : []),
   ]);
   const transfers = items.map(encodeItem);
   const hashes = transfers.map((transfer) => computeHash(Domain.Transfer, transfer));

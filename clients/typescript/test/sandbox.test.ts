@@ -341,3 +341,31 @@ test("keeps saving while its replica is removed, and a new client follows from t
   );
   assert.equal(provedAgain?.position, receipts[0]?.position);
 });
+
+test("follows its bank to another region and back", async () => {
+  const client = openClient();
+  const transfer = createTransfer(1n);
+  const [first] = requireRecorded(await client.submitTransfers([transfer]));
+  const regions = [...parseGenesis(readSandboxFile("genesis.toml")).regions].slice(0, 2);
+  for (const [region, { clusterId }] of regions.reverse()) {
+    await runKestrel(
+      "bank",
+      "move",
+      "1",
+      "--home",
+      region,
+      "--profile",
+      "clients/operator.toml",
+      "--sign-with",
+      "operators/network-2.key",
+    );
+
+    const [repeated, next] = requireRecorded(
+      await client.submitTransfers([transfer, createTransfer(1n)]),
+    );
+
+    assert.equal(repeated!.position, first!.position);
+    assert.ok(next!.position > first!.position);
+    assert.equal(client.getConfiguration().clusterId, clusterId);
+  }
+});

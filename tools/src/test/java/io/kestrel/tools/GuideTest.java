@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.server.local.PortReservations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -104,6 +105,15 @@ class GuideTest {
             "Audit passed",
             "KEY_REVOKED",
             "closing balance");
+  }
+
+  @Test
+  void followsGuideForBankMoves() throws IOException, InterruptedException {
+    String output = Guide.runCommands("docs/bank-moves.md", directory, Map.of());
+
+    List<String> receipts = output.lines().filter(line -> line.startsWith("Saved at")).toList();
+    assertThat(receipts.get(1)).isEqualTo(receipts.get(0));
+    assertThat(output).contains("Valid: 2 voters of frankfurt");
   }
 
   @Test

@@ -65,7 +65,6 @@ public enum ResultCode implements Encodable {
   UNKNOWN_SIGNER(186),
   SIGNER_KEY_REVOKED(187),
   SIGNER_NOT_MIGRATED(188),
-  BANK_NOT_MIGRATED(200),
   SIGNER_SUSPENDED(189),
   PAYEE_ACCOUNT_NOT_OWNED(190),
 
@@ -98,6 +97,7 @@ public enum ResultCode implements Encodable {
   CAPACITY_EXCEEDED(71),
   ACCOUNT_NOT_EMPTY(72),
   ACCOUNT_CLOSED(73),
+  BANK_NOT_MIGRATED(74),
 
   // Member, replica and region operations.
   NAME_IN_USE(96),

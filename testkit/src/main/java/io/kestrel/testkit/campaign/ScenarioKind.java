@@ -14,6 +14,7 @@ public enum ScenarioKind {
   IDENTITY,
   ARCHIVE,
   RUNS,
+  MOVES,
   /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
   SETTLEMENT;
 
@@ -34,6 +35,7 @@ public enum ScenarioKind {
       case IDENTITY -> new IdentityScenario(seed);
       case HANDOVER -> new HandoverScenario(seed);
       case ARCHIVE -> new ArchiveScenario(seed);
+      case MOVES -> new BankMoveScenario(seed);
       case RUNS -> new IdRunScenario(seed);
     };
   }

@@ -114,6 +114,13 @@ class CampaignTest {
             "return_return_exceeds_original");
   }
 
+  @Test
+  void banksMoveUnderFaults() {
+    assertThat(Campaign.runSeeds(ScenarioKind.MOVES, 1, 24, _ -> {}).failureBySeed())
+        .as("replay with: kestrel simulate --scenario moves --seeds 1 --first-seed SEED")
+        .isEmpty();
+  }
+
   /** Detects the mutations of settlement, and stops at the first failure. */
   void runSettlementSeeds(int seedCount) {
     for (long seed = 1; seed <= seedCount; seed++) {

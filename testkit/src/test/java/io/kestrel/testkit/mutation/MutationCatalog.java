@@ -35,6 +35,7 @@ final class MutationCatalog {
             CommandMutations.listMutations(),
             IndexMutations.listMutations(),
             IdentityMutations.listMutations(),
+            BankMoveMutations.listMutations(),
             listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),

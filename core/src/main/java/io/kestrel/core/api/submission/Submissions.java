@@ -110,6 +110,7 @@ public final class Submissions {
   private final TransferKeyTable<Submission> waits;
   private final Set<Submission> openSubmissions = new LinkedHashSet<>();
   private int waitingBytes;
+  private long moveCount;
 
   public Submissions(
       ExecutedState state,
@@ -195,8 +196,19 @@ public final class Submissions {
                 .formatted(executedTimeMillis)));
   }
 
-  /** Ends the calls of suspended banks and revoked keys, whose requests the pool has dropped. */
+  /**
+   * Ends the calls of suspended or moved banks and of revoked keys, whose requests the pool has
+   * dropped.
+   */
   public void failBarred() {
+    if (moveCount != ledger.getMoveCount()) {
+      moveCount = ledger.getMoveCount();
+      failIf(
+          submission -> ledger.isVoid(submission.request),
+          Failures.create(
+              ErrorCode.BEHIND,
+              "the bank has moved while the request waited; submit the same IDs at its new home"));
+    }
     long lastArrivalNanos = scheduler.getMonotonicNanos() - BARRED_TIMEOUT_NANOS;
     for (Submission submission :
         openSubmissions.stream().takeWhile(open -> open.arrivalNanos < lastArrivalNanos).toList()) {

@@ -1,0 +1,21 @@
+package io.kestrel.testkit.mutation;
+
+import java.util.List;
+
+/** The injected bugs in the move of a bank. */
+final class BankMoveMutations {
+  private BankMoveMutations() {}
+
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "move: a request of an earlier home generation executes",
+            "ledger.Ledger",
+            "request.getHeader().getHomeGeneration() < bank.homeGeneration()",
+            "request.getHeader().clusterId() != bank.homeClusterId()",
+            Detector.create(
+                "simulator.BankMoveTest",
+                "dropsARequestThatExecutesAfterItsBankHasMovedAwayAndBack"),
+            "P4"));
+  }
+}
