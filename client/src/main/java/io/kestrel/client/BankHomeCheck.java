@@ -35,7 +35,7 @@ final class BankHomeCheck {
   private final FreshnessCheck regionCheck;
   private final Map<Integer, FreshnessCheck> checksByClusterId = new HashMap<>();
 
-  /** The latest poll for each bank's home. A home changes only when it is retired. */
+  /** The latest poll for each bank's home. The router follows the banks that have moved. */
   private final Map<Integer, CompletableFuture<Optional<Integer>>> homePollsByBankId =
       new HashMap<>();
 
@@ -73,6 +73,11 @@ final class BankHomeCheck {
   }
 
   private CompletableFuture<Optional<Integer>> findHome(CallContext callContext, int bankId) {
+    if (router.getHomeGeneration(bankId) > 0) {
+      return CompletableFuture.completedFuture(
+          Optional.ofNullable(router.findSettledBankSession(bankId))
+              .map(ClusterSession::getClusterId));
+    }
     CompletableFuture<Optional<Integer>> poll = homePollsByBankId.get(bankId);
     if (poll == null
         || poll.isCompletedExceptionally()
