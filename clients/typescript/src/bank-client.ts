@@ -37,6 +37,8 @@ export interface BankClientOptions extends BankKey {
   stateFile?: string;
   /** "uetr_only" for a bank that migrated with that policy: `alternateId` is then not recorded. */
   keyPolicy?: KeyPolicy;
+  /** Required with a recovered network's genesis. It confirms that the application has undone the receipts from this position on. */
+  firstVoidPosition?: bigint;
 }
 
 const CLOSED_DETAIL = "CONNECTION_CLOSED: the application closed the client";
@@ -65,13 +67,16 @@ export class BankClient {
     if (!KEY_POLICIES.includes(this.keyPolicy)) {
       throw new RangeError(`keyPolicy="${this.keyPolicy}", expected ${KEY_POLICIES.join(" or ")}`);
     }
-    const { networkId } = genesis;
+    const { networkId, recovery } = genesis;
+    if (recovery && options.firstVoidPosition !== recovery.firstVoidPosition) {
+      throw new RangeError(`firstVoidPosition=${options.firstVoidPosition}, expected ${recovery.firstVoidPosition}: ` + "a recovery has voided the previous network's receipts from that position on");
+    }
     const { clusterId } = configuration;
     const context = new SigningContext(networkId);
     this.cluster = new Cluster(context, options, seedAddresses, configuration, [
       ...genesis.regions.values(),
     ]);
-    this.sentIds = new SentIds({ networkId, bankId, clusterId }, options.stateFile);
+    this.sentIds = new SentIds({ networkId: recovery?.firstNetworkId ?? networkId, bankId, clusterId }, options.stateFile);
     this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds, (submission, ids) =>
       this.sender.addSubmission(submission, ids),
     );

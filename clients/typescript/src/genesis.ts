@@ -1,5 +1,5 @@
 import { parse } from "smol-toml";
-import { encodeI64, encodeList, encodeString, encodeUnsigned, VERSION } from "./codec.js";
+import { ByteReader, encodeI64, encodeList, encodeString, encodeUnsigned, VERSION } from "./codec.js";
 import type { Configuration } from "./configuration.js";
 import { computeHash, Domain } from "./crypto.js";
 
@@ -21,6 +21,8 @@ interface GenesisTable {
   network_id: string;
   /** Absent before rules version 4. */
   rules_version?: number;
+  /** Base64; present only after a recovery. */
+  recovery?: string;
   snapshot_interval: { entries: number; ms: number };
   operators: OperatorsTable;
   regions: { name: string; engine: string; operators: OperatorsTable; voters: VoterTable[] }[];
@@ -31,7 +33,18 @@ export interface Genesis {
   networkId: Buffer;
   /** Each region's configuration of epoch 0, by name. */
   regions: Map<string, Configuration>;
+  /** Present if the network continues the ledger of an earlier one. */
+  recovery?: Recovery;
 }
+
+export interface Recovery {
+  /** Each receipt of the previous network from this position on is lost. */
+  firstVoidPosition: bigint;
+  /** The network in which the ledger began. */
+  firstNetworkId: Buffer;
+}
+
+const HASH_BYTES = 32;
 
 /** Parses the text of a genesis file, and checks that it hashes to its `network_id`. */
 export function parseGenesis(toml: string): Genesis {
@@ -53,7 +66,14 @@ export function parseGenesis(toml: string): Genesis {
     }));
     regions.set(region.name, { clusterId, epoch: 0n, voters });
   });
-  return { networkId, regions };
+  return table.recovery === undefined ? { networkId, regions } : { networkId, regions, recovery: parseRecovery(table.recovery) };
+}
+
+function parseRecovery(base64: string): Recovery {
+  const reader = new ByteReader(Buffer.from(base64, "base64"));
+  const firstVoidPosition = reader.readU64();
+  reader.readRaw(HASH_BYTES);
+  return { firstVoidPosition, firstNetworkId: reader.readRaw(HASH_BYTES) };
 }
 
 /** Returns the API addresses in the text of a `bootstrap.txt`, for `seedAddresses`. */
@@ -90,12 +110,13 @@ function encodeGenesis(table: GenesisTable): Buffer {
   return Buffer.concat([
     table.rules_version === undefined
       ? VERSION
-      : Buffer.concat([Buffer.of(2), encodeUnsigned(table.rules_version, 2)]),
+      : Buffer.concat([Buffer.of(table.recovery === undefined ? 2 : 3), encodeUnsigned(table.rules_version, 2)]),
     encodeString(table.name),
     encodeI64(BigInt(table.snapshot_interval.entries)),
     encodeI64(BigInt(table.snapshot_interval.ms)),
     encodeOperators(table.operators),
     encodeList(regions),
+    Buffer.from(table.recovery ?? "", "base64"),
   ]);
 }
 

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { stringify } from "smol-toml";
-import { parseGenesis } from "../src/index.js";
+import { BankClient, parseGenesis } from "../src/index.js";
 
 const KEY = "ab".repeat(32);
 
@@ -34,4 +36,14 @@ test("rejects a key of another length, although the file keeps its hash", () => 
   ]) {
     assert.throws(() => parseGenesis(formatGenesis(networkId, keys)), /64 hexadecimal digits/);
   }
+});
+
+test("needs the first void position to open a recovered network", () => {
+  const genesis = parseGenesis(readFileSync(new URL("../../test/states/recovered-genesis.toml", import.meta.url), "utf8"));
+  const { privateKey } = generateKeyPairSync("ed25519");
+  const options = { genesis, region: "frankfurt", bankId: 1, keyId: 0, privateKey };
+
+  assert.equal(genesis.recovery?.firstVoidPosition, 9340n);
+  assert.equal(genesis.recovery.firstNetworkId.toString("hex"), "086adcee55438779f3a82b34779c262ffb9b401ee7860ae849f20fa4748dd30e");
+  assert.throws(() => new BankClient(options), /firstVoidPosition=undefined, expected 9340/);
 });

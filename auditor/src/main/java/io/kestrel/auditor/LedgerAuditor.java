@@ -48,7 +48,7 @@ final class LedgerAuditor implements AutoCloseable {
   private static final int MAX_QUEUED_CHUNK_COUNT = 64;
   private static final int BUFFERED_IDS_PER_PARTITION = 1024;
 
-  private final SigningContext signing;
+  private final Genesis genesis;
   private final EntryReplayer replayer;
   private final RootChecker rootChecker;
   private final DuplicateFinder duplicateFinder;
@@ -71,9 +71,12 @@ final class LedgerAuditor implements AutoCloseable {
   /** Prepares to audit a ledger that must have each of {@code checkpoints} as a prefix. */
   LedgerAuditor(Genesis genesis, List<TreeHead> checkpoints, Path temporaryDirectory)
       throws IOException {
-    this.signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
+    this.genesis = genesis;
     this.replayer = new EntryReplayer(genesis, Ed25519.INSTANCE);
     this.rootChecker = new RootChecker(checkpoints);
+    genesis.listLineage().stream()
+        .flatMap(network -> Stream.ofNullable(network.findRecovery()))
+        .forEach(recovery -> rootChecker.addCheckpoint(recovery.prefix()));
     this.checkpointCount = checkpoints.size();
     this.duplicateFinder = new DuplicateFinder(temporaryDirectory, BUFFERED_IDS_PER_PARTITION);
     this.returnChecker = new ReturnChecker(temporaryDirectory, duplicateFinder);
@@ -206,7 +209,13 @@ final class LedgerAuditor implements AutoCloseable {
   private Optional<Finding> verifySignatures(List<RecordedRequest> requests) {
     return requests.stream()
         .filter(request -> request.entries().size() == request.signature().getEntryCount())
-        .flatMap(request -> Stream.ofNullable(request.verifySignature(signing)))
+        .flatMap(
+            request ->
+                Stream.ofNullable(
+                    request.verifySignature(
+                        new SigningContext(
+                            Ed25519.INSTANCE,
+                            genesis.getGenesisAt(request.position()).getNetworkId()))))
         .findFirst();
   }
 

@@ -24,6 +24,7 @@ import io.kestrel.cli.operator.ProposalCommand;
 import io.kestrel.cli.operator.RegionCommand;
 import io.kestrel.cli.operator.RulesCommand;
 import io.kestrel.cli.operator.StatusCommand;
+import io.kestrel.cli.recovery.RecoverCommand;
 import io.kestrel.cli.server.BackupCommand;
 import io.kestrel.cli.server.InitCommand;
 import io.kestrel.cli.server.ServerCommand;
@@ -86,7 +87,8 @@ public final class Main {
           GatewayCommand.class,
           LedgerCommand.class,
           AuditCommand.class,
-          BackupCommand.class);
+          BackupCommand.class,
+          RecoverCommand.class);
 
   private static final Set<String> CONNECTING_COMMANDS =
       Set.of(

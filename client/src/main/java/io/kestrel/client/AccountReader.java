@@ -236,7 +236,7 @@ public abstract sealed class AccountReader extends PrincipalClient
             bankId,
             firstPosition);
     core.execute(reader::startProbes);
-    return new Feed(core, this, reader);
+    return new Feed(core, this, reader, bankId, firstPosition);
   }
 
   private CompletableFuture<Verified<BalanceStatement>> readBalanceBefore(

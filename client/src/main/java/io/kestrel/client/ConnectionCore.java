@@ -103,7 +103,10 @@ final class ConnectionCore {
             seedAddresses,
             runtime.workerExecutor(),
             this::execute);
-    SentIds sentIds = stateStore == null ? SentIds.createInMemory() : stateStore.getSentIds();
+    SentIds sentIds =
+        stateStore == null
+            ? SentIds.createInMemory()
+            : stateStore.getSentIds().withRecoveryCount(genesis.listLineage().size() - 1);
     sentIdRecorder =
         new SentIdRecorder(sentIds, trustedState, runtime.workerExecutor(), this::execute);
     OutcomeReporter reporter =

@@ -1,6 +1,8 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.CallFailedException;
+import io.kestrel.client.state.Adoption;
 import io.kestrel.protocol.api.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +21,17 @@ public final class Feed implements AutoCloseable {
   private final ConnectionCore core;
   private final PrincipalClient client;
   private final FeedReader reader;
+  private final int bankId;
+  private final long firstPosition;
 
-  Feed(ConnectionCore core, PrincipalClient client, FeedReader reader) {
+  Feed(
+      ConnectionCore core,
+      PrincipalClient client,
+      FeedReader reader,
+      int bankId,
+      long firstPosition) {
+    this.bankId = bankId;
+    this.firstPosition = firstPosition;
     this.core = core;
     this.client = client;
     this.reader = reader;
@@ -41,7 +52,7 @@ public final class Feed implements AutoCloseable {
     return core.runCall(
         new CallContext(client::getPrincipal),
         timeout,
-        callContext -> reader.readNext(callContext, timeout.toNanos()),
+        callContext -> requireValidStart().readNext(callContext, timeout.toNanos()),
         () -> reader.isUpToDate() ? Optional.of(List.of()) : Optional.empty());
   }
 
@@ -53,7 +64,7 @@ public final class Feed implements AutoCloseable {
     return core.runCall(
         new CallContext(client::getPrincipal),
         client.getTimeout(),
-        reader::readAvailable,
+        callContext -> requireValidStart().readAvailable(callContext),
         Optional::empty);
   }
 
@@ -71,6 +82,19 @@ public final class Feed implements AutoCloseable {
                         && reader.getCompletedStepCount() != stepCount
                     ? readAcrossGaps()
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private FeedReader requireValidStart() {
+    Adoption adoption = core.getTrustedState().recordFeedStart(bankId, firstPosition);
+    if (adoption != null) {
+      reader.close();
+      throw new CallFailedException(
+          ErrorCode.ROLLED_BACK,
+          "a recovery has voided the entries from position=%d on, and this feed starts at position=%d; undo those entries, and open the feed at position=%d"
+              .formatted(
+                  adoption.firstVoidPosition(), firstPosition, adoption.firstVoidPosition()));
+    }
+    return reader;
   }
 
   @Override

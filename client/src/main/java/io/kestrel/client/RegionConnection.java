@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.state.Adoption;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.client.state.ClusterRecord;
@@ -9,10 +10,13 @@ import io.kestrel.client.state.StateFile;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.genesis.Recovery;
+import io.kestrel.protocol.genesis.RecoverySignatures;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.transfer.KeyPolicy;
@@ -23,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -186,6 +191,9 @@ public final class RegionConnection implements AutoCloseable {
 
     private Builder(Genesis genesis, String regionName) {
       Names.validateName("regionName", regionName);
+      if (genesis.findRecovery() != null) {
+        RecoverySignatures.verifyThreshold(Ed25519.INSTANCE, genesis);
+      }
       this.genesis = genesis;
       this.regionName = regionName;
     }
@@ -251,10 +259,48 @@ public final class RegionConnection implements AutoCloseable {
       return new RegionConnection(this, loadState(), runtime, () -> {});
     }
 
+    /**
+     * Switches the stored state from an earlier network to the recovered one of the genesis. Every
+     * receipt of the earlier network from the result's {@code firstVoidPosition} on is lost.
+     * Repeating it is harmless.
+     *
+     * @throws IllegalArgumentException if the genesis has no recovery, or the state is of an
+     *     unrelated network
+     */
+    public Adoption adoptRecovery() throws IOException {
+      ClientState stored = stateStore == null ? null : stateStore.load();
+      Recovery ended = stored == null ? null : genesis.findRecoveryOf(stored.networkId());
+      if (stateStore != null && stored != null && ended != null) {
+        stateStore.save(
+            ClientState.createInitial(genesis)
+                .withAdoption(
+                    new Adoption(
+                        stored.networkId(),
+                        ended.prefix().size(),
+                        stored.readHead().size(),
+                        List.of()))
+                .merge(stored));
+      }
+      Recovery newest = genesis.findRecovery();
+      if (newest == null) {
+        throw new IllegalArgumentException(
+            "the genesis has no recovery, expected the one that 'kestrel recover sign' wrote");
+      }
+      return Objects.requireNonNullElse(
+          loadState().adoption(),
+          new Adoption(newest.previous().getNetworkId(), newest.prefix().size(), 0, List.of()));
+    }
+
     private ClientState loadState() {
       ClientState initial = ClientState.createInitial(genesis);
       try {
         ClientState stored = stateStore == null ? null : stateStore.load();
+        Recovery ended = stored == null ? null : genesis.findRecoveryOf(stored.networkId());
+        if (ended != null) {
+          throw new IllegalArgumentException(
+              "the client state is from before a recovery, which voided the entries from position=%d on; run 'kestrel recover adopt', or call adoptRecovery"
+                  .formatted(ended.prefix().size()));
+        }
         return (stored == null ? initial : initial.merge(stored)).withClusters(pinnedClusters);
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);

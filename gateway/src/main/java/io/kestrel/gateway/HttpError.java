@@ -59,8 +59,8 @@ final class HttpError extends RuntimeException {
     return switch (code) {
       case MALFORMED -> HTTP_BAD_REQUEST;
       case NOT_FOUND -> HTTP_NOT_FOUND;
-      case DAY_NOT_CLOSED -> HTTP_CONFLICT;
       case ID_AMBIGUOUS -> HTTP_BAD_REQUEST;
+      case DAY_NOT_CLOSED, ROLLED_BACK -> HTTP_CONFLICT;
       case NOT_MIGRATED, ID_UNUSABLE -> HTTP_FORBIDDEN;
       case OVERLOADED, QUOTA_EXCEEDED -> HTTP_TOO_MANY_REQUESTS;
       case DEADLINE_EXCEEDED -> HTTP_GATEWAY_TIMEOUT;

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryReplayer {
   private final Ledger ledger;
+
+  /** The geneses of the recoveries that the replay has not reached. */
+  private final Deque<Genesis> laterGeneses;
+
   private final Map<Integer, Long> timestampByClusterId = new HashMap<>();
 
   /**
@@ -43,9 +47,10 @@ public final class EntryReplayer {
   private int remainingRequestEntryCount;
 
   public EntryReplayer(Genesis genesis, SignatureScheme scheme) {
+    laterGeneses = new ArrayDeque<>(genesis.listLineage());
     this.ledger =
         new Ledger(
-            genesis,
+            laterGeneses.removeFirst(),
             scheme,
             (buffer, offset, length) ->
                 executed.addLast(Arrays.copyOfRange(buffer, offset, offset + length)));
@@ -85,7 +90,20 @@ public final class EntryReplayer {
           "entry has %s, expected %s"
               .formatted(describeOutcome(entry), describeOutcome(Entry.fromBytes(expected))));
     }
+    applyDueRecoveries();
     return entry;
+  }
+
+  private void applyDueRecoveries() {
+    while (!laterGeneses.isEmpty()
+        && !isInsideRequest()
+        && Objects.requireNonNull(laterGeneses.getFirst().findRecovery()).prefix().size()
+            <= ledger.getSize()) {
+      ledger.applyRecovery(laterGeneses.removeFirst());
+      timestampByClusterId.clear();
+      networkTimeMillis = 0;
+      requestStart = null;
+    }
   }
 
   /** Returns whether {@code entry} can begin a further request of the last request's batch. */

@@ -1,12 +1,16 @@
 package io.kestrel.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.InvariantViolation;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -17,6 +21,8 @@ import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Recovery;
+import io.kestrel.protocol.genesis.RecoverySignatures;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
@@ -41,12 +47,16 @@ public final class Ledger {
   /** Bounds the time that expiries add to a cut. */
   static final int MAX_EXPIRIES_PER_CUT = 1024;
 
-  private final SigningContext signing;
+  private SigningContext signing;
   private final EntrySink entries;
   private final Registry registry = new Registry();
   private final TransferExecutor transfers;
-  private final FinalDecisions finalDecisions;
+  private FinalDecisions finalDecisions;
   private Governance governance;
+
+  /** The size from which this network's batches execute; above 0 after a recovery. */
+  private final long firstSize;
+
   private long size;
   private long membershipVersion;
   private int cutExpiryCount;
@@ -61,6 +71,8 @@ public final class Ledger {
   public Ledger(Genesis genesis, SignatureScheme scheme, EntrySink entries) {
     UnsupportedRulesException.requireSupported(genesis.getRulesVersion(), 0);
     this.signing = new SigningContext(scheme, genesis.getNetworkId());
+    Recovery recovery = genesis.findRecovery();
+    this.firstSize = recovery == null ? 0 : recovery.prefix().size();
     this.entries = entries;
     this.transfers = new TransferExecutor(registry, entries);
     this.finalDecisions = new FinalDecisions(genesis.getRulesVersion());
@@ -254,6 +266,48 @@ public final class Ledger {
     finalDecisions.onRestored(governance);
     registry.restore(snapshot.registry);
     cutExpiryCount = 0;
+    lastCommandOrigin = null;
+    membershipVersion++;
+  }
+
+  /**
+   * Returns whether no batch may execute until a snapshot with the recovered prefix is restored.
+   */
+  public boolean lacksRecoveredPrefix() {
+    return size < firstSize;
+  }
+
+  /**
+   * Continues in the network of {@code genesis}, whose recovery must name the current state. Banks,
+   * accounts and certified ID runs stay. The rules, operators and regions are those of {@code
+   * genesis}.
+   *
+   * @throws VerificationException if the recovery is of another state, or its operators have not
+   *     signed
+   */
+  public void applyRecovery(Genesis genesis) {
+    Recovery recovery = requireNonNull(genesis.findRecovery());
+    LedgerSnapshot state = captureSnapshot();
+    Hash stateHash = state.computeRecoveryHash();
+    releaseSnapshot(state);
+    if (!stateHash.equals(recovery.stateHash())
+        || !state.getNetworkOperators().equals(recovery.operators())
+        || getClusters().size() != recovery.successors().size()) {
+      throw new VerificationException(
+          "the recovery has stateHash=%s, expected %s with the operators and regions of that state"
+              .formatted(recovery.stateHash(), stateHash));
+    }
+    RecoverySignatures.verifyThreshold(signing.scheme(), genesis);
+    UnsupportedRulesException.requireSupported(genesis.getRulesVersion(), size);
+    for (Bank bank : listBanks()) {
+      int clusterId = recovery.successors().get(bank.homeClusterId()).clusterId();
+      registry.banks.putBank(bank.withHome(clusterId, bank.homeGeneration(), Entry.NO_POSITION));
+    }
+    CertifiedRuns runs = governance.getCertifiedRuns();
+    governance = Governance.createFromGenesis(genesis);
+    governance.setCertifiedRuns(runs);
+    signing = new SigningContext(signing.scheme(), genesis.getNetworkId());
+    finalDecisions = new FinalDecisions(genesis.getRulesVersion());
     lastCommandOrigin = null;
     membershipVersion++;
   }

@@ -4,6 +4,10 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.genesis.Rules;
 import java.util.List;
 
@@ -55,6 +59,15 @@ public final class LedgerSnapshot implements Encodable {
   /** Returns every cluster that was ever listed, indexed by cluster ID. */
   public List<ClusterState> getClusters() {
     return governance.getClusters();
+  }
+
+  public OperatorSet getNetworkOperators() {
+    return governance.requireOperatorState(Scope.NETWORK).operators();
+  }
+
+  /** Returns the hash by which a recovery names this state. */
+  public Hash computeRecoveryHash() {
+    return Hash.compute(Domain.RECOVERED_STATE, toBytes());
   }
 
   @Override

@@ -126,9 +126,14 @@ public final class Backup {
         : snapshot.point().chains().getFirst().header().networkId();
   }
 
+  /** Returns the same entries with another snapshot of their size. */
+  public Backup withSnapshot(Snapshot replacement) {
+    return new Backup(directory, replacement.toBytes(), writeTimeMillis);
+  }
+
   /** Returns what a restore copies. No audit can check chain positions, so peers supply them. */
   public Backup removeChainPositions() {
-    return new Backup(directory, snapshot.removeChainPositions().toBytes(), writeTimeMillis);
+    return withSnapshot(snapshot.removeChainPositions());
   }
 
   /**

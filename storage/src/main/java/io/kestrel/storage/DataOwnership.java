@@ -78,6 +78,11 @@ public final class DataOwnership {
     }
     if (label.identityKey() != null) {
       requireFirstVoter(genesis, clusterId, identityKey);
+      if (genesis.findRecovery() != null
+          && clusterId < genesis.getClusters().size()
+          && FileStorage.awaitsFirstSnapshot(root.path())) {
+        throw createMismatch("lacks the recovered ledger; run 'kestrel recover install' first");
+      }
     }
     requireOwnVotes(clusterId);
     requireOwnEpochKeys(genesis, clusterId, identityKey);

@@ -1,11 +1,17 @@
 package io.kestrel.support;
 
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.Recovery;
+import io.kestrel.protocol.genesis.RecoverySignatures;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.membership.Configuration;
@@ -15,8 +21,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The TOML form of a {@link Genesis}. It holds public data only. The network ID is the hash of the
@@ -27,6 +35,19 @@ public final class GenesisFile {
 
   /** Reads a genesis, or throws {@link InputException} with the file and the key at fault. */
   public static Genesis read(Path file) {
+    Genesis genesis = readUnverified(file);
+    try {
+      if (genesis.findRecovery() != null) {
+        RecoverySignatures.verifyThreshold(Ed25519.INSTANCE, genesis);
+      }
+    } catch (VerificationException exception) {
+      throw new InputException(file + ": " + exception.getMessage(), exception);
+    }
+    return genesis;
+  }
+
+  /** Does the same, but accepts a recovery that its operators have yet to sign. */
+  public static Genesis readUnverified(Path file) {
     return TomlValue.readFile(file, GenesisFile::parseGenesis);
   }
 
@@ -36,18 +57,23 @@ public final class GenesisFile {
    */
   public static void write(Path file, Genesis genesis) throws IOException {
     Files.writeString(
-        file, format(genesis), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        file, formatGenesis(genesis), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
     String binaryName = String.valueOf(file.getFileName()).replaceFirst("\\.toml$", "") + ".bin";
     Files.write(file.resolveSibling(binaryName), genesis.toBytes());
   }
 
   private static Genesis parseGenesis(TomlValue root) {
-    boolean hasRulesVersion = root.getChild("version").getInt(1, Genesis.VERSION) > 1;
+    int version = root.getChild("version").getInt(1, Genesis.VERSION);
+    boolean hasRulesVersion = version > 1;
+    boolean hasRecovery = version > 2;
     List<String> keys =
         new ArrayList<>(
             List.of("version", "name", "network_id", "snapshot_interval", "operators", "regions"));
     if (hasRulesVersion) {
       keys.add("rules_version");
+    }
+    if (hasRecovery) {
+      keys.add("recovery");
     }
     root.requireKeysAmong(keys);
     try {
@@ -67,6 +93,9 @@ public final class GenesisFile {
                   operators,
                   clusters)
               : new Genesis(name, interval, operators, clusters);
+      if (hasRecovery) {
+        genesis = genesis.withRecovery(parseRecovery(root.getChild("recovery")));
+      }
       TomlValue networkId = root.getChild("network_id");
       networkId.require(
           networkId.getString().equals(genesis.getNetworkId().toString()),
@@ -77,6 +106,26 @@ public final class GenesisFile {
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }
+  }
+
+  private static Recovery parseRecovery(TomlValue value) {
+    try {
+      return ByteReader.decode(Base64.getMimeDecoder().decode(value.getString()), Recovery::decode);
+    } catch (DecodeException exception) {
+      throw new InputException(
+          "recovery: %s; use an unedited copy of the file".formatted(exception.getMessage()),
+          exception);
+    }
+  }
+
+  private static String formatRecovery(@Nullable Recovery recovery) {
+    return recovery == null
+        ? ""
+        : "\n# Continues the first %d entries of network %s.\nrecovery = '''\n%s'''\n"
+            .formatted(
+                recovery.prefix().size(),
+                recovery.previous().getNetworkId(),
+                Base64.getMimeEncoder(100, new byte[] {'\n'}).encodeToString(recovery.toBytes()));
   }
 
   private static SnapshotInterval parseSnapshotInterval(TomlValue table) {
@@ -129,7 +178,7 @@ public final class GenesisFile {
     return value.parseString(PublicKey::parseHex, "a public key of 64 hexadecimal digits");
   }
 
-  private static String format(Genesis genesis) {
+  public static String formatGenesis(Genesis genesis) {
     StringBuilder text = new StringBuilder();
     text.append(
         """
@@ -138,7 +187,7 @@ public final class GenesisFile {
         %sname = %s
         network_id = "%s"
         snapshot_interval = { entries = %s, ms = %s }
-
+        %s
         [operators]
         %s\
         """
@@ -151,6 +200,7 @@ public final class GenesisFile {
                 genesis.getNetworkId(),
                 genesis.getSnapshotInterval().entryCount(),
                 genesis.getSnapshotInterval().durationMillis(),
+                formatRecovery(genesis.findRecovery()),
                 formatOperators(genesis.getOperators())));
     for (GenesisCluster cluster : genesis.getClusters()) {
       text.append(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.server.local.PortReservations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Follows each guide as a new user would. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -133,6 +136,15 @@ class GuideTest {
         .satisfies(positions -> assertThat(Set.copyOf(positions)).hasSize(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"majority, Kept: payment.receipt", "all, Lost: payment.receipt"})
+  void followsNetworkRecovery(String loss, String expectedVerdict)
+      throws IOException, InterruptedException {
+    assertThat(runOnOwnAddress("docs/network-recovery.md", Map.of("LOSS", loss)))
+        .containsSubsequence(
+            expectedVerdict, "100000 of 100000 transfers are settled", "Audit passed");
+  }
+
   @Test
   void followsGuideForGateway() throws IOException, InterruptedException {
     try (PortReservations ports = new PortReservations()) {
@@ -149,9 +161,17 @@ class GuideTest {
 
   /** Keeps the page's fixed ports apart from others' on Linux, where all of 127/8 is loopback. */
   private String runOnOwnAddress(String page) throws IOException, InterruptedException {
+    return runOnOwnAddress(page, Map.of());
+  }
+
+  private String runOnOwnAddress(String page, Map<String, String> variables)
+      throws IOException, InterruptedException {
     RandomGenerator random = RandomGenerator.getDefault();
     String host = "127.%d.%d.1".formatted(random.nextInt(1, 256), random.nextInt(256));
-    return Guide.runCommands(
-        page, directory, OS.LINUX.isCurrentOs() ? Map.of("IP", host) : Map.of());
+    Map<String, String> environment = new HashMap<>(variables);
+    if (OS.LINUX.isCurrentOs()) {
+      environment.put("IP", host);
+    }
+    return Guide.runCommands(page, directory, environment);
   }
 }

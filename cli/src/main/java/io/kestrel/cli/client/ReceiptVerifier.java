@@ -3,6 +3,8 @@ package io.kestrel.cli.client;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.EntryReceipt;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.PrincipalClient;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClusterRecord;
@@ -13,6 +15,7 @@ import io.kestrel.command.TimeoutOption;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -26,6 +29,7 @@ import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,12 +60,62 @@ final class ReceiptVerifier implements AutoCloseable {
   }
 
   Issuer verifyFile(ReceiptFile file) {
+    if (genesis.findRecoveryOf(file.networkId()) != null) {
+      return verifyEarlierFile(file);
+    }
     Issuer issuer = file.verify(signing, genesis, this::resolveConfiguration);
     ClusterRecord retired = findRetiredSigner(file, readClientState());
     if (retired != null) {
       confirmCheckpoint(file.receipt().checkpoint().statement(), retired.name());
     }
     return issuer;
+  }
+
+  /**
+   * Replaces a receipt from before a recovery by the new network's receipt of the same entries, if
+   * the profile can read them. The old network's keys may have outlived it, and its epochs' proofs
+   * have not.
+   */
+  ReceiptFile renewFile(ReceiptFile file) {
+    if (profile == null
+        || file.selectGenesis(genesis).getNetworkId().equals(genesis.getNetworkId())) {
+      return file;
+    }
+    try {
+      List<EntryReceipt> entries =
+          EntryReceipt.listEntries(file.receipt()).stream().map(this::confirmEntry).toList();
+      return entries.size() > 1
+          ? file
+          : callNetwork(profile, client -> client.exportCompactReceipt(entries.getFirst()));
+    } catch (CommandFailure failure) {
+      // An operator reads no entries.
+      if (profile.bankId() == null
+          && failure.getCause() instanceof KestrelException cause
+          && cause.getCode() == ErrorCode.UNKNOWN_KEY) {
+        return file;
+      }
+      throw failure;
+    }
+  }
+
+  private EntryReceipt confirmEntry(EntryReceipt claimed) {
+    EntryReceipt recorded =
+        callNetwork(
+                requireNonNull(profile),
+                _ -> requireNonNull(connection).getReader().getEntry(claimed.getPosition()))
+            .value();
+    if (!Arrays.equals(recorded.getEntryBytes(), claimed.getEntryBytes())) {
+      throw new VerificationException(
+          "the recovered ledger has another entry at position=" + claimed.getPosition());
+    }
+    return recorded;
+  }
+
+  private Issuer verifyEarlierFile(ReceiptFile file) {
+    try (ReceiptVerifier verifier =
+        new ReceiptVerifier(file.selectGenesis(genesis), null, membershipDirectory, timeout)) {
+      return verifier.verifyFile(file);
+    }
   }
 
   private Configuration resolveConfiguration(

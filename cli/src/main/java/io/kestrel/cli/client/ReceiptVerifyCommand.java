@@ -96,7 +96,10 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
               file,
               "a valid receipt",
               ReceiptFile::decode,
-              proof -> createResult(proof, verifier.verifyFile(proof)));
+              original -> {
+                ReceiptFile proof = verifier.renewFile(original);
+                return createResult(proof, verifier.verifyFile(proof));
+              });
     }
     StringBuilder text =
         new StringBuilder(

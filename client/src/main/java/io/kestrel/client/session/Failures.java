@@ -32,7 +32,8 @@ public final class Failures {
   /** Returns whether a correct replica that reports {@code failure} would report it again. */
   public static boolean isPermanent(Failure failure) {
     return (PERMANENT_CODES.contains(failure.getCode()) && !failure.getBankMoved())
-        || failure.getCode() == ErrorCode.SIGNER_FAILED;
+        || failure.getCode() == ErrorCode.SIGNER_FAILED
+        || failure.getCode() == ErrorCode.ROLLED_BACK;
   }
 
   /** Makes a replica's failure safe to log: a known code, bounded length, no control characters. */

@@ -21,15 +21,20 @@ import org.jspecify.annotations.Nullable;
  * @param clusters in ascending order of cluster ID
  * @param readHead the largest ledger of any read, receipt or feed entry; later reads must extend it
  * @param sentIdFilter empty if the store keeps its {@link SentIds} itself
+ * @param adoption null unless the state continues that of a network before a recovery
  */
 public record ClientState(
     Hash networkId,
     int networkEpoch,
     List<ClusterRecord> clusters,
     TreeHead readHead,
-    SentIdFilter sentIdFilter)
+    SentIdFilter sentIdFilter,
+    @Nullable Adoption adoption)
     implements Encodable {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
+
+  /** The version of a state with a {@link SentIdFilter} and no {@link Adoption}. */
+  private static final int FILTER_VERSION = 3;
 
   /** The version of a state without a {@link SentIdFilter}, which every release reads. */
   private static final int BASE_VERSION = 2;
@@ -40,7 +45,7 @@ public record ClientState(
 
   public ClientState(
       Hash networkId, int networkEpoch, List<ClusterRecord> clusters, TreeHead readHead) {
-    this(networkId, networkEpoch, clusters, readHead, SentIdFilter.EMPTY);
+    this(networkId, networkEpoch, clusters, readHead, SentIdFilter.EMPTY, null);
   }
 
   /** Returns the state of a client that knows only the genesis. */
@@ -65,7 +70,8 @@ public record ClientState(
         reader.readNonNegativeInt("networkEpoch"),
         reader.readList(0xffff, ClusterRecord::decode),
         new TreeHead(reader.readNonNegativeLong("ledgerSize"), Hash.decode(reader)),
-        version == BASE_VERSION ? SentIdFilter.EMPTY : SentIdFilter.decode(reader));
+        version == BASE_VERSION ? SentIdFilter.EMPTY : SentIdFilter.decode(reader),
+        version == VERSION ? Adoption.decode(reader) : null);
   }
 
   public @Nullable ClusterRecord findCluster(int clusterId) {
@@ -83,23 +89,36 @@ public record ClientState(
     clusters.forEach(cluster -> merged.put(cluster.getClusterId(), cluster));
     records.forEach(record -> merged.merge(record.getClusterId(), record, ClusterRecord::merge));
     return new ClientState(
-        networkId, networkEpoch, List.copyOf(merged.values()), readHead, sentIdFilter);
+        networkId, networkEpoch, List.copyOf(merged.values()), readHead, sentIdFilter, adoption);
   }
 
   public ClientState withNetworkEpoch(int epoch) {
     return epoch > networkEpoch
-        ? new ClientState(networkId, epoch, clusters, readHead, sentIdFilter)
+        ? new ClientState(networkId, epoch, clusters, readHead, sentIdFilter, adoption)
         : this;
   }
 
   public ClientState withReadHead(TreeHead head) {
     return head.size() > readHead.size()
-        ? new ClientState(networkId, networkEpoch, clusters, head, sentIdFilter)
+        ? new ClientState(networkId, networkEpoch, clusters, head, sentIdFilter, adoption)
         : this;
   }
 
   ClientState withSentIds(SentIdFilter filter) {
-    return new ClientState(networkId, networkEpoch, clusters, readHead, sentIdFilter.merge(filter));
+    return new ClientState(
+        networkId, networkEpoch, clusters, readHead, sentIdFilter.merge(filter), adoption);
+  }
+
+  public ClientState withAdoption(@Nullable Adoption other) {
+    return other == null
+        ? this
+        : new ClientState(
+            networkId,
+            networkEpoch,
+            clusters,
+            readHead,
+            sentIdFilter,
+            adoption == null ? other : adoption.merge(other));
   }
 
   /**
@@ -108,6 +127,9 @@ public record ClientState(
    * @throws IllegalArgumentException if {@code stored} is of another network
    */
   public ClientState merge(ClientState stored) {
+    if (adoption != null && stored.networkId.equals(adoption.earlierNetworkId())) {
+      return withSentIds(stored.sentIdFilter);
+    }
     if (!stored.networkId.equals(networkId)) {
       throw new IllegalArgumentException(
           "client state has networkId=%s, expected %s: use one state file per network"
@@ -116,17 +138,22 @@ public record ClientState(
     return withClusters(stored.clusters)
         .withNetworkEpoch(stored.networkEpoch)
         .withReadHead(stored.readHead)
+        .withAdoption(stored.adoption)
         .withSentIds(stored.sentIdFilter);
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    boolean hasFilter = !sentIdFilter.equals(SentIdFilter.EMPTY);
-    writer.writeByte(hasFilter ? VERSION : BASE_VERSION);
+    boolean hasFilter = adoption != null || !sentIdFilter.equals(SentIdFilter.EMPTY);
+    int filterVersion = adoption == null ? FILTER_VERSION : VERSION;
+    writer.writeByte(hasFilter ? filterVersion : BASE_VERSION);
     writer.write(networkId).writeInt(networkEpoch).writeList(clusters);
     writer.writeLong(readHead.size()).write(readHead.root());
     if (hasFilter) {
       writer.write(sentIdFilter);
+    }
+    if (adoption != null) {
+      writer.write(adoption);
     }
   }
 }

@@ -54,6 +54,7 @@ public final class SentIds {
 
   private final IdMap sentIds;
   private final SentIdFilter earlierIds;
+  private final int recoveryCount;
 
   // The latest network epoch that this object has put, and that record's future.
   private int recordedEpoch;
@@ -64,10 +65,11 @@ public final class SentIds {
   private record Home(int bankId, int clusterId) {}
 
   SentIds(IdMap sentIds) {
-    this(sentIds, SentIdFilter.EMPTY);
+    this(sentIds, SentIdFilter.EMPTY, 0);
   }
 
-  private SentIds(IdMap sentIds, SentIdFilter earlierIds) {
+  private SentIds(IdMap sentIds, SentIdFilter earlierIds, int recoveryCount) {
+    this.recoveryCount = recoveryCount;
     this.sentIds = sentIds;
     this.earlierIds = earlierIds;
   }
@@ -79,7 +81,19 @@ public final class SentIds {
 
   /** Returns a view in which the IDs of {@code filter} also count as sent. */
   public SentIds withEarlierIds(SentIdFilter filter) {
-    return new SentIds(sentIds, filter);
+    return new SentIds(sentIds, filter, recoveryCount);
+  }
+
+  /**
+   * Returns the view of the network after {@code count} recoveries. Sent IDs carry over; absences,
+   * clusters and sizes do not.
+   */
+  public SentIds withRecoveryCount(int count) {
+    return count == recoveryCount ? this : new SentIds(sentIds, earlierIds, count);
+  }
+
+  private long scopeKey(long key) {
+    return recoveryCount == 0 ? key : deriveKey(key, (long) recoveryCount << Integer.SIZE);
   }
 
   /** Returns whether the records survive a restart. */
@@ -101,7 +115,7 @@ public final class SentIds {
   public synchronized CompletableFuture<Void> recordNetworkEpoch(int networkEpoch) {
     if (networkEpoch > recordedEpoch || epochWrite.isCompletedExceptionally()) {
       recordedEpoch = Math.max(recordedEpoch, networkEpoch);
-      epochWrite = putValue(NETWORK_EPOCH_KEY, recordedEpoch);
+      epochWrite = putValue(scopeKey(NETWORK_EPOCH_KEY), recordedEpoch);
     }
     return epochWrite;
   }
@@ -114,7 +128,7 @@ public final class SentIds {
       int bankId, UUID id, long beforeMillis, int networkEpoch) {
     return CompletableFuture.allOf(
         recordNetworkEpoch(networkEpoch),
-        putValue(deriveKey(computeKey(bankId, id), networkEpoch), beforeMillis));
+        putValue(deriveKey(scopeKey(computeKey(bankId, id)), networkEpoch), beforeMillis));
   }
 
   /**
@@ -152,8 +166,8 @@ public final class SentIds {
     return Integer.MAX_VALUE - getValue(computeClusterKey(0, clusterId, RETIRED_TAG));
   }
 
-  private static long computeClusterKey(int bankId, int clusterId, int tag) {
-    return deriveKey(computeKey(bankId, new UUID(0, clusterId)), tag);
+  private long computeClusterKey(int bankId, int clusterId, int tag) {
+    return deriveKey(scopeKey(computeKey(bankId, new UUID(0, clusterId))), tag);
   }
 
   /** Returns the ID's latest expiry, or 0 if it was never sent. */
@@ -169,8 +183,8 @@ public final class SentIds {
     if (expiryMillis == 0) {
       return 0;
     }
-    long networkEpoch = getValue(NETWORK_EPOCH_KEY);
-    return expiryMillis >= getValue(deriveKey(key, networkEpoch))
+    long networkEpoch = getValue(scopeKey(NETWORK_EPOCH_KEY));
+    return expiryMillis >= getValue(deriveKey(scopeKey(key), networkEpoch))
             || hasSeveralHomes(bankId, networkEpoch)
         ? expiryMillis
         : 0;
@@ -231,12 +245,12 @@ public final class SentIds {
 
   /** Keeps a verified size that the state's own store did not accept. */
   public CompletableFuture<Void> recordUnsavedSize(long ledgerSize) {
-    return putValue(UNSAVED_SIZE_KEY, ledgerSize);
+    return putValue(scopeKey(UNSAVED_SIZE_KEY), ledgerSize);
   }
 
   /** Returns the largest size that {@link #recordUnsavedSize} has kept, or 0. */
   public long findUnsavedSize() throws IOException {
-    return getValue(UNSAVED_SIZE_KEY);
+    return getValue(scopeKey(UNSAVED_SIZE_KEY));
   }
 
   /** Blocks until the futures of all earlier records have completed or failed. */

@@ -244,7 +244,7 @@ public final class CutExecutor implements ChainListener {
 
   private void executeCuts(long budgetBytes) {
     long remainingBytes = budgetBytes;
-    while (remainingBytes > 0) {
+    while (remainingBytes > 0 && !ledger.lacksRecoveredPrefix()) {
       if (committedCuts.isEmpty()) {
         committedCuts.addAll(protocol.findCommittedCuts(ledger.getTopology(), executedCut));
       }

@@ -61,6 +61,11 @@ final class ReplicatedState {
   }
 
   void replayLog(Diagnostics diagnostics) {
+    replayLog(log, chains, executor, diagnostics);
+  }
+
+  static void replayLog(
+      ReplicaLog log, ChainStore chains, CutExecutor executor, Diagnostics diagnostics) {
     // Executing during the replay creates the chains of added clusters before their batches.
     log.replay(
         (batch, location) -> {

@@ -46,6 +46,8 @@ public enum Domain {
   HISTORY_STATEMENT(0x68),
   ARCHIVE_OBJECT_NAME(0x69),
   BALANCE_INDEX_PART(0x6A),
+  RECOVERY(0x70),
+  RECOVERED_STATE(0x71),
   TLS_BINDING(0x21);
 
   private final byte tag;

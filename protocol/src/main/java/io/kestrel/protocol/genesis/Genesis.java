@@ -3,11 +3,13 @@ package io.kestrel.protocol.genesis;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,10 +23,14 @@ import org.jspecify.annotations.Nullable;
  * of a first cluster is its index in the coordinator preference order. Immutable.
  *
  * <p>Format version 1 has no field for the rules version. There, a name that ends in {@code
- * .rules-N} starts the ledger under version N, and any other under version 1.
+ * .rules-N} starts the ledger under version N, and any other under version 1. Format version 3 adds
+ * a {@link Recovery}.
  */
 public final class Genesis implements Encodable {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
+
+  /** Bounds the recursion of the decoder. */
+  private static final int MAX_RECOVERY_COUNT = 64;
 
   private static final String RULES_SEPARATOR = ".rules-";
   private static final Pattern RULES_SUFFIX =
@@ -36,6 +42,7 @@ public final class Genesis implements Encodable {
   private final OperatorSet operators;
   private final List<GenesisCluster> clusters;
   private final List<Configuration> configurations;
+  private final @Nullable Recovery recovery;
   private final Hash networkId;
 
   /**
@@ -49,7 +56,7 @@ public final class Genesis implements Encodable {
       SnapshotInterval snapshotInterval,
       OperatorSet operators,
       List<GenesisCluster> clusters) {
-    this(null, name, snapshotInterval, operators, clusters);
+    this(null, name, snapshotInterval, operators, clusters, null);
   }
 
   private Genesis(
@@ -57,7 +64,8 @@ public final class Genesis implements Encodable {
       String name,
       SnapshotInterval snapshotInterval,
       OperatorSet operators,
-      List<GenesisCluster> clusters) {
+      List<GenesisCluster> clusters,
+      @Nullable Recovery recovery) {
     if (rulesVersion != null && (rulesVersion < Rules.V4 || rulesVersion > Rules.MAX_VERSION)) {
       throw new IllegalArgumentException(
           "rulesVersion=%d, expected %d to %d"
@@ -65,6 +73,15 @@ public final class Genesis implements Encodable {
     }
     Names.validateName("network name", name);
     validateClusters(clusters);
+    if (recovery != null
+        && (rulesVersion == null
+            || recovery.successors().stream()
+                .anyMatch(successor -> successor.clusterId() >= clusters.size()))) {
+      throw new IllegalArgumentException(
+          "a recovery needs rules version 4 or later, and successors among the regions of its"
+              + " genesis");
+    }
+    this.recovery = recovery;
     this.name = name;
     this.rulesVersion = rulesVersion;
     this.snapshotInterval = snapshotInterval;
@@ -85,11 +102,18 @@ public final class Genesis implements Encodable {
       OperatorSet operators,
       List<GenesisCluster> clusters) {
     return rulesVersion >= Rules.V4
-        ? new Genesis(rulesVersion, name, snapshotInterval, operators, clusters)
+        ? new Genesis(rulesVersion, name, snapshotInterval, operators, clusters, null)
         : new Genesis(name + RULES_SEPARATOR + rulesVersion, snapshotInterval, operators, clusters);
   }
 
   public static Genesis decode(ByteReader reader) {
+    return decodeNested(reader, 0);
+  }
+
+  private static Genesis decodeNested(ByteReader reader, int depth) {
+    if (depth > MAX_RECOVERY_COUNT) {
+      throw new DecodeException("genesis has more than " + MAX_RECOVERY_COUNT + " recoveries");
+    }
     int formatVersion = reader.readVersion("genesis", VERSION);
     return reader.readValidated(
         () ->
@@ -98,7 +122,10 @@ public final class Genesis implements Encodable {
                 reader.readString(Names.MAX_NAME_BYTES),
                 SnapshotInterval.decode(reader),
                 OperatorSet.decode(reader),
-                reader.readList(ChainHeights.MAX_CLUSTER_COUNT, GenesisCluster::decode)));
+                reader.readList(ChainHeights.MAX_CLUSTER_COUNT, GenesisCluster::decode),
+                formatVersion < VERSION
+                    ? null
+                    : Recovery.decode(reader, source -> decodeNested(source, depth + 1))));
   }
 
   private static void validateClusters(List<GenesisCluster> clusters) {
@@ -133,6 +160,36 @@ public final class Genesis implements Encodable {
     return networkId;
   }
 
+  public @Nullable Recovery findRecovery() {
+    return recovery;
+  }
+
+  public Genesis withRecovery(Recovery newRecovery) {
+    return new Genesis(rulesVersion, name, snapshotInterval, operators, clusters, newRecovery);
+  }
+
+  /** Returns the genesis of the network that ordered the entry at {@code position}. */
+  public Genesis getGenesisAt(long position) {
+    return recovery != null && position < recovery.prefix().size()
+        ? recovery.previous().getGenesisAt(position)
+        : this;
+  }
+
+  /** Returns the geneses from the first one to this one. Each but the first has a recovery. */
+  public List<Genesis> listLineage() {
+    List<Genesis> lineage =
+        new ArrayList<>(recovery == null ? List.of() : recovery.previous().listLineage());
+    lineage.add(this);
+    return lineage;
+  }
+
+  /** Returns the recovery that ended the earlier network {@code earlierNetworkId}, or null. */
+  public @Nullable Recovery findRecoveryOf(Hash earlierNetworkId) {
+    return recovery == null || recovery.previous().getNetworkId().equals(earlierNetworkId)
+        ? recovery
+        : recovery.previous().findRecoveryOf(earlierNetworkId);
+  }
+
   public String getName() {
     return name;
   }
@@ -143,10 +200,13 @@ public final class Genesis implements Encodable {
   }
 
   public int getFormatVersion() {
-    return rulesVersion == null ? 1 : VERSION;
+    if (recovery != null) {
+      return VERSION;
+    }
+    return rulesVersion == null ? 1 : 2;
   }
 
-  /** Returns the rules version at position 0. */
+  /** Returns the rules version of this network's first entry. */
   public int getRulesVersion() {
     if (rulesVersion != null) {
       return rulesVersion;
@@ -191,5 +251,8 @@ public final class Genesis implements Encodable {
     }
     writer.writeString(name).write(snapshotInterval);
     writer.write(operators).writeList(clusters);
+    if (recovery != null) {
+      writer.write(recovery);
+    }
   }
 }

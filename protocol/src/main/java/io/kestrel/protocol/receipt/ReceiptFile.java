@@ -9,6 +9,7 @@ import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,21 +80,63 @@ public record ReceiptFile(
   }
 
   /**
+   * Returns whether a recovery in {@code genesis} has voided an entry of this receipt, which need
+   * not be authentic.
+   *
+   * @throws VerificationException if the receipt is of an unrelated network
+   */
+  public boolean isLost(Genesis genesis) {
+    Recovery recovery = genesis.findRecoveryOf(networkId);
+    if (recovery == null) {
+      checkNetworkId(genesis.getNetworkId());
+      return false;
+    }
+    return receipt.range().firstPosition()
+        > recovery.prefix().size() - receipt.range().entries().size();
+  }
+
+  /**
+   * Returns the genesis of the network that issued this receipt: {@code genesis}, or one that it
+   * continues.
+   *
+   * @throws VerificationException if the receipt is lost
+   */
+  public Genesis selectGenesis(Genesis genesis) {
+    Recovery recovery = genesis.findRecoveryOf(networkId);
+    if (recovery != null && isLost(genesis)) {
+      throw new VerificationException(
+          "it was lost in a recovery, which voided the entries from position=%d on; look up its ID, or submit it again"
+              .formatted(recovery.prefix().size()));
+    }
+    return recovery == null ? genesis : recovery.previous();
+  }
+
+  /**
    * Checks the receipt with no trust in anything but {@code genesis}.
    *
    * @throws VerificationException if the file is of another network, or a proof is missing or
    *     invalid
    */
   public Issuer verify(SigningContext signing, Genesis genesis) {
+    Genesis issuing = selectGenesis(genesis);
+    SigningContext context =
+        issuing.getNetworkId().equals(genesis.getNetworkId())
+            ? signing
+            : new SigningContext(signing.scheme(), networkId);
     return verify(
-        signing,
-        genesis,
-        (first, epoch, proofs) -> ConfigurationProof.verifyChainSuffix(signing, first, proofs));
+        context,
+        issuing,
+        (first, epoch, proofs) -> ConfigurationProof.verifyChainSuffix(context, first, proofs));
   }
 
   /** Does the same for a file that may be compact. */
   public Issuer verify(SigningContext signing, Genesis genesis, ConfigurationResolver resolver) {
-    checkNetworkId(signing);
+    Genesis issuing = selectGenesis(genesis);
+    if (!issuing.getNetworkId().equals(genesis.getNetworkId())) {
+      throw new VerificationException(
+          "the receipt is from before a recovery: verify it against the result of selectGenesis");
+    }
+    checkNetworkId(signing.networkId());
     Checkpoint checkpoint = receipt.checkpoint().statement();
     Issuer first =
         Issuer.verifyFirstConfiguration(
@@ -117,18 +160,18 @@ public record ReceiptFile(
    *     invalid
    */
   public Configuration verify(SigningContext signing, Configuration trustedConfiguration) {
-    checkNetworkId(signing);
+    checkNetworkId(signing.networkId());
     Configuration configuration =
         ConfigurationProof.verifyChainSuffix(signing, trustedConfiguration, configurationProofs);
     receipt.verify(signing, configuration);
     return configuration;
   }
 
-  private void checkNetworkId(SigningContext signing) {
-    if (!networkId.equals(signing.networkId())) {
+  private void checkNetworkId(Hash expectedNetworkId) {
+    if (!networkId.equals(expectedNetworkId)) {
       throw new VerificationException(
           "receipt has networkId=%s, expected %s: use the genesis file of its network"
-              .formatted(networkId, signing.networkId()));
+              .formatted(networkId, expectedNetworkId));
     }
   }
 

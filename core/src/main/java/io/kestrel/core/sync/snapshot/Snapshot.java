@@ -57,6 +57,11 @@ public record Snapshot(
 
   /** Returns only what an audit of the entries verifies. No replica can continue from it. */
   public Snapshot removeChainPositions() {
+    return createWithoutChains(timestampMillis, frontier, ledgerState);
+  }
+
+  public static Snapshot createWithoutChains(
+      long timestampMillis, MerkleFrontier frontier, LedgerSnapshot ledgerState) {
     ExecutionPoint empty =
         new ExecutionPoint(
             CutId.GENESIS, CutId.GENESIS, List.of(), TermHistory.EMPTY, DayHistory.EMPTY);

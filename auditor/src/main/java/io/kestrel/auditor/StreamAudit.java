@@ -1,0 +1,60 @@
+package io.kestrel.auditor;
+
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.merkle.TreeHead;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Audits entries that the caller assembles from several places. */
+public final class StreamAudit {
+  private StreamAudit() {}
+
+  /**
+   * Audits from the genesis what {@code scanner} passes to its argument.
+   *
+   * @param listener receives each entry, and the state after it
+   * @throws VerificationException with the first finding
+   */
+  public static void auditEntries(
+      Genesis genesis,
+      long entryCount,
+      Consumer<Consumer<byte[]>> scanner,
+      BiConsumer<byte[], Ledger> listener,
+      AuditOptions options,
+      OutputOptions output)
+      throws IOException {
+    LedgerSource source =
+        new LedgerSource() {
+          @Override
+          public Genesis getGenesis() {
+            return genesis;
+          }
+
+          @Override
+          public List<TreeHead> listCheckpoints() {
+            return List.of();
+          }
+
+          @Override
+          public void readEntries(LedgerAuditor auditor, ProgressBar progress) {
+            scanner.accept(
+                entry -> {
+                  auditor.addEntry(entry);
+                  listener.accept(entry, auditor.getLedger());
+                  progress.update(auditor.getLedger().getSize(), entryCount);
+                });
+          }
+        };
+    try {
+      var _ = options.auditLedger(source, output, _ -> {});
+    } catch (AuditFailure failure) {
+      throw new VerificationException(String.valueOf(failure.getMessage()));
+    }
+  }
+}

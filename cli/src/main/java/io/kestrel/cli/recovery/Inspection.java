@@ -1,0 +1,99 @@
+package io.kestrel.cli.recovery;
+
+import io.kestrel.command.Table;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.storage.RecoverySource;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the surviving sources hold.
+ *
+ * @param source the source with the most entries, all of which have passed an audit
+ * @param longest the ledger after those entries
+ * @param proved the longest prefix for which f + 1 voters of one region vouch, or null
+ */
+record Inspection(
+    List<SourceRow> sources,
+    RecoverySource source,
+    Snapshot longest,
+    @Nullable Snapshot proved,
+    List<ReceiptRow> receipts) {
+  /** {@code voter} is null for a backup, and for a disk without a current voter's epoch key. */
+  record SourceRow(
+      Path directory,
+      @Nullable String region,
+      @Nullable String voter,
+      long snapshotSize,
+      long size) {}
+
+  /** A receipt whose entries end before {@code endPosition}. */
+  record ReceiptRow(Path file, long endPosition) {}
+
+  /** The output of a command that keeps {@code size} entries. */
+  record Report(
+      List<SourceRow> sources,
+      long size,
+      Hash root,
+      String lastEntryTime,
+      long provedSize,
+      long survivingSize,
+      List<String> regionsWithoutDisk,
+      List<Path> lostReceipts) {
+    String formatText() {
+      Table table = new Table("SOURCE", "VOTER", "SNAPSHOT SIZE", "SIZE WITH LOG");
+      sources.forEach(
+          row ->
+              table.addRow(
+                  row.directory(),
+                  Objects.requireNonNullElse(row.voter(), "-"),
+                  row.snapshotSize(),
+                  row.size()));
+      StringBuilder text = new StringBuilder(table.toString().stripTrailing());
+      text.append("\n\nProved: the first %d entries.".formatted(provedSize));
+      if (survivingSize > provedSize) {
+        text.append(
+            "\nUnproved: %d further entries pass the audit, but fewer than f + 1 voters of a region vouch for them."
+                .formatted(survivingSize - provedSize));
+      }
+      text.append(
+          "\nLost: any entry from position %d on. The one before it is of %s."
+              .formatted(size, lastEntryTime));
+      if (!regionsWithoutDisk.isEmpty()) {
+        text.append(
+            "\nA disk of %s may hold more.".formatted(String.join(" or ", regionsWithoutDisk)));
+      }
+      lostReceipts.forEach(file -> text.append("\nLost receipt: ").append(file));
+      return text.toString();
+    }
+  }
+
+  long getProvedSize() {
+    return proved == null ? 0 : proved.frontier().getSize();
+  }
+
+  Report createReport(Snapshot kept) {
+    long size = kept.frontier().getSize();
+    return new Report(
+        sources,
+        size,
+        kept.frontier().getRoot(),
+        Instant.ofEpochMilli(kept.timestampMillis()).toString(),
+        getProvedSize(),
+        longest.frontier().getSize(),
+        longest.ledgerState().getClusters().stream()
+            .filter(ClusterState::isListed)
+            .map(ClusterState::getName)
+            .filter(name -> sources.stream().noneMatch(row -> name.equals(row.region())))
+            .toList(),
+        receipts.stream()
+            .filter(receipt -> receipt.endPosition() > size)
+            .map(ReceiptRow::file)
+            .toList());
+  }
+}

@@ -1,0 +1,230 @@
+package io.kestrel.cli.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.auditor.AuditOptions;
+import io.kestrel.auditor.StreamAudit;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProofFiles;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.InvariantViolation;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.Voter;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.receipt.Receipt;
+import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.storage.RecoverySource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the longest surviving ledger, and the prefix of it that is proved.
+ *
+ * <ol>
+ *   <li>Each source executes its own log, and so claims a head.
+ *   <li>The longest source is audited from the genesis. Every other claim must be a prefix of it.
+ *   <li>A prefix is proved by a certified checkpoint, or by the disks of f + 1 voters of one region
+ *       that reach it. A disk counts for a voter only if it holds that voter's private epoch key.
+ * </ol>
+ */
+final class PrefixProver {
+  private record Claim(Path file, TreeHead head, boolean isCertified) {}
+
+  private record Disk(Path directory, Set<PublicKey> epochKeys, long snapshotSize, long size) {}
+
+  private record ClaimedEntry(Path file, ByteBuffer bytes) {}
+
+  private final Genesis genesis;
+  private final List<Disk> disks = new ArrayList<>();
+  private final PriorityQueue<Claim> claims =
+      new PriorityQueue<>(Comparator.comparingLong(claim -> claim.head().size()));
+  private final Map<Long, ClaimedEntry> claimedEntriesByPosition = new HashMap<>();
+  private final List<Inspection.ReceiptRow> receipts = new ArrayList<>();
+  private final MerkleFrontier frontier = new MerkleFrontier();
+
+  /** The audited state at the size of each claim. */
+  private final NavigableMap<Long, Snapshot> snapshotsBySize = new TreeMap<>();
+
+  private @Nullable RecoverySource longest;
+  private long certifiedSize;
+
+  PrefixProver(Genesis genesis) {
+    this.genesis = genesis;
+  }
+
+  void addSource(Path directory) throws IOException {
+    try {
+      RecoverySource source = new RecoverySource(directory, genesis);
+      disks.add(
+          new Disk(
+              directory,
+              source.readEpochKeys(),
+              source.getSnapshotHead().size(),
+              source.getHead().size()));
+      addClaim(new Claim(directory, source.getSnapshotHead(), false));
+      addClaim(new Claim(directory, source.getHead(), false));
+      if (longest == null || source.getHead().size() > longest.getHead().size()) {
+        longest = source;
+      }
+    } catch (DecodeException
+        | VerificationException
+        | InvariantViolation
+        | UncheckedIOException exception) {
+      throw createSourceFailure(directory, exception);
+    }
+  }
+
+  void addReceipt(Path file) throws IOException {
+    Receipt receipt =
+        ProofFiles.verifyFile(
+            file,
+            "a valid, self-contained receipt",
+            ReceiptFile::decode,
+            proof -> {
+              var _ =
+                  proof.verify(
+                      new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), genesis);
+              return proof.receipt();
+            });
+    addClaim(new Claim(file, receipt.checkpoint().statement().getTreeHead(), true));
+    long position = receipt.range().firstPosition();
+    for (byte[] entry : receipt.range().entries()) {
+      claimedEntriesByPosition.put(position++, new ClaimedEntry(file, ByteBuffer.wrap(entry)));
+    }
+    receipts.add(new Inspection.ReceiptRow(file, position));
+  }
+
+  private void addClaim(Claim claim) {
+    if (claim.head().size() > 0) {
+      claims.add(claim);
+    }
+  }
+
+  Inspection provePrefix(AuditOptions audit, OutputOptions output) throws IOException {
+    RecoverySource source = requireNonNull(longest);
+    long size = source.getHead().size();
+    if (size == 0) {
+      throw new CommandFailure("no source holds an entry; pass further disks or backups");
+    }
+    try {
+      StreamAudit.auditEntries(
+          genesis,
+          size,
+          visitor -> source.scanEntries(size, visitor),
+          this::checkEntry,
+          audit,
+          output);
+    } catch (DecodeException | VerificationException | UncheckedIOException exception) {
+      throw createSourceFailure(source.getDirectory(), exception);
+    }
+    Snapshot last = snapshotsBySize.lastEntry().getValue();
+    List<ClusterState> clusters =
+        last.ledgerState().getClusters().stream()
+            .filter(cluster -> cluster.getStatus() == ClusterStatus.ACTIVE)
+            .toList();
+    List<Inspection.SourceRow> rows =
+        disks.stream().map(disk -> identifyDisk(disk, clusters)).toList();
+    long provedSize =
+        clusters.stream()
+            .mapToLong(cluster -> computeVouchedSize(cluster, rows))
+            .reduce(certifiedSize, Math::max);
+    return new Inspection(rows, source, last, snapshotsBySize.get(provedSize), receipts);
+  }
+
+  private void checkEntry(byte[] entry, Ledger ledger) {
+    ClaimedEntry claimed = claimedEntriesByPosition.get(frontier.getSize());
+    frontier.append(entry);
+    if (claimed != null && !claimed.bytes().equals(ByteBuffer.wrap(entry))) {
+      throw createForkFailure(claimed.file());
+    }
+    while (!claims.isEmpty() && claims.element().head().size() == frontier.getSize()) {
+      Claim claim = claims.remove();
+      if (!claim.head().equals(frontier.getTreeHead())) {
+        throw createForkFailure(claim.file());
+      }
+      certifiedSize = claim.isCertified() ? frontier.getSize() : certifiedSize;
+      snapshotsBySize.computeIfAbsent(
+          frontier.getSize(),
+          _ ->
+              Snapshot.createWithoutChains(
+                  Entry.fromBytes(entry).origin().timestampMillis(),
+                  frontier.copy(),
+                  ledger.captureSnapshot()));
+    }
+  }
+
+  private static Inspection.SourceRow identifyDisk(Disk disk, List<ClusterState> clusters) {
+    for (ClusterState cluster : clusters) {
+      for (Voter voter : cluster.getConfiguration().voters()) {
+        if (voter.signingKey() != null && disk.epochKeys().contains(voter.signingKey())) {
+          return new Inspection.SourceRow(
+              disk.directory(),
+              cluster.getName(),
+              voter.member().name(),
+              disk.snapshotSize(),
+              disk.size());
+        }
+      }
+    }
+    return new Inspection.SourceRow(disk.directory(), null, null, disk.snapshotSize(), disk.size());
+  }
+
+  /** Returns the largest size that f + 1 distinct voters of {@code cluster} reach, or 0. */
+  private static long computeVouchedSize(ClusterState cluster, List<Inspection.SourceRow> rows) {
+    return rows.stream()
+        .filter(row -> cluster.getName().equals(row.region()))
+        .collect(
+            Collectors.toMap(
+                row -> requireNonNull(row.voter()), Inspection.SourceRow::size, Math::max))
+        .values()
+        .stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(cluster.getConfiguration().getFaultTolerance())
+        .findFirst()
+        .orElse(0L);
+  }
+
+  private CommandFailure createForkFailure(Path file) {
+    Path audited = requireNonNull(longest).getDirectory();
+    return file.equals(audited)
+        ? createSourceFailure(
+            file,
+            new VerificationException(
+                "its first %d entries do not have the root of its snapshot"
+                    .formatted(frontier.getSize())))
+        : new CommandFailure(
+            "%s and %s have forked: their first %d entries differ; find the false one with the banks' receipts, and leave it out"
+                .formatted(file, audited, frontier.getSize()));
+  }
+
+  private static CommandFailure createSourceFailure(Path directory, Throwable cause) {
+    return new CommandFailure(
+        "%s is damaged, incomplete or forged: %s\nLeave it out, or use another copy of it."
+            .formatted(directory, cause.getMessage()),
+        cause);
+  }
+}

@@ -1,0 +1,63 @@
+package io.kestrel.cli.recovery;
+
+import io.kestrel.auditor.AuditOptions;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.OutputOptions;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.storage.FileStorage;
+import io.kestrel.support.InputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that name what has survived. */
+final class SourceOptions {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "SOURCE",
+      description = "A surviving data directory or backup. It is only read.")
+  private List<Path> directories;
+
+  @Option(
+      names = "--receipt",
+      paramLabel = "FILE",
+      description =
+          "A bank's receipt file. It proves a prefix, or is reported as lost. Repeatable.")
+  private List<Path> receiptFiles = new ArrayList<>();
+
+  @Mixin private AuditOptions audit;
+
+  void requireStoppedReplicas() throws IOException {
+    for (Path directory : directories) {
+      if (Files.isDirectory(directory) && FileStorage.isInUse(directory)) {
+        throw new CommandFailure(
+            directory + " is in use; stop every replica of the old network first");
+      }
+    }
+  }
+
+  void requireOutside(Path outputDirectory) throws IOException {
+    for (Path directory : directories) {
+      if (directory.toRealPath().startsWith(outputDirectory.toRealPath())) {
+        throw new InputException(
+            "SOURCE=%s is inside --output, expected another directory".formatted(directory));
+      }
+    }
+  }
+
+  Inspection inspectSources(Genesis genesis, OutputOptions output) throws IOException {
+    PrefixProver prover = new PrefixProver(genesis);
+    for (Path directory : directories) {
+      prover.addSource(directory);
+    }
+    for (Path file : receiptFiles) {
+      prover.addReceipt(file);
+    }
+    return prover.provePrefix(audit, output);
+  }
+}

@@ -1,0 +1,394 @@
+package io.kestrel.cli.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.server.local.Polling;
+import io.kestrel.storage.FileStorage;
+import io.kestrel.storage.RecoverySource;
+import io.kestrel.support.GenesisFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.Uncheck;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * One region's disks are saved three times: {@code early} after one payment, {@code late} after a
+ * second, and {@code forked} after another second payment that continued from {@code early}.
+ */
+@Timeout(600)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Execution(ExecutionMode.SAME_THREAD)
+class RecoverCommandTest {
+  private static final List<String> NAMES = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private EmbeddedNetwork old;
+  private long keptPosition;
+  private long lostPosition;
+
+  @BeforeAll
+  void saveDisks(@TempDir Path directory) throws Exception {
+    old = new EmbeddedNetwork(directory);
+    old.start("lagos");
+    old.admitBank(7, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
+    old.runApprovedCommand("auditor", "add", old.createKey("auditor"));
+    old.writeProfile("auditor", "lagos", "");
+    keptPosition = submitPayment(old, "kept");
+    stopAndSave("early");
+    startReplicas(old);
+    Files.copy(old.getFile("bank.toml"), old.getFile("fork.toml"));
+    submitPayment(old, "forked", "fork.toml");
+    stopAndSave("forked");
+    for (String name : NAMES) {
+      PathUtils.cleanDirectory(old.getFile(name + "/data"));
+      PathUtils.copyDirectory(old.getFile("early/" + name), old.getFile(name + "/data"));
+    }
+    startReplicas(old);
+    lostPosition = submitPayment(old, "lost");
+    stopAndSave("late");
+  }
+
+  @AfterAll
+  void stopNetwork() {
+    old.close();
+  }
+
+  @Test
+  void provesWhatTwoDisksOrAReceiptVouchFor() {
+    Path disk = old.getFile("late/lagos-1");
+    Path receipt = old.getFile("lost.receipt");
+
+    assertThat(inspectSources(disk, disk).output()).contains("Unproved");
+    assertThat(inspectSources(disk, old.getFile("late/lagos-2")).output())
+        .contains("Proved")
+        .doesNotContain("Unproved");
+    assertThat(
+            findNumber("Proved: the first ", inspectSources(disk, "--receipt", receipt).output()))
+        .isGreaterThan(lostPosition);
+    assertThat(inspectSources(old.getFile("early/lagos-1"), "--receipt", receipt).output())
+        .contains("Lost receipt: " + receipt);
+  }
+
+  @Test
+  void namesForkedSourcesAndReceipts() {
+    Path forked = old.getFile("forked/lagos-2");
+
+    assertFailure(
+        inspectSources(old.getFile("late/lagos-1"), forked), "have forked", forked.toString());
+    assertFailure(
+        inspectSources(forked, "--receipt", old.getFile("lost.receipt")),
+        "have forked",
+        "lost.receipt");
+  }
+
+  @Test
+  void rejectsAForeignSource(@TempDir Path directory) throws IOException {
+    try (EmbeddedNetwork next = createSuccessor(old, directory)) {
+      assertFailure(
+          CommandResult.runCommand(
+              "recover",
+              "inspect",
+              "--genesis",
+              next.getFile("regions.toml"),
+              old.getFile("late/lagos-1")),
+          "holds the data of networkId=");
+      assertFailure(inspectSources(directory), "holds no ledger");
+    }
+  }
+
+  @Test
+  void rejectsAForgedOrDamagedSource(@TempDir Path directory) throws IOException {
+    Genesis genesis = GenesisFile.read(old.getGenesisFile());
+    List<byte[]> entries = new ArrayList<>();
+    new RecoverySource(old.getFile("late/lagos-1"), genesis)
+        .scanEntries(lostPosition + 1, entries::add);
+    // The entry ends with its bank's signature.
+    entries.getLast()[entries.getLast().length - 20] ^= 1;
+    try (FileStorage files = FileStorage.open(directory, Runnable::run, _ -> {})) {
+      EntryStore store = files.getStorage().entries();
+      store.reset(new MerkleFrontier());
+      entries.forEach(entry -> store.append(entry, 0, entry.length));
+      LedgerSnapshot state =
+          new Ledger(genesis, Ed25519.INSTANCE, (_, _, _) -> {}).captureSnapshot();
+      files
+          .getStorage()
+          .snapshots()
+          .write(
+              Snapshot.BACKUP_SEQUENCE,
+              Snapshot.createWithoutChains(0, store.copyFrontier(), state).toBytes());
+    }
+
+    assertFailure(
+        inspectSources(directory), directory + " is damaged, incomplete or forged", "is not signed by");
+    PathUtils.cleanDirectory(directory.resolve("entries"));
+    assertFailure(inspectSources(directory), directory + " is damaged, incomplete or forged");
+  }
+
+  @Test
+  void continuesTheLedgerBesideTheOldNetworkAndRecoversAgain(@TempDir Path directory)
+      throws Exception {
+    Map<Path, ByteBuffer> expectedSources = readFiles(old.getFile("early"));
+    Path[] sources = NAMES.stream().map(name -> old.getFile("early/" + name)).toArray(Path[]::new);
+    try (EmbeddedNetwork second = createSuccessor(old, directory.resolve("second"))) {
+      startReplicas(old);
+      submitPayment(old, "lost");
+      assertFailure(prepareRecovery(old, second, sources), "the old network still commits");
+      NAMES.forEach(old::stopReplica);
+      recoverLedger(old, second, sources);
+      startReplicas(old);
+      submitPayment(old, "after-recovery");
+
+      assertAdoption(second);
+      assertThat(submitPayment(second, "kept")).isEqualTo(keptPosition);
+      long position = submitPayment(second, "lost");
+      assertWipedVoterReturns(second);
+      assertThat(runAsBank(second, "account", "balance", 2).output()).contains("3.00");
+      assertThat(readFiles(old.getFile("early"))).isEqualTo(expectedSources);
+
+      NAMES.forEach(old::stopReplica);
+      NAMES.forEach(second::stopReplica);
+      try (EmbeddedNetwork third = createSuccessor(second, directory.resolve("third"))) {
+        recoverLedger(
+            second, third, second.getFile("lagos-3/data"), second.getFile("lagos-4/data"));
+        assertThat(runAsBank(third, "recover", "adopt", old.getFile("lost.receipt")).output())
+            .contains("Lost: ");
+        assertThat(submitPayment(third, "lost")).isEqualTo(position);
+        assertThat(EmbeddedNetwork.runCommand("audit", "--profile", third.getFile("auditor.toml")))
+            .contains("Audit passed");
+      }
+    }
+  }
+
+  private void assertAdoption(EmbeddedNetwork network) throws Exception {
+    Path kept = old.getFile("kept.receipt");
+    Path lost = old.getFile("lost.receipt");
+    assertFailure(runAsBank(network, "account", "balance", 2), "kestrel recover adopt");
+
+    String output = runAsBank(network, "recover", "adopt", kept, lost).output();
+
+    assertThat(output).contains("Kept: " + kept, "Lost: " + lost, "had verified them up to");
+    long firstVoidPosition = findNumber("from position ", output);
+    submitPayment(network, "kept");
+    assertThat(runAsBank(network, "receipt", "verify", kept).output()).startsWith("Valid");
+    assertThat(
+            EmbeddedNetwork.runCommand(
+                "receipt", "verify", kept, "--genesis", network.getGenesisFile()))
+        .startsWith("Valid");
+    assertFailure(runAsBank(network, "receipt", "verify", lost), "lost in a recovery");
+    assertFailure(
+        runAsBank(network, "receipt", "verify", old.getFile("after-recovery.receipt")),
+        "lost in a recovery");
+    assertFailure(
+        runAsBank(network, "feed", "--from", lostPosition + 1),
+        "ROLLED_BACK",
+        "position=" + firstVoidPosition);
+    assertThat(runAsBank(network, "feed", "--from", firstVoidPosition).exitCode()).isZero();
+    assertThat(runAsBank(network, "feed", "--from", lostPosition + 1).errorOutput())
+        .doesNotContain("ROLLED_BACK");
+  }
+
+  /** The last payment needs the wiped voter for its quorum. */
+  private static void assertWipedVoterReturns(EmbeddedNetwork network) throws Exception {
+    network.stopReplica("lagos-1");
+    PathUtils.cleanDirectory(network.getFile("lagos-1/data"));
+    network.startReplica("lagos-1");
+    EmbeddedNetwork.runCommand(network.addProfile("status", "--wait", "2m"));
+    network.stopReplica("lagos-2");
+    submitPayment(network, "after-wipe");
+    network.startReplica("lagos-2");
+  }
+
+  private static EmbeddedNetwork createSuccessor(EmbeddedNetwork previous, Path directory)
+      throws IOException {
+    EmbeddedNetwork next = new EmbeddedNetwork(Files.createDirectories(directory));
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(
+            previous.getFile(""), "{*.key,bank.toml*,auditor.toml,operator.toml}")) {
+      for (Path file : files) {
+        Files.copy(file, directory.resolve(file.getFileName()));
+      }
+    }
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of("genesis", "--name", "next", "--output", next.getFile("regions.toml")));
+    GenesisFile.read(previous.getGenesisFile())
+        .getOperators()
+        .keys()
+        .forEach(key -> arguments.add("--operator=" + key));
+    NAMES.forEach(name -> arguments.add(next.createReplica("lagos", name, "--first-voter")));
+    EmbeddedNetwork.runCommand(arguments.toArray());
+    return next;
+  }
+
+  private static CommandResult prepareRecovery(
+      EmbeddedNetwork previous, EmbeddedNetwork next, Path... sources) {
+    return runCommand(
+        List.of(
+            previous.addProfile(
+                "recover",
+                "prepare",
+                "--regions",
+                next.getFile("regions.toml"),
+                "--output",
+                next.getFile("recovery"),
+                "--unproved=keep")),
+        sources);
+  }
+
+  private static void recoverLedger(EmbeddedNetwork previous, EmbeddedNetwork next, Path... sources)
+      throws IOException {
+    assertThat(prepareRecovery(previous, next, sources)).returns(0, CommandResult::exitCode);
+    Path proposal = next.getFile("recovery/proposal.toml");
+    assertFailure(
+        CommandResult.runCommand(
+            "recover", "sign", proposal, "--sign-with", next.getFile("bank.key")),
+        "expected that of a network operator");
+    EmbeddedNetwork.runCommand(
+        "recover",
+        "sign",
+        proposal,
+        "--sign-with",
+        next.getFile("operator.key"),
+        "--sign-with",
+        next.getFile("operator.key"));
+    assertThatThrownBy(() -> GenesisFile.read(proposal)).hasMessageContaining("lacks 1 of");
+    EmbeddedNetwork.runCommand(
+        "recover", "sign", proposal, "--sign-with", next.getFile("cosigner.key"));
+    Files.copy(next.getFile("recovery/genesis.toml"), next.getGenesisFile());
+    assertThatThrownBy(() -> next.startReplica("lagos-1"))
+        .hasMessageContaining("kestrel recover install");
+    for (String name : NAMES) {
+      EmbeddedNetwork.runCommand(
+          "recover", "install", next.getFile("recovery"), "--config", next.getFile(name));
+    }
+    startReplicas(next);
+  }
+
+  private void stopAndSave(String label) throws Exception {
+    Genesis genesis = GenesisFile.read(old.getGenesisFile());
+    assertThat(
+            Polling.waitUntil(
+                () ->
+                    NAMES.stream()
+                            .map(
+                                name ->
+                                    Uncheck.get(
+                                            () ->
+                                                new RecoverySource(
+                                                    old.getFile(name + "/data"), genesis))
+                                        .getHead())
+                            .distinct()
+                            .count()
+                        == 1,
+                TIMEOUT))
+        .isTrue();
+    NAMES.forEach(old::stopReplica);
+    for (String name : NAMES) {
+      PathUtils.copyDirectory(
+          old.getFile(name + "/data"), Files.createDirectories(old.getFile(label + "/" + name)));
+    }
+  }
+
+  private static void startReplicas(EmbeddedNetwork network) throws IOException {
+    for (String name : NAMES) {
+      network.startReplica(name);
+    }
+  }
+
+  private static long submitPayment(EmbeddedNetwork network, String id)
+      throws InterruptedException {
+    return submitPayment(network, id, "bank.toml");
+  }
+
+  /** Repeats the payment while the network starts, and returns its position. */
+  private static long submitPayment(EmbeddedNetwork network, String id, String profileName)
+      throws InterruptedException {
+    List<Object> arguments =
+        List.of(
+            "transfer",
+            "submit",
+            "--from=1",
+            "--to=2",
+            "--amount=1.00",
+            "--currency=EUR",
+            "--id",
+            id,
+            "--profile",
+            network.getFile(profileName));
+    assertThat(
+            Polling.waitUntil(
+                () -> CommandResult.runCommand(arguments.toArray()).exitCode() == 0, TIMEOUT))
+        .isTrue();
+    Path receipt = network.getFile(id + ".receipt");
+    return findNumber(
+        "Saved at position ",
+        runCommand(
+                arguments,
+                Files.exists(receipt) ? new Object[0] : new Object[] {"--receipt-file", receipt})
+            .output());
+  }
+
+  private CommandResult inspectSources(Object... arguments) {
+    return runCommand(List.of("recover", "inspect", "--genesis", old.getGenesisFile()), arguments);
+  }
+
+  private static CommandResult runAsBank(EmbeddedNetwork network, Object... arguments) {
+    return runCommand(List.of(arguments), new Object[] {"--profile", network.getFile("bank.toml")});
+  }
+
+  private static CommandResult runCommand(List<Object> arguments, Object[] furtherArguments) {
+    return CommandResult.runCommand(
+        Stream.concat(arguments.stream(), Stream.of(furtherArguments)).toArray());
+  }
+
+  private static void assertFailure(CommandResult result, String... expectedParts) {
+    assertThat(result.errorOutput()).as("%s", result).contains(expectedParts);
+    assertThat(result.exitCode()).isNotZero();
+  }
+
+  private static long findNumber(String prefix, String output) {
+    Matcher matcher = Pattern.compile(prefix + "(\\d+)").matcher(output);
+    assertThat(matcher.find()).as(output).isTrue();
+    return Long.parseLong(matcher.group(1));
+  }
+
+  private static Map<Path, ByteBuffer> readFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .collect(
+              Collectors.toMap(
+                  path -> path,
+                  path -> ByteBuffer.wrap(Uncheck.get(() -> Files.readAllBytes(path)))));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.kestrel.core.replica;
+
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutMerge;
+import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.store.ConfigurationProofStore;
+import io.kestrel.core.store.WriteAheadLog;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.ledger.EntrySink;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.InvariantViolation;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the committed cuts of a stopped replica's log, as its next start would. It writes
+ * nothing.
+ */
+public final class OfflineExecution {
+  /** No cluster has this ID, so no chain is the own one. */
+  private static final int NO_CLUSTER_ID = -1;
+
+  private OfflineExecution() {}
+
+  /**
+   * Passes the entries after {@code snapshot} to {@code entries}.
+   *
+   * @param snapshot null to start at the genesis
+   * @param logScanner visits the log's intact records, oldest first
+   */
+  public static void executeLog(
+      Genesis genesis,
+      SignatureScheme scheme,
+      @Nullable Snapshot snapshot,
+      Consumer<WriteAheadLog.RecordVisitor> logScanner,
+      ConfigurationProofStore proofs,
+      EntrySink entries) {
+    StoppedRuntime runtime = new StoppedRuntime();
+    ReplicaLog log = new ReplicaLog(new ReadOnlyLog(logScanner, new HashMap<>()));
+    ChainStore chains = new ChainStore(NO_CLUSTER_ID, log, runtime);
+    Ledger ledger = new Ledger(genesis, scheme, entries);
+    CutExecutor executor =
+        new CutExecutor(
+            genesis.getNetworkId(), chains, ledger, CutMerge::new, proofs, runtime, runtime);
+    chains.addListener(executor);
+    if (snapshot == null) {
+      executor.restore(
+          ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()));
+    } else {
+      ledger.restore(snapshot.ledgerState());
+      executor.restore(snapshot.point());
+    }
+    ReplicatedState.replayLog(log, chains, executor, runtime);
+  }
+
+  /** Keeps the records in memory, since execution reads batches again. */
+  private record ReadOnlyLog(
+      Consumer<WriteAheadLog.RecordVisitor> scanner, Map<Long, byte[]> recordsByAddress)
+      implements WriteAheadLog {
+    @Override
+    public boolean replay(WriteAheadLog.RecordVisitor visitor) {
+      scanner.accept(
+          (address, record) -> {
+            recordsByAddress.put(address, record);
+            visitor.visitRecord(address, record);
+          });
+      return true;
+    }
+
+    @Override
+    public byte @Nullable [] read(long address) {
+      return recordsByAddress.get(address);
+    }
+
+    @Override
+    public long append(Encodable record) {
+      throw new InvariantViolation("the replay of a log appends no record");
+    }
+
+    @Override
+    public void sync(Runnable onDurable) {
+      onDurable.run();
+    }
+
+    @Override
+    public void acknowledgeDamage() {}
+
+    @Override
+    public void prune(long address) {}
+  }
+
+  /** Runs no timer, and records no event. */
+  private static final class StoppedRuntime implements Scheduler, Diagnostics {
+    @Override
+    public long getMonotonicNanos() {
+      return 0;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+      return () -> {};
+    }
+
+    @Override
+    public void countEvent(String name) {}
+
+    @Override
+    public void recordEvent(String name, String detailFormat, Object... arguments) {}
+
+    @Override
+    public void recordRejection(String name, String detailFormat, Object... arguments) {}
+  }
+}
