@@ -61,6 +61,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The transfer ID index](id-index.md)
 - [Certified ID runs](id-runs.md)
 - [Moving a bank](bank-moves.md)
+- [Recovering a lost network](network-recovery.md)
 - [Writing a payload twice](writing-payloads-twice.md)
 - [Bursts on the disk](disk-bursts.md)
 - [A replica that distrusts its own state](divergence.md)

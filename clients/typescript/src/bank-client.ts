@@ -69,14 +69,20 @@ export class BankClient {
     }
     const { networkId, recovery } = genesis;
     if (recovery && options.firstVoidPosition !== recovery.firstVoidPosition) {
-      throw new RangeError(`firstVoidPosition=${options.firstVoidPosition}, expected ${recovery.firstVoidPosition}: ` + "a recovery has voided the previous network's receipts from that position on");
+      throw new RangeError(
+        `firstVoidPosition=${options.firstVoidPosition}, expected ${recovery.firstVoidPosition}: ` +
+          "a recovery has voided the previous network's receipts from that position on",
+      );
     }
     const { clusterId } = configuration;
     const context = new SigningContext(networkId);
     this.cluster = new Cluster(context, options, seedAddresses, configuration, [
       ...genesis.regions.values(),
     ]);
-    this.sentIds = new SentIds({ networkId: recovery?.firstNetworkId ?? networkId, bankId, clusterId }, options.stateFile);
+    this.sentIds = new SentIds(
+      { networkId: recovery?.firstNetworkId ?? networkId, bankId, clusterId },
+      options.stateFile,
+    );
     this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds, (submission, ids) =>
       this.sender.addSubmission(submission, ids),
     );

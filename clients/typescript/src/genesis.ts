@@ -1,5 +1,12 @@
 import { parse } from "smol-toml";
-import { ByteReader, encodeI64, encodeList, encodeString, encodeUnsigned, VERSION } from "./codec.js";
+import {
+  ByteReader,
+  encodeI64,
+  encodeList,
+  encodeString,
+  encodeUnsigned,
+  VERSION,
+} from "./codec.js";
 import type { Configuration } from "./configuration.js";
 import { computeHash, Domain } from "./crypto.js";
 
@@ -66,7 +73,9 @@ export function parseGenesis(toml: string): Genesis {
     }));
     regions.set(region.name, { clusterId, epoch: 0n, voters });
   });
-  return table.recovery === undefined ? { networkId, regions } : { networkId, regions, recovery: parseRecovery(table.recovery) };
+  return table.recovery === undefined
+    ? { networkId, regions }
+    : { networkId, regions, recovery: parseRecovery(table.recovery) };
 }
 
 function parseRecovery(base64: string): Recovery {
@@ -110,7 +119,10 @@ function encodeGenesis(table: GenesisTable): Buffer {
   return Buffer.concat([
     table.rules_version === undefined
       ? VERSION
-      : Buffer.concat([Buffer.of(table.recovery === undefined ? 2 : 3), encodeUnsigned(table.rules_version, 2)]),
+      : Buffer.concat([
+          Buffer.of(table.recovery === undefined ? 2 : 3),
+          encodeUnsigned(table.rules_version, 2),
+        ]),
     encodeString(table.name),
     encodeI64(BigInt(table.snapshot_interval.entries)),
     encodeI64(BigInt(table.snapshot_interval.ms)),

@@ -39,11 +39,16 @@ test("rejects a key of another length, although the file keeps its hash", () => 
 });
 
 test("needs the first void position to open a recovered network", () => {
-  const genesis = parseGenesis(readFileSync(new URL("../../test/states/recovered-genesis.toml", import.meta.url), "utf8"));
+  const genesis = parseGenesis(
+    readFileSync(new URL("../../test/states/recovered-genesis.toml", import.meta.url), "utf8"),
+  );
   const { privateKey } = generateKeyPairSync("ed25519");
   const options = { genesis, region: "frankfurt", bankId: 1, keyId: 0, privateKey };
 
   assert.equal(genesis.recovery?.firstVoidPosition, 9340n);
-  assert.equal(genesis.recovery.firstNetworkId.toString("hex"), "086adcee55438779f3a82b34779c262ffb9b401ee7860ae849f20fa4748dd30e");
+  assert.equal(
+    genesis.recovery.firstNetworkId.toString("hex"),
+    "086adcee55438779f3a82b34779c262ffb9b401ee7860ae849f20fa4748dd30e",
+  );
   assert.throws(() => new BankClient(options), /firstVoidPosition=undefined, expected 9340/);
 });

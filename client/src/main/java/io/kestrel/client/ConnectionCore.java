@@ -144,7 +144,7 @@ final class ConnectionCore {
             environment,
             router,
             trustedState);
-    mayHaveHistory = !new Rules(genesis.getRulesVersion()).hasPaymentIdentity();
+    mayHaveHistory = !new Rules(genesis.getGenesisAt(0).getRulesVersion()).hasPaymentIdentity();
     transferReads = new TransferReads(reads, scheduler, router, trustedState);
     topologyWait = new TopologyWait(scheduler, router, trustedState);
     exporter = new ProofExporter(scheduler, signing, genesis, router, trustedState);

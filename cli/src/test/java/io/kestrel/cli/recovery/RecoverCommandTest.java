@@ -148,7 +148,9 @@ class RecoverCommandTest {
     }
 
     assertFailure(
-        inspectSources(directory), directory + " is damaged, incomplete or forged", "is not signed by");
+        inspectSources(directory),
+        directory + " is damaged, incomplete or forged",
+        "is not signed by");
     PathUtils.cleanDirectory(directory.resolve("entries"));
     assertFailure(inspectSources(directory), directory + " is damaged, incomplete or forged");
   }
