@@ -78,8 +78,6 @@ We did not convert the RocksDB files: they lack the other regions' IDs.
 
 ## Not done
 
-- `Voter.complete` is still one flag, which a voter reports once it stores everything. The replica separates the two meanings, and an incomplete voter that knows every ID checks and attests.
-  A second flag would only let a backfilling voter lead and sign absences. The limit of f incomplete voters has to stay with the entries until an archive holds them.
 - A joiner fetches the filters of all banks, and rebuilds blocks from entries. With an archive it must fetch whole runs, and could start with its own banks' filters.
 - No scrub reads the runs. A look-up, a peer's request or a merge finds damage, which then costs the whole run.
 - A leader with local runs does not know what a batch costs voters with remote ones. By calculation, a bank's 32,768 repeated IDs take them 6.5 s, which replaces that leader if the quorum needs them and at most f voters can attest.

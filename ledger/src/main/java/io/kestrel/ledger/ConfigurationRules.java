@@ -136,7 +136,7 @@ final class ConfigurationRules {
     List<Voter> voters = new ArrayList<>();
     for (MemberState member : members) {
       voters.add(
-          new Voter(member.getMember(), selectKey(cluster, member, renewedVoter), member.complete));
+          new Voter(member.getMember(), selectKey(cluster, member, renewedVoter), member.knowsAllIds()));
     }
     return createConfiguration(cluster, voters);
   }

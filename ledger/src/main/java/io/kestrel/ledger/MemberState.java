@@ -13,10 +13,16 @@ import java.util.List;
  * publishes it, so callers may keep one and read it on any thread.
  */
 public final class MemberState implements Encodable {
+  /** Snapshots store the ordinal. */
+  private enum Progress { NONE, COMPLETE, KNOWS_ONLY_IDS }
+
   Member member;
   MemberRole role;
   boolean ready;
   boolean complete;
+
+  /** Whether it knows every ID although it is not complete. */
+  boolean knowsOnlyIds;
 
   /** Whether it has reported the loss of its keys, and no epoch lists one of the new ones yet. */
   boolean signingKeyLost;
@@ -62,7 +68,9 @@ public final class MemberState implements Encodable {
             reader.readEnum(MemberRole.values()),
             reader.readNonNegativeLong("nextSequence"));
     state.ready = reader.readBoolean();
-    state.complete = reader.readBoolean();
+    Progress progress = reader.readEnum(Progress.values());
+    state.complete = progress == Progress.COMPLETE;
+    state.knowsOnlyIds = progress == Progress.KNOWS_ONLY_IDS;
     state.signingKeyLost = reader.readBoolean();
     state.epochKeys = reader.readList(GenesisVoter.MAX_EPOCH_KEY_COUNT, PublicKey::decode);
     state.rekeyBudgetFullMillis = reader.readLong();
@@ -75,6 +83,7 @@ public final class MemberState implements Encodable {
     MemberState copy = new MemberState(member, role, nextSequence);
     copy.ready = ready;
     copy.complete = complete;
+copy.knowsOnlyIds = knowsOnlyIds;
     copy.signingKeyLost = signingKeyLost;
     copy.signingKeyReused = signingKeyReused;
     copy.epochKeys = epochKeys;
@@ -108,7 +117,12 @@ public final class MemberState implements Encodable {
     return ready;
   }
 
-  /** Returns whether it holds the whole history. A configuration shows that from its next epoch. */
+  /** A configuration shows this from its next epoch. */
+  public boolean knowsAllIds() {
+    return complete || knowsOnlyIds;
+  }
+
+  /** Returns whether it also stores all the history that its region requires. */
   public boolean isComplete() {
     return complete;
   }
@@ -129,7 +143,8 @@ public final class MemberState implements Encodable {
 
   void encode(ByteWriter writer, int formatVersion) {
     writer.write(member).writeEnum(role).writeLong(nextSequence);
-    writer.writeBoolean(ready).writeBoolean(complete).writeBoolean(signingKeyLost);
+    Progress partial = knowsOnlyIds ? Progress.KNOWS_ONLY_IDS : Progress.NONE;
+    writer.writeBoolean(ready).writeEnum(complete ? Progress.COMPLETE : partial).writeBoolean(signingKeyLost);
     writer.writeList(epochKeys).writeLong(rekeyBudgetFullMillis).writeLong(keysRefusedUntilMillis);
     if (formatVersion >= 2) {
       writer.writeBoolean(signingKeyReused);

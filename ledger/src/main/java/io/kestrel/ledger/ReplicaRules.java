@@ -66,6 +66,13 @@ final class ReplicaRules {
       case ReplicaOperation.ReportComplete _ -> {
         requireState(!member.complete, "is complete already");
         member.complete = true;
+        member.knowsOnlyIds = false;
+      }
+      case ReplicaOperation.ReportIdsKnown _ -> {
+        // A learner could miss a snapshot's entries again before its promotion.
+        requireState(member.role == MemberRole.VOTER, "is not a voter");
+        requireState(!member.knowsAllIds(), "knows every ID already");
+        member.knowsOnlyIds = true;
       }
       case ReplicaOperation.ReportKeysErased _ -> cluster.members.remove(member);
       case ReplicaOperation.CertifyIdRuns _, ReplicaOperation.CertifyHistory _ ->
@@ -89,6 +96,7 @@ final class ReplicaRules {
     cluster.decisions.clear();
     appendKeys(keys);
     member.signingKeyLost = cluster.findLatestVoter(member) != null;
+    member.knowsOnlyIds = false;
     if (!complete && member.complete) {
       member.complete = false;
       // At the limit it stays listed as complete, and so abstains until it has closed its gap.

@@ -6,5 +6,7 @@ public interface HistoryStatus {
 
   long unindexedEntryCount();
 
+  boolean knowsAllIds();
+
   boolean historyComplete();
 }

@@ -124,6 +124,13 @@ final class MemberReporter {
     }
     if (historyComplete && !member.isComplete()) {
       operations.add(new ReplicaOperation.ReportComplete());
+    } else if (operations.isEmpty()
+        && history.knowsAllIds()
+        && history.missingEntryCount() > 0
+        && !member.knowsAllIds()
+        && member.getRole() == MemberRole.VOTER
+        && ledger.getRules().hasIdRuns()) {
+      operations.add(new ReplicaOperation.ReportIdsKnown());
     }
     // Another voter may certify the same runs first, which must not fail the other operations.
     if (operations.isEmpty() && runCertification != null) {

@@ -39,6 +39,7 @@ public enum OperationType {
   REPORT_READY(66, reader -> new ReplicaOperation.ReportReady()),
   REPORT_COMPLETE(67, reader -> new ReplicaOperation.ReportComplete()),
   REPORT_KEYS_ERASED(68, reader -> new ReplicaOperation.ReportKeysErased()),
+  REPORT_IDS_KNOWN(69, reader -> new ReplicaOperation.ReportIdsKnown(), Rules.V4),
   CERTIFY_HISTORY(71, ReplicaOperation.CertifyHistory::decodeFields, Rules.V4),
   CERTIFY_ID_RUNS(72, ReplicaOperation.CertifyIdRuns::decodeFields, Rules.V4);
 

@@ -81,7 +81,18 @@ public sealed interface ReplicaOperation extends Operation {
     public void encodeFields(ByteWriter writer) {}
   }
 
-  /** The member holds and has indexed the whole history. */
+  /** A voter that is not complete can check every transfer ID. */
+  record ReportIdsKnown() implements ReplicaOperation {
+    @Override
+    public OperationType getType() {
+      return OperationType.REPORT_IDS_KNOWN;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {}
+  }
+
+  /** The member knows every transfer ID, and stores all the history that its region requires. */
   record ReportComplete() implements ReplicaOperation {
 
     @Override

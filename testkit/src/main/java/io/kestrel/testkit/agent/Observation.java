@@ -1,5 +1,6 @@
 package io.kestrel.testkit.agent;
 
+import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.workload.Action.Behavior;
@@ -21,6 +22,7 @@ public record Observation(
     long ledgerSize,
     String ledgerRoot,
     boolean hasWholeLedger,
+ SyncStatus sync,
     long wanBytesSent,
     long importedBytes,
     Map<String, Long> eventCounts,

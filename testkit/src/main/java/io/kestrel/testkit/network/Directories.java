@@ -1,5 +1,6 @@
 package io.kestrel.testkit.network;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,6 +20,14 @@ public final class Directories {
         Files.delete(path);
       }
     }
+  }
+
+  /** Returns the total size of the files, which a running process may be changing. */
+  public static long measureTreeBytes(Path root) {
+    File[] children = root.toFile().listFiles();
+    return children == null
+        ? root.toFile().length()
+        : Stream.of(children).mapToLong(child -> measureTreeBytes(child.toPath())).sum();
   }
 
   /**

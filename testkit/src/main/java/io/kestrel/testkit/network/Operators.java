@@ -1,5 +1,6 @@
 package io.kestrel.testkit.network;
 
+import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.client.admin.ChangeAssessor;
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.MembershipViews;
@@ -81,6 +82,10 @@ public final class Operators {
         viaRegion,
         first.clusterId(),
         cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE);
+  }
+
+  public void setArchive(String region, SetArchive settings) throws InterruptedException {
+    executeOperation(new Scope.RegionScope(plan.getRegions().indexOf(region)), settings, region);
   }
 
   public void retireRegion(String region, String successor, String viaRegion)

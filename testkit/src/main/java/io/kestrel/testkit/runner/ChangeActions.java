@@ -1,5 +1,6 @@
 package io.kestrel.testkit.runner;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.Operators;
@@ -16,6 +17,7 @@ final class ChangeActions {
   private final StateTracker tracker;
   private final TargetSelector selector;
   private final Operators operators;
+  private final @Nullable ArchiveSetup archives;
   private final RunClock clock;
 
   ChangeActions(
@@ -23,7 +25,9 @@ final class ChangeActions {
       StateTracker tracker,
       TargetSelector selector,
       Operators operators,
+      @Nullable ArchiveSetup archives,
       RunClock clock) {
+ this.archives = archives;
     this.network = network;
     this.tracker = tracker;
     this.selector = selector;
@@ -49,6 +53,7 @@ final class ChangeActions {
   void removeVoters(EventExecution execution, Action.OnReplicas action)
       throws IOException, InterruptedException {
     List<ReplicaPlan> targets = selector.claimTargets(execution, action);
+ long startNanos = System.nanoTime();
     for (int i = 0; i < targets.size(); i++) {
       ReplicaPlan voter = targets.get(i);
       List<ReplicaPlan> learners = execution.getNewReplicas().stream().skip(i).limit(1).toList();
@@ -67,6 +72,11 @@ final class ChangeActions {
           });
     }
     execution.markCompleted(clock.getSeconds());
+    if (archives != null) {
+      for (LocalReplica joiner : network.findReplicas(execution.getNewReplicas())) {
+        archives.reportCompletion(joiner, startNanos);
+      }
+    }
     disposeRemovedVoters(action.region(), targets);
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.runner;
 
+import io.kestrel.support.InputException;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ClientSettings;
@@ -57,6 +58,7 @@ final class HostRun implements AutoCloseable {
   private final Operators operators;
   private final LocalNetwork network;
   private final NetworkSetup setup;
+  private final @Nullable ArchiveSetup archives;
   private final NetworkState state;
   private final ImpairmentPlanner impairments;
   private @Nullable ReplicaCollector collector;
@@ -71,6 +73,9 @@ final class HostRun implements AutoCloseable {
     NetworkPlan networkPlan = plan.network();
     MergeProtocols.requireSupported(options.mergeName(), workload);
     networkPlan.setMergeName(options.mergeName());
+    if (role.isSplit() && workload.topology().retainedEntryCount() > 0) {
+      throw new InputException("topology.retained_entries needs one shared directory, expected 0 with several hosts or topology.packets");
+    }
     Path logDirectory = Files.createDirectories(options.outputDirectory().resolve("logs"));
     load = new ClientLoad(plan, role);
     operatorClients =
@@ -88,11 +93,15 @@ final class HostRun implements AutoCloseable {
             : new ImpairmentPlanner(networkPlan, topology.siteCounts(), 0, 0);
     network = new LocalNetwork(networkPlan, directory, logDirectory);
     setup = new NetworkSetup(plan, network, provisioner);
+ archives = topology.retainedEntryCount() > 0 ? new ArchiveSetup(plan, network, options.progress()) : null;
   }
 
   HostRecord execute() throws IOException, InterruptedException {
     long setupSize = startNetwork();
     connectOperators();
+    if (archives != null) {
+      archives.archiveHistory(operators);
+    }
     connectBanks(setupSize);
     RunClock clock = startClock();
     StateTracker tracker = new StateTracker(state, network, impairments, clock);
@@ -233,7 +242,7 @@ final class HostRun implements AutoCloseable {
     return new EventRunner(
         events,
         new FaultActions(network, tracker, selector, clock),
-        new ChangeActions(network, tracker, selector, operators, clock),
+        new ChangeActions(network, tracker, selector, operators, archives, clock),
         clock);
   }
 

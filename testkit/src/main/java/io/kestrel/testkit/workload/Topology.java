@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param siteCounts the voters of a network's only cluster by location; empty if each cluster is in
  *     its own region
  * @param jitterMillis upper bound of the uniform extra delay of a round trip
+ * @param retainedEntryCount the retention of each region's archive; 0 for no archives
  * @param packets null if each replica delays its own messages instead
  */
 public record Topology(
@@ -19,6 +20,7 @@ public record Topology(
     double delayScale,
     double jitterMillis,
     long preloadedEntryCount,
+ long retainedEntryCount,
     @Nullable PacketConditions packets) {
 
   public List<String> getRegions() {

@@ -96,6 +96,24 @@ class CampaignTest {
   }
 
   @Test
+  void archivesLoseNothingUnderFaults() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.ARCHIVE, 1, 20, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario archive --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys("archived_run_dropped", "archive_damaged", "archive_read_forwarded");
+  }
+
+  /** A detector of {@code MutationTest}, which stops at the first failure. */
+  void runArchiveSeeds(int seedCount) {
+    for (long seed = 1; seed <= seedCount; seed++) {
+      new ArchiveScenario(seed).run();
+    }
+  }
+
+  @Test
   void settlementKeepsItsInvariantsUnderFaults() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.SETTLEMENT, 1, 20, _ -> {});
 

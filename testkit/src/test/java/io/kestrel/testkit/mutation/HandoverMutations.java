@@ -59,7 +59,7 @@ final class HandoverMutations {
             "core.membership.MembershipAgent",
             "history = syncStatus.get();",
             "history = member.isComplete() ? new io.kestrel.core.sync.SyncStatus(0, false, 0, 0,"
-                + " false, 0, true) : syncStatus.get();",
+                + " false, 0, true, null) : syncStatus.get();",
             CAMPAIGN,
             "promoted as complete"),
         new Mutation(
@@ -68,6 +68,13 @@ final class HandoverMutations {
             "(historyComplete ||",
             "(true ||",
             createDetector("atMostOneOfTheLearnersThatFellBehindIsPromoted", 1),
+            "promoted learners"),
+        new Mutation(
+            "a learner proves a decision before its retraction",
+            "core.membership.ReadinessProver",
+            "&& !awaitsRetraction",
+            "",
+            createDetector("learnerIsNotPromotedBeforeItsRetractionHasExecuted"),
             "promoted learners"),
         new Mutation(
             "a first voter that is far behind counts as ready",

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.protocol.crypto.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
@@ -49,6 +50,26 @@ class CertifiedRunTest extends MembershipScenario {
         "no remote run",
         () -> joiner.getDisk().listPaths().stream().noneMatch(path -> path.endsWith(".filters")));
     assertThat(getEventCount("id_run_diverged")).isZero();
+  }
+
+  @Test
+  void voterThatKnowsEveryIdMayLeadButStillCountsAsIncomplete() {
+    startNetworkWithHistory(4);
+    interceptor.setRule(SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver));
+    SimulatedReplica joiner = addMember(FRANKFURT);
+    PublicKey key = joiner.getMember().identityKey();
+    waitUntilVoting(joiner);
+    runUntil("its report", () -> simulation.getNewestLedger().findMember(FRANKFURT, key).knowsAllIds());
+
+    var _ = simulation.getOperator().removeMember(listFollowers(FRANKFURT).getFirst(), false);
+    SimulatedReplica second = addMember(FRANKFURT);
+    simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
+
+    assertThat(simulation.getNewestLedger().getConfiguration(FRANKFURT).findVoter(key).canLead()).isTrue();
+    assertThat(simulation.getVoters(FRANKFURT)).hasSize(4).doesNotContain(second);
+    interceptor.clearRule();
+    waitUntilVoting(second);
+    simulation.finish(TIMEOUT);
   }
 
   @Test

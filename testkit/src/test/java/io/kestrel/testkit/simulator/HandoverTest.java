@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.admin.ChangeProgress;
@@ -249,6 +250,42 @@ class HandoverTest extends MembershipScenario {
         .as("promoted learners")
         .isLessThanOrEqualTo(1);
     saveTransfer(FRANKFURT);
+    blockedBackfill.cancel();
+    learners.forEach(this::waitUntilVoting);
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void learnerIsNotPromotedBeforeItsRetractionHasExecuted() {
+    startQuietNetwork(4);
+    blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
+    List<SimulatedReplica> learners = listFollowers(FRANKFURT).stream().limit(2).map(this::replaceMember).toList();
+    learners.forEach(learner -> learner.setApiReachable(false));
+    runUntil(
+        "decisions that list both learners as incomplete",
+        () -> simulation.getNewestLedger().getClusters().get(FRANKFURT).getDecisions().size() == 2);
+    blockedBackfill.cancel();
+    learners.forEach(this::waitUntilListedAsComplete);
+    AtomicBoolean losesCommands = new AtomicBoolean(true);
+    liars.put(
+        learners.getFirst(),
+        (environment, _) ->
+            new InterceptedNetwork(
+                environment.network(),
+                (peer, topic, message) -> {
+                  if (topic != Topic.CONTROL_RECORDS || !losesCommands.get()) {
+                    environment.network().send(peer, topic, message);
+                  }
+                }));
+
+    restartWithGaps(learners);
+    learners.getFirst().setApiReachable(true);
+    simulation.runFor(TIME_TO_VOTE);
+    losesCommands.set(false);
+    learners.getLast().setApiReachable(true);
+    simulation.runFor(LONG_OUTAGE);
+
+    assertThat(simulation.getVoters(FRANKFURT).stream().filter(learners::contains)).as("promoted learners").hasSize(1);
     blockedBackfill.cancel();
     learners.forEach(this::waitUntilVoting);
     simulation.finish(TIMEOUT);

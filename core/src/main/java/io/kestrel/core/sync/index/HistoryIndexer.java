@@ -121,7 +121,7 @@ public final class HistoryIndexer implements IndexCoverage {
 
   @Override
   public boolean hasAllIdsLocally() {
-    return !isInvalid && skippedIds.positions().containsAll(computeUnstoredPositions());
+    return !isInvalid && skippedIds.positions().containsAll(store.getUnindexedPositions());
   }
 
   /**

@@ -1,0 +1,48 @@
+package io.kestrel.testkit.mutation;
+
+import java.util.List;
+/** The injected bugs in the rules by which a region archives and drops history. */
+final class ArchiveMutations {
+  private static final Detector CAMPAIGN = Detector.create("campaign.CampaignTest", "runArchiveSeeds", 8);
+  private static final String EARLY_DROP = "P1: a replica of .* drops the positions below";
+
+  private ArchiveMutations() {}
+
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation("archive: one region's record allows a drop", "ledger.HistoryRules", ".min()", ".max()", CAMPAIGN, EARLY_DROP),
+        new Mutation("archive: the retention alone allows a drop", "ledger.HistoryRules", "Math.min(heldSize, expiredSize)", "expiredSize", CAMPAIGN, EARLY_DROP),
+        new Mutation(
+            "archive: a failed read-back is signed",
+            "core.sync.archive.HistorySigner",
+            "onFinished.accept(false);",
+            "onFinished.accept(true);",
+            createFaultDetector("lyingUploaderNeitherRecordsNorBlocksARange", "segment-"),
+            "recorded ranges"),
+        new Mutation(
+            "archive: an unsafe store is used",
+            "core.sync.archive.ArchiveSync",
+            "local.isComplete() && monitor.getProblem().isEmpty()",
+            "local.isComplete()",
+            createFaultDetector("nothingIsRecordedInAnUnsafeStore", "owner=singapore"),
+            "held size"),
+        new Mutation(
+            "archive: a damaged one allows a retirement",
+            "core.sync.history.StoredHistory",
+            "isArchiveIntact.getAsBoolean()",
+            "true",
+            createFaultDetector("regionWithTheLastCopyIsNotRetiredBeforeTheRefill"),
+            "retirement"),
+        new Mutation(
+            "archive: one voter's balance index counts",
+            "core.sync.archive.BalanceIndexBackfill",
+            ">= configuration.getWeakQuorumSize()",
+            ">= 1",
+            Detector.create("simulator.ArchiveTest", "joinerGetsPastBalancesFromItsPeersOrFromTheArchive", true),
+            "balance sample|the joiner's index"));
+  }
+
+  private static Detector createFaultDetector(String methodName, Object... arguments) {
+    return Detector.create("simulator.ArchiveFaultTest", methodName, arguments);
+  }
+}

@@ -1,0 +1,160 @@
+package io.kestrel.testkit.simulator;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Outcome;
+import io.kestrel.protocol.command.ArchivedRange;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.protocol.entry.ResultCode;
+import java.util.HashSet;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import java.time.Duration;
+import org.junit.jupiter.api.parallel.Execution;
+import io.kestrel.core.sync.message.SyncRequest;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Archives that are down, wrong, shared or destroyed, and voters that lie about them. */
+@Execution(ExecutionMode.CONCURRENT)
+class ArchiveFaultTest extends ArchiveScenarioSteps {
+  @ParameterizedTest
+  @ValueSource(strings = {"no owner", "owner=singapore", "write-once"})
+  void nothingIsRecordedInAnUnsafeStore(String problem) {
+    startSmallNetwork(4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    store.setMutable(problem.equals("write-once"));
+    if (problem.contains("owner")) {
+      store.deleteObjects("owner");
+    }
+    if (problem.contains("singapore")) {
+      var _ = ObjectStores.claimStore(store, "singapore");
+    }
+    growLedger(500);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getArchiveStatus(FRANKFURT).heldSize()).as("held size").isZero();
+    assertThat(getArchiveStatus(FRANKFURT).problem()).contains(problem);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"segment-", "run-0.", "run-0-"})
+  void lyingUploaderNeitherRecordsNorBlocksARange(String damagedPrefix) {
+    TransferReceipt old = startSmallNetwork(4);
+    growLedger(1_000);
+    simulation.runFor(TIME_TO_VOTE);
+    SimulatedReplica liar = simulation.getVoters(FRANKFURT).getFirst();
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    Set<ArchivedRange> forgedRanges = new HashSet<>();
+    interceptor.setRule(
+        transmission -> {
+          if (!transmission.sender().equals(liar) || !(transmission.getMessage() instanceof SyncRequest.SignHistory request)) {
+            transmission.deliver();
+          } else if (forgedRanges.isEmpty()) {
+            forgedRanges.add(request.statement().range());
+            store.damageObject(damagedPrefix, simulation.getRandom());
+          } else if (forgedRanges.contains(request.statement().range())) {
+            transmission.deliver();
+          }
+        });
+
+    runUntil("a record", () -> simulation.getArchives().getHistory(FRANKFURT).heldSize() > 0);
+
+    assertThat(simulation.getArchives().getHistory(FRANKFURT).archive().ranges())
+        .as("recorded ranges")
+        .doesNotContainAnyElementsOf(forgedRanges);
+    dropFirstRun(FRANKFURT);
+    assertRetryKeepsPosition(old);
+  }
+
+  @Test
+  void otherRegionServesWhileTheArchiveIsDownAndNothingMoreIsDropped() {
+    TransferReceipt old = startSmallNetwork(4, 4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    setNewArchive(SINGAPORE);
+    dropFirstRun(FRANKFURT);
+    dropFirstRun(SINGAPORE);
+
+    store.setDown(true);
+    assertRetryKeepsPosition(old);
+    assertServesAllEntries(getLeader(FRANKFURT));
+    simulation.runFor(TIME_TO_VOTE);
+    long floor = getArchiveStatus(FRANKFURT).retentionFloor();
+    growLedger(2_000);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getArchiveStatus(FRANKFURT).retentionFloor()).isEqualTo(floor);
+    store.setDown(false);
+    waitUntilDropped(FRANKFURT, 1_700);
+  }
+
+  @Test
+  void retryWaitsWhileTheOnlyArchiveIsDownAndNewTransfersDoNot() {
+    TransferReceipt old = startSmallNetwork(4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    simulation.getBanks().stopTraffic();
+    store.setDown(true);
+
+    CompletableFuture<Outcome> retry = simulation.getBanks().submit(BANK_ID, old.getTransfer());
+    for (int bankId : List.of(BANK_ID + 1, BANK_ID)) {
+      simulation.runFor(Duration.ofMillis(500));
+      assertThat(simulation.await("a new transfer", simulation.getBanks().submitNew(bankId), Duration.ofSeconds(1)))
+          .isInstanceOf(Outcome.Saved.class);
+    }
+
+    assertThat(retry).isNotDone();
+    assertThat(OldEntryChecker.servesAllEntries(simulation, getLeader(FRANKFURT), TIMEOUT)).isFalse();
+    store.setDown(false);
+    assertRetryKeepsPosition(old);
+    simulation.finish(TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void archiveIsRepairedFromAnotherRegion(boolean isDestroyed) {
+    TransferReceipt old = startSmallNetwork(4, 4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    SimulatedObjectStore other = setNewArchive(SINGAPORE);
+    dropFirstRun(FRANKFURT);
+    dropFirstRun(SINGAPORE);
+    ArchivedRange runRange = simulation.getArchives().getHistory(FRANKFURT).archive().findRange(FINAL_RUN_ENTRY_COUNT - 1);
+
+    for (String prefix : isDestroyed ? List.of("segment-", "run-") : List.of("segment-0.", "run-0-")) {
+      store.damageObject(prefix, simulation.getRandom());
+      if (isDestroyed) {
+        store.deleteObjects(prefix);
+      }
+    }
+    waitUntilIntact(FRANKFURT);
+    runUntil("the run's repair", () -> !simulation.getArchives().getHistory(FRANKFURT).archive().ranges().contains(runRange));
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    other.setDown(true);
+
+    assertRetryKeepsPosition(old);
+    assertServesAllEntries(getLeader(SINGAPORE));
+  }
+
+  @Test
+  void regionWithTheLastCopyIsNotRetiredBeforeTheRefill() {
+    TransferReceipt old = startSmallNetwork(4, 4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    store.deleteObjects("segment-");
+    store.setFull(true);
+    simulation.runFor(TIME_TO_VOTE);
+
+    CompletableFuture<ResultCode> retirement = simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
+    simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
+
+    assertThat(retirement).as("retirement").isNotDone();
+    store.setFull(false);
+    assertThat(awaitResult(retirement)).isEqualTo(ResultCode.OK);
+    simulation.getReplicas(SINGAPORE).forEach(this::switchOff);
+    assertRetryKeepsPosition(old);
+    assertServesAllEntries(getLeader(FRANKFURT));
+  }
+}

@@ -1,0 +1,174 @@
+package io.kestrel.testkit.simulator;
+
+import io.kestrel.client.Feed;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.AccountStatement;
+import java.util.Set;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.client.BankClient;
+import java.util.HashSet;
+import io.kestrel.core.store.BalanceIndex;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import io.kestrel.core.sync.message.SyncResponse;
+import org.junit.jupiter.api.parallel.Execution;
+import io.kestrel.core.sync.message.SyncRequest;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Regions move their history to archives, and back. */
+@Execution(ExecutionMode.CONCURRENT)
+class ArchiveTest extends ArchiveScenarioSteps {
+  @Test
+  void votersThatNeverStoredATransferServeItsRetryFeedAndReturn() {
+    TransferReceipt old = startSmallNetwork(4);
+    setNewArchive(FRANKFURT);
+    growLedger(3_000);
+    waitUntilDropped(FRANKFURT, 2_700);
+
+    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
+      SimulatedReplica joiner = replaceMember(voter);
+      waitUntilVoting(joiner);
+      waitUntilComplete(joiner);
+      switchOff(voter);
+      voter.wipeDisk();
+      assertThat(joiner.getDisk().listPaths()).filteredOn(path -> path.endsWith(".segment")).hasSizeLessThan(10);
+    }
+
+    assertRetryKeepsPosition(old);
+    BankClient bank = simulation.getBanks().getClient(BANK_ID);
+    try (Feed feed = bank.openFeed(old.getPosition())) {
+      assertThat(awaitResult(feed.readNext()).getFirst().getTransfer()).isEqualTo(old.getTransfer());
+    }
+    assertServesAllEntries(getLeader(FRANKFURT));
+    simulation.finish(TIMEOUT);
+    BankClient payee = simulation.getBanks().getClient((int) old.getTransfer().payeeAccount());
+    assertThat(awaitResult(payee.returnTransfer(new UUID(1, 1), old.getPosition(), 1, new byte[0])))
+        .isInstanceOfSatisfying(Outcome.Saved.class, saved -> assertThat(saved.receipt().getResult()).isEqualTo(ResultCode.OK));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void joinerGetsPastBalancesFromItsPeersOrFromTheArchive(boolean usesPeers) {
+    startSmallNetwork(4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    growLedger(3_000);
+    waitUntilDropped(FRANKFURT, 2_700);
+    SimulatedReplica reference = simulation.getVoters(FRANKFURT).getFirst();
+    SimulatedReplica liar = simulation.getVoters(FRANKFURT).getLast();
+    runUntil("the peers' index", () -> reference.getStorage().balanceIndex().getIndexedSize() >= 2_700);
+    store.setDown(usesPeers);
+    Set<Long> sampleRequestIds = new HashSet<>();
+    interceptor.setRule(
+        transmission -> {
+          long requestId = transmission.frame().requestId();
+          switch (transmission.getMessage()) {
+            case SyncRequest.GetBalancePart _ when !usesPeers -> {}
+            case SyncRequest.GetBalancePart request when !request.isState() -> {
+              sampleRequestIds.add(requestId);
+              transmission.deliver();
+            }
+            case SyncResponse.Chunk(byte[] bytes) when transmission.sender().equals(liar) && sampleRequestIds.contains(requestId) ->
+                transmission.deliverInstead(new SyncResponse.Chunk(new byte[bytes.length]));
+            default -> transmission.deliver();
+          }
+        });
+
+    SimulatedReplica joiner = addMember(FRANKFURT);
+    BalanceIndex index = joiner.getStorage().balanceIndex();
+    runUntil("the joiner's index", () -> index.getIndexedSize() >= 2_048);
+
+    for (long position = 0; position < 1_500; position += 100) {
+      assertThat(index.findSample(BANK_ID, position))
+          .as("balance sample")
+          .isNotNull()
+          .isEqualTo(reference.getStorage().balanceIndex().findSample(BANK_ID, position));
+    }
+    AccountStatement statement = awaitResult(simulation.getBanks().getClient(BANK_ID).getStatement(BANK_ID, 300, 300)).value();
+    assertThat(statement.entries()).hasSizeGreaterThan(50);
+    assertThat(statement.openingBalance()).isZero();
+  }
+
+  @Test
+  void regionDropsNothingThatAnotherLacks() {
+    startSmallNetwork(4, 4, 4);
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
+    setNewArchive(FRANKFURT);
+    growLedger(1_000);
+    runUntil("the upload", () -> getArchiveStatus(FRANKFURT).heldSize() > 600);
+    Cancellable blocking = simulation.getBackfillFaults().dropResponses(_ -> true);
+    simulation.runFor(LONG_OUTAGE);
+    simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::start);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getArchiveStatus(FRANKFURT).retentionFloor()).isZero();
+    assertThat(getArchiveStatus(FRANKFURT).overdueEntryCount()).isGreaterThan(800);
+
+    blocking.cancel();
+    waitUntilDropped(FRANKFURT, 600);
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void powerLossOfAllVotersLosesNoFloorAndFetchesNothingBack() {
+    TransferReceipt old = startSmallNetwork(4);
+    setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+
+    voters.forEach(SimulatedReplica::losePower);
+    voters.forEach(SimulatedReplica::start);
+    voters.forEach(this::waitUntilComplete);
+
+    assertThat(voters).allMatch(voter -> getSyncStatus(voter).backfilledBytes() == 0);
+    assertRetryKeepsPosition(old);
+    voters.forEach(this::assertServesAllEntries);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyRegionLeavesItsArchiveForAnotherOrForItsDisks(boolean hasNewArchive) {
+    TransferReceipt old = startSmallNetwork(4);
+    SimulatedObjectStore former = setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    setNewArchive(FRANKFURT).setFull(true);
+
+    if (hasNewArchive) {
+      setNewArchive(FRANKFURT);
+    } else {
+      var _ = simulation.getArchives().setArchive(FRANKFURT, null, 0);
+    }
+    waitUntilIntact(FRANKFURT);
+    former.deleteObjects("");
+
+    simulation.getVoters(FRANKFURT).forEach(this::waitUntilComplete);
+    assertRetryKeepsPosition(old);
+    assertServesAllEntries(getLeader(FRANKFURT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void addedRegionGetsTheHistoryFromAnArchive(boolean hasOwnArchive) {
+    startSmallNetwork(4);
+    SimulatedObjectStore source = setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    source.setDown(hasOwnArchive);
+
+    awaitResult(simulation.getOperator().addRegion("singapore", 4));
+    if (hasOwnArchive) {
+      setNewArchive(SINGAPORE);
+    }
+    runUntil("the addition", () -> simulation.getNewestLedger().getTopology().networkEpoch() > 0);
+    source.setDown(false);
+    waitUntilIntact(SINGAPORE);
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    source.setDown(true);
+
+    assertServesAllEntries(getLeader(SINGAPORE));
+  }
+}
