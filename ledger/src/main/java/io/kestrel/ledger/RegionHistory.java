@@ -68,7 +68,7 @@ public record RegionHistory(
         ? range.start() == heldSize
         : replaced.start() == range.start()
             && replaced.end() == range.end()
-            && !replaced.equals(range);
+            && !replaced.nameSeed().equals(range.nameSeed());
   }
 
   /** Another location voids the records. */

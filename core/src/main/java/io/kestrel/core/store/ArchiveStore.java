@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * object is absent or damaged.
  */
 public interface ArchiveStore {
+  /** {@code version} is empty in a store without versions. */
+  record CreatedObject(String key, String version) {}
+
   /** Opens stores. Thread-safe. */
   interface Factory {
     ArchiveStore openStore(ArchiveLocation location);
@@ -29,7 +32,7 @@ public interface ArchiveStore {
     void addEntries(List<byte[]> entries);
 
     /** Creates the object, unless the added entries lack {@code expectedRoot}. */
-    void createObject(Hash expectedRoot);
+    CreatedObject createObject(Hash expectedRoot);
 
     @Override
     void close();
@@ -51,11 +54,14 @@ public interface ArchiveStore {
   boolean hasSegment(ArchivedRange range, long segmentIndex);
 
   /** Checks that an object exists, and that the store has committed it. */
-  void requireDurable(String name);
+  void requireDurable(ArchivedRange range, String key);
 
   /** Creates an object, unless one has that name. */
-  void createObject(String name, byte[] content);
+  CreatedObject createObject(ArchivedRange range, String key, byte[] content);
+
+  /** Returns {@code range} with the catalog of its {@code objects}, if those have versions. */
+  ArchivedRange finishUpload(ArchivedRange range, List<CreatedObject> objects);
 
   /** Returns {@code length} bytes, or fewer if the object ends first. */
-  byte[] readObject(String name, long offset, int length);
+  byte[] readObject(ArchivedRange range, String key, long offset, int length);
 }

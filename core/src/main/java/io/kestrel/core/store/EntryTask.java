@@ -32,6 +32,7 @@ public final class EntryTask<T> {
   private static final int PAGE_ENTRY_COUNT = 128;
 
   private static final int MIN_ENTRY_BYTES = 64;
+  private static final int MANY_PAGES_COUNT = 8;
 
   /** Completes the tasks that need a page. */
   public interface Loader {
@@ -40,9 +41,14 @@ public final class EntryTask<T> {
   }
 
   /** Entries whose range proof in the tree of {@code treeSize} has been verified. */
-  public record Page(long start, List<byte[]> entries, MerkleProof proof, long treeSize) {}
+  public record Page(long start, List<byte[]> entries, MerkleProof proof, long treeSize) {
+    /** Includes the nodes that a task computes from it. */
+    public long estimateHeapBytes() {
+      return entries.stream().mapToLong(entry -> entry.length + Hash.SIZE).sum() + (long) proof.hashes().size() * Hash.SIZE;
+    }
+  }
 
-  /** Ends an attempt. A task must not catch it. */
+  /** Ends an attempt. A task catches it only to answer with what it has. */
   public static final class PageRequired extends RuntimeException {
     private final transient Loader loader;
     private final transient PositionRange range;
@@ -92,6 +98,11 @@ public final class EntryTask<T> {
     return CURRENT.get().computeNode(loader, level, index);
   }
 
+  /** Returns whether the current task should answer with what it has, before its client's timeout. */
+  public static boolean hasFetchedManyPages() {
+    return CURRENT.isBound() && CURRENT.get().pagesByStart.size() >= MANY_PAGES_COUNT;
+  }
+
   /** Returns null until an attempt has completed. */
   public @Nullable T findResult() {
     return result;
@@ -118,8 +129,7 @@ public final class EntryTask<T> {
       hasFetchFailed = true;
     } else {
       pagesByStart.put(page.start(), page.entries());
-      pagesBytes += (long) page.proof().hashes().size() * Hash.SIZE;
-      page.entries().forEach(entry -> pagesBytes += entry.length + Hash.SIZE);
+      pagesBytes += page.estimateHeapBytes();
       page.proof()
           .forEachOuterNode(
               page.treeSize(),

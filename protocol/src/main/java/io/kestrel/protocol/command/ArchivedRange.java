@@ -12,8 +12,16 @@ import java.util.HexFormat;
  *
  * @param nameSeed determines the names of its objects. The uploader reveals it once all exist, so
  *     nobody can take a name first. It is zero in a region without an archive.
+ * @param catalogVersion in a versioned bucket, the version of the object that lists the versions of
+ *     the others, so that a later version replaces nothing; otherwise empty
  */
-public record ArchivedRange(long start, long end, Hash nameSeed) implements Encodable {
+public record ArchivedRange(long start, long end, Hash nameSeed, String catalogVersion) implements Encodable {
+  public static final int MAX_VERSION_BYTES = 128;
+
+  public ArchivedRange(long start, long end, Hash nameSeed) {
+    this(start, end, nameSeed, "");
+  }
+
   public ArchivedRange {
     if (start < 0 || end <= start) {
       throw new IllegalArgumentException(
@@ -23,7 +31,7 @@ public record ArchivedRange(long start, long end, Hash nameSeed) implements Enco
 
   public static ArchivedRange decode(ByteReader reader) {
     return reader.readValidated(
-        () -> new ArchivedRange(reader.readLong(), reader.readLong(), Hash.decode(reader)));
+        () -> new ArchivedRange(reader.readLong(), reader.readLong(), Hash.decode(reader), reader.readString(MAX_VERSION_BYTES)));
   }
 
   /** Returns the name in the archive of the object that {@code key} describes. */
@@ -35,6 +43,6 @@ public record ArchivedRange(long start, long end, Hash nameSeed) implements Enco
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeLong(start).writeLong(end).write(nameSeed);
+    writer.writeLong(start).writeLong(end).write(nameSeed).writeString(catalogVersion);
   }
 }

@@ -56,7 +56,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
   }
 
   @Override
-  public void createObject(String name, ByteRangeSource content) {
+  public String createObject(String name, ByteRangeSource content) {
     Path file = directory.resolve(name);
     try (FileChannel channel =
         FileChannel.open(
@@ -77,6 +77,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
     } catch (IOException exception) {
       throw createFailure(exception);
     }
+return "";
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kestrel.storage.archive;
 
+import java.util.Map;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -23,11 +24,13 @@ public final class ObjectArchives implements ArchiveStore.Factory {
   /** About 5 MiB. */
   private static final int CACHED_INDEX_COUNT = 128;
 
+  private static final int CACHED_CATALOG_COUNT = 32;
   private static final String UPLOAD_SUFFIX = ".upload";
 
   private final Function<ArchiveLocation, ObjectStore> stores;
   private final Directory uploadDirectory;
   private final SegmentLayout layout;
+  private final LruCache<Map.Entry<ObjectStore, ArchivedRange>, RangeCatalog> catalogs = new LruCache<>(CACHED_CATALOG_COUNT);
   private final AtomicLong uploadCount = new AtomicLong();
   private final LruCache<StoredObject, SealedSegmentReader> readers =
       new LruCache<>(CACHED_INDEX_COUNT);
@@ -67,12 +70,12 @@ public final class ObjectArchives implements ArchiveStore.Factory {
 
     @Override
     public SegmentUpload startUpload(ArchivedRange range, long segmentIndex) {
-      return new Upload(StoredObject.createForSegment(objects, range, segmentIndex), segmentIndex);
+      return new Upload(objects, range, segmentIndex);
     }
 
     @Override
     public Segment openSegment(ArchivedRange range, long segmentIndex, Hash root) {
-      StoredObject object = StoredObject.createForSegment(objects, range, segmentIndex);
+      StoredObject object = locateObject(range, RangeCatalog.formatSegmentKey(segmentIndex));
       SealedSegmentReader reader = readers.get(object);
       if (reader == null || !reader.getNode(layout.segmentLevel(), segmentIndex).equals(root)) {
         reader = SealedSegmentReader.open(object, layout, segmentIndex, root);
@@ -83,32 +86,51 @@ public final class ObjectArchives implements ArchiveStore.Factory {
 
     @Override
     public long verifySegment(ArchivedRange range, long segmentIndex, Hash root) {
-      StoredObject object = StoredObject.createForSegment(objects, range, segmentIndex);
-      requireDurable(object.name());
+      StoredObject object = locateDurableObject(range, RangeCatalog.formatSegmentKey(segmentIndex));
       SealedSegmentReader.open(object, layout, segmentIndex, root).verifyBlocks();
       return object.getSize();
     }
 
     @Override
     public boolean hasSegment(ArchivedRange range, long segmentIndex) {
-      return objects.getSize(StoredObject.createForSegment(objects, range, segmentIndex).name())
-          != ObjectStore.ABSENT;
+      StoredObject object = locateObject(range, RangeCatalog.formatSegmentKey(segmentIndex));
+      return object.store().getSize(object.name()) != ObjectStore.ABSENT;
     }
 
     @Override
-    public void requireDurable(String name) {
-      var _ = new StoredObject(objects, name).getSize();
-      objects.requireDurable(name);
+    public void requireDurable(ArchivedRange range, String key) {
+      var _ = locateDurableObject(range, key);
     }
 
     @Override
-    public void createObject(String name, byte[] content) {
-      objects.createObject(name, ByteRangeSource.wrap(content));
+    public CreatedObject createObject(ArchivedRange range, String key, byte[] content) {
+      return new CreatedObject(key, objects.createObject(range.formatObjectName(key), ByteRangeSource.wrap(content)));
     }
 
     @Override
-    public byte[] readObject(String name, long offset, int length) {
-      return new StoredObject(objects, name).read(offset, length);
+    public ArchivedRange finishUpload(ArchivedRange range, List<CreatedObject> created) {
+      return RangeCatalog.writeCatalog(objects, range, created);
+    }
+
+    @Override
+    public byte[] readObject(ArchivedRange range, String key, long offset, int length) {
+      return locateObject(range, key).read(offset, length);
+    }
+
+    private StoredObject locateObject(ArchivedRange range, String key) {
+      RangeCatalog catalog = catalogs.get(Map.entry(objects, range));
+      if (catalog == null) {
+        catalog = RangeCatalog.readCatalog(objects, range);
+        catalogs.put(Map.entry(objects, range), catalog);
+      }
+      return catalog.getObject(key);
+    }
+
+    private StoredObject locateDurableObject(ArchivedRange range, String key) {
+      RangeCatalog catalog = RangeCatalog.readDurableCatalog(objects, range);
+      catalogs.put(Map.entry(objects, range), catalog);
+      catalog.getObject(key).requireDurable();
+      return catalog.getObject(key);
     }
   }
 
@@ -116,11 +138,15 @@ public final class ObjectArchives implements ArchiveStore.Factory {
     private final String fileName = uploadCount.incrementAndGet() + UPLOAD_SUFFIX;
     private final DiskFile file = uploadDirectory.openForWriting(fileName);
     private final List<byte[]> block = new ArrayList<>();
-    private final StoredObject object;
+private final ObjectStore objects;
+private final ArchivedRange range;
+private final String key;
     private final SealedSegmentWriter writer;
 
-    Upload(StoredObject object, long segmentIndex) {
-      this.object = object;
+    Upload(ObjectStore objects, ArchivedRange range, long segmentIndex) {
+      this.objects = objects;
+      this.range = range;
+      key = RangeCatalog.formatSegmentKey(segmentIndex);
       writer =
           new SealedSegmentWriter(
               layout, segmentIndex, (frame, offset) -> file.write(offset, frame));
@@ -138,14 +164,14 @@ public final class ObjectArchives implements ArchiveStore.Factory {
     }
 
     @Override
-    public void createObject(Hash expectedRoot) {
+    public ArchiveStore.CreatedObject createObject(Hash expectedRoot) {
       Hash root = writer.finishSegment();
       if (!root.equals(expectedRoot)) {
         throw new VerificationException(
             "the entries for object=%s have root=%s, expected %s"
-                .formatted(object.name(), root, expectedRoot));
+                .formatted(key, root, expectedRoot));
       }
-      object.store().createObject(object.name(), file);
+      return new ArchiveStore.CreatedObject(key, objects.createObject(range.formatObjectName(key), file));
     }
 
     @Override

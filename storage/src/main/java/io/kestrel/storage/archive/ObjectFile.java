@@ -23,8 +23,8 @@ public final class ObjectFile implements DiskFile {
   /** Returns null if the store lacks the segment. */
   public static @Nullable ObjectFile openSegment(
       ObjectStore store, ArchivedRange range, long segmentIndex) {
-    StoredObject object = StoredObject.createForSegment(store, range, segmentIndex);
-    long sizeBytes = store.getSize(object.name());
+    StoredObject object = RangeCatalog.readCatalog(store, range).getObject(RangeCatalog.formatSegmentKey(segmentIndex));
+    long sizeBytes = object.store().getSize(object.name());
     return sizeBytes == ObjectStore.ABSENT ? null : new ObjectFile(object, sizeBytes);
   }
 

@@ -19,8 +19,18 @@ public interface ObjectStore {
   /** Returns {@code length} bytes, fewer if the object ends first, or null if it is absent. */
   byte @Nullable [] readRange(String name, long offset, int length);
 
-  /** Durably creates an object, unless one has that name. */
-  void createObject(String name, ByteRangeSource content);
+  /** Durably creates an object, unless one has that name. Returns its version; empty if none. */
+  String createObject(String name, ByteRangeSource content);
+
+  /** Returns a view that reads {@code version}, or the newest if a copy of the store has others. */
+  default ObjectStore selectVersion(String version) {
+    return this;
+  }
+
+  /** Returns the oldest version of an object; empty if it has none. */
+  default String findFirstVersion(String name) {
+    return "";
+  }
 
   /** Creates a probe object, and returns whether the store refuses to replace and to delete it. */
   boolean isWriteOnce();

@@ -36,7 +36,7 @@ public final class ObjectStores {
   }
 
   static @Nullable String readOwner(ObjectStore store) {
-    byte[] bytes = store.readRange(OWNER_OBJECT_NAME, 0, Names.MAX_NAME_BYTES);
+    byte[] bytes = store.selectVersion(store.findFirstVersion(OWNER_OBJECT_NAME)).readRange(OWNER_OBJECT_NAME, 0, Names.MAX_NAME_BYTES);
     return bytes == null
         ? null
         : new String(bytes, StandardCharsets.UTF_8).replaceAll("[^!-~]", "?");
@@ -50,6 +50,6 @@ public final class ObjectStores {
     ArchiveLocation.Bucket bucket = location.findBucket();
     return bucket == null
         ? new DirectoryObjectStore(Path.of(location.text()))
-        : new S3ObjectStore(bucket, credentialsFile);
+        : new S3ObjectStore(new S3Bucket(bucket, credentialsFile), "");
   }
 }

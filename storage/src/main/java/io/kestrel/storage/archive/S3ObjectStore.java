@@ -30,169 +30,117 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
+import io.kestrel.protocol.VerificationException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/**
- * A bucket. Its endpoint, region and credentials are explicit, so the SDK consults no default
- * provider, and contacts no other address. No other class uses the SDK.
- */
-final class S3ObjectStore implements ObjectStore {
-  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+/** The objects of a bucket. Reads ask for {@code version}, unless that is empty. */
+record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
-  private final ArchiveLocation.Bucket bucket;
-  private final Path credentialsFile;
-  private final S3Client client;
+  @Override
+  public ObjectStore selectVersion(String selected) {
+    return new S3ObjectStore(bucket, selected);
+  }
 
-  S3ObjectStore(ArchiveLocation.Bucket bucket, Path credentialsFile) {
-    this.bucket = bucket;
-    this.credentialsFile = credentialsFile;
-    client =
-        S3Client.builder()
-            .endpointOverride(bucket.endpoint())
-            .region(Region.of(bucket.region()))
-            .credentialsProvider(this::readCredentials)
-            // The mode that an environment variable can select would query a metadata service.
-            .defaultsMode(DefaultsMode.STANDARD)
-            .dualstackEnabled(false)
-            .fipsEnabled(false)
-            .forcePathStyle(true)
-            .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(
-                overrides ->
-                    overrides
-                        .defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallTimeout(CALL_TIMEOUT))
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(CONNECTION_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT)
-                    .proxyConfiguration(
-                        ProxyConfiguration.builder()
-                            .useSystemPropertyValues(false)
-                            .useEnvironmentVariablesValues(false)
-                            .build()))
-            .build();
+  @Override
+  public String findFirstVersion(String name) {
+    String known = bucket.firstVersionsByName.get(name);
+    if (known != null && new S3ObjectStore(bucket, known).readVersion(name).equals(Optional.of(known))) {
+      return known;
+    }
+    String first =
+        bucket.sendRequest(
+                client ->
+                    client.listObjectVersionsPaginator(request -> request.bucket(bucket.getName()).prefix(name))
+                        .versions().stream()
+                        .takeWhile(listed -> listed.key().equals(name))
+                        .map(listed -> normalizeVersion(listed.versionId()))
+                        .reduce("", (_, older) -> older))
+            .orElseThrow();
+    bucket.firstVersionsByName.put(name, first);
+    return first;
   }
 
   @Override
   public long getSize(String name) {
-    return sendRequest(
-            () ->
-                client
-                    .headObject(request -> request.bucket(bucket.name()).key(name))
-                    .contentLength(),
-            HttpURLConnection.HTTP_NOT_FOUND)
-        .orElse(ABSENT);
+    return readHead(name).map(HeadObjectResponse::contentLength).orElse(ABSENT);
   }
 
   @Override
   public byte @Nullable [] readRange(String name, long offset, int length) {
     String range = "bytes=" + offset + "-" + (offset + Math.max(1, length) - 1);
-    return sendRequest(
-            () ->
+    return sendRead(
+            (client, versionId) ->
                 client.getObject(
-                    request -> request.bucket(bucket.name()).key(name).range(range),
-                    (_, body) -> body.readNBytes(length)),
-            HttpURLConnection.HTTP_NOT_FOUND,
-            HTTP_RANGE_NOT_SATISFIABLE)
+                    request -> request.bucket(bucket.getName()).key(name).versionId(versionId).range(range),
+                    (_, body) -> body.readNBytes(length)))
         .orElse(null);
   }
 
   @Override
-  public void createObject(String name, ByteRangeSource content) {
+  public String createObject(String name, ByteRangeSource content) {
     RequestBody body =
-        RequestBody.fromContentProvider(
-            () -> new SourceInputStream(content), content.getSize(), "application/octet-stream");
-    var _ =
-        sendRequest(
-            () ->
-                client.putObject(
-                    request -> request.bucket(bucket.name()).key(name).ifNoneMatch("*"), body),
-            HttpURLConnection.HTTP_PRECON_FAILED);
+        RequestBody.fromContentProvider(() -> new SourceInputStream(content), content.getSize(), "application/octet-stream");
+    return bucket.sendRequest(
+            client -> client.putObject(request -> request.bucket(bucket.getName()).key(name).ifNoneMatch("*"), body),
+            HttpURLConnection.HTTP_PRECON_FAILED)
+        .map(response -> normalizeVersion(response.versionId()))
+        .or(() -> readVersion(name))
+        .orElse("");
+  }
+
+  /** Anyone can add a newer version, so only the selected one counts. */
+  @Override
+  public void requireDurable(String name) {
+    if (readVersion(name).filter(actual -> actual.isEmpty() || actual.equals(version)).isEmpty()) {
+      throw new VerificationException("object=" + name + " lacks its recorded version");
+    }
   }
 
   @Override
   public boolean isWriteOnce() {
     String name = "probe." + UUID.randomUUID();
-    createObject(name, ByteRangeSource.wrap(new byte[1]));
+    String created = createObject(name, ByteRangeSource.wrap(new byte[1]));
     createObject(name, ByteRangeSource.wrap(new byte[2]));
-    var _ =
-        sendRequest(
-            () ->
-                client.putObject(
-                    request -> request.bucket(bucket.name()).key(name),
-                    RequestBody.fromBytes(new byte[2])),
-            HttpURLConnection.HTTP_FORBIDDEN);
-    var _ =
-        sendRequest(
-            () -> client.deleteObject(request -> request.bucket(bucket.name()).key(name)),
-            HttpURLConnection.HTTP_FORBIDDEN);
-    return getSize(name) == 1;
+    Stream.<Function<S3Client, ?>>of(
+            client -> client.putObject(request -> request.bucket(bucket.getName()).key(name), RequestBody.fromBytes(new byte[2])),
+            client -> client.deleteObject(request -> request.bucket(bucket.getName()).key(name).versionId(created.isEmpty() ? null : created)))
+        .forEach(attempt -> bucket.sendRequest(attempt, HttpURLConnection.HTTP_FORBIDDEN));
+    return selectVersion(created).getSize(name) == 1;
   }
 
   @Override
   public List<String> listNames(String prefix) {
-    return sendRequest(
-            () ->
-                client
-                    .listObjectsV2Paginator(request -> request.bucket(bucket.name()).prefix(prefix))
-                    .contents()
-                    .stream()
-                    .map(S3Object::key)
-                    .toList())
+    return bucket.sendRequest(
+            client ->
+                client.listObjectsV2Paginator(request -> request.bucket(bucket.getName()).prefix(prefix))
+                    .contents().stream().map(S3Object::key).toList())
         .orElseThrow();
   }
 
-  /** Returns an empty result for one of {@code expectedStatusCodes}. */
-  private <T> Optional<T> sendRequest(Supplier<T> request, int... expectedStatusCodes) {
-    try {
-      return Optional.of(request.get());
-    } catch (RuntimeException exception) {
-      // Any exception is caught, since a malformed response must not stop the replica.
-      if (exception instanceof S3Exception failure
-          && !(failure instanceof NoSuchBucketException)
-          && IntStream.of(expectedStatusCodes).anyMatch(code -> code == failure.statusCode())) {
-        return Optional.empty();
-      }
-      throw createFailure(exception);
-    }
+  private Optional<String> readVersion(String name) {
+    return readHead(name).map(head -> normalizeVersion(head.versionId()));
   }
 
-  private ArchiveUnavailableException createFailure(RuntimeException cause) {
-    return new ArchiveUnavailableException(
-        "bucket=%s at %s failed: %s"
-            .formatted(bucket.name(), bucket.endpoint(), cause.getMessage()),
-        cause);
+  private Optional<HeadObjectResponse> readHead(String name) {
+    return sendRead((client, versionId) -> client.headObject(request -> request.bucket(bucket.getName()).key(name).versionId(versionId)));
   }
 
-  /** Reads the file for each request, so that new keys need no restart. */
-  private AwsCredentials readCredentials() {
-    Map<String, String> properties = Map.of();
-    if (Files.isReadable(credentialsFile)) {
-      ProfileFile file =
-          ProfileFile.builder().content(credentialsFile).type(ProfileFile.Type.CREDENTIALS).build();
-      properties =
-          file.profile(bucket.name())
-              .or(() -> file.profile("default"))
-              .map(Profile::properties)
-              .orElse(properties);
-    }
-    String keyId = properties.get("aws_access_key_id");
-    String secret = properties.get("aws_secret_access_key");
-    String token = properties.get("aws_session_token");
-    if (keyId == null || secret == null) {
-      throw new ArchiveUnavailableException(
-          ("%s has no credentials, expected aws_access_key_id and aws_secret_access_key in the"
-                  + " section [%s] or [default]")
-              .formatted(credentialsFile, bucket.name()),
-          null);
-    }
-    return token == null
-        ? AwsBasicCredentials.create(keyId, secret)
-        : AwsSessionCredentials.create(keyId, secret, token);
+  /** A server may take another server's version ID for malformed. */
+  private <T> Optional<T> sendRead(BiFunction<S3Client, @Nullable String, T> request) {
+    Optional<T> selected =
+        version.isEmpty()
+            ? Optional.empty()
+            : bucket.sendRequest(client -> request.apply(client, version), HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_BAD_REQUEST);
+    return selected.or(
+        () -> bucket.sendRequest(client -> request.apply(client, null), HttpURLConnection.HTTP_NOT_FOUND, HTTP_RANGE_NOT_SATISFIABLE));
+  }
+
+  private static String normalizeVersion(@Nullable String versionId) {
+    return versionId == null || versionId.equals("null") ? "" : versionId;
   }
 }

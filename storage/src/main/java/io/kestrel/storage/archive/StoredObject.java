@@ -6,8 +6,9 @@ import io.kestrel.storage.disk.ByteRangeSource;
 
 /** One object as a source of bytes. If it is absent, reads throw {@link VerificationException}. */
 record StoredObject(ObjectStore store, String name) implements ByteRangeSource {
-  static StoredObject createForSegment(ObjectStore store, ArchivedRange range, long segmentIndex) {
-    return new StoredObject(store, range.formatObjectName("segment-" + segmentIndex));
+  void requireDurable() {
+    var _ = getSize();
+    store.requireDurable(name);
   }
 
   @Override

@@ -85,12 +85,13 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   @Override
-  public void createObject(String name, ByteRangeSource content) {
+  public String createObject(String name, ByteRangeSource content) {
     requireAvailable(isDown, "down");
     requireAvailable(isFull, "full");
     byte[] bytes = content.read(0, (int) content.getSize());
     objects.putIfAbsent(name, bytes);
     createdObjects.putIfAbsent(name, bytes);
+return "";
   }
 
   @Override

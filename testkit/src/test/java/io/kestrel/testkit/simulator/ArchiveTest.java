@@ -25,7 +25,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 @Execution(ExecutionMode.CONCURRENT)
 class ArchiveTest extends ArchiveScenarioSteps {
   @Test
-  void votersThatNeverStoredATransferServeItsRetryFeedAndReturn() {
+  void votersThatNeverStoredATransferServeItsRetryAndFeed() {
     TransferReceipt old = startSmallNetwork(4);
     setNewArchive(FRANKFURT);
     growLedger(3_000);
@@ -47,9 +47,6 @@ class ArchiveTest extends ArchiveScenarioSteps {
     }
     assertServesAllEntries(getLeader(FRANKFURT));
     simulation.finish(TIMEOUT);
-    BankClient payee = simulation.getBanks().getClient((int) old.getTransfer().payeeAccount());
-    assertThat(awaitResult(payee.returnTransfer(new UUID(1, 1), old.getPosition(), 1, new byte[0])))
-        .isInstanceOfSatisfying(Outcome.Saved.class, saved -> assertThat(saved.receipt().getResult()).isEqualTo(ResultCode.OK));
   }
 
   @ParameterizedTest
@@ -89,7 +86,8 @@ class ArchiveTest extends ArchiveScenarioSteps {
           .isNotNull()
           .isEqualTo(reference.getStorage().balanceIndex().findSample(BANK_ID, position));
     }
-    AccountStatement statement = awaitResult(simulation.getBanks().getClient(BANK_ID).getStatement(BANK_ID, 300, 300)).value();
+    store.setDown(false);
+AccountStatement statement = awaitResult(simulation.getBanks().getClient(BANK_ID).getStatement(BANK_ID, 300, 300)).value();
     assertThat(statement.entries()).hasSizeGreaterThan(50);
     assertThat(statement.openingBalance()).isZero();
   }

@@ -1,5 +1,6 @@
 package io.kestrel.core.api.read;
 
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.LedgerLookups;
@@ -96,13 +97,14 @@ public final class EntryReads {
         page -> {
           EntryRuns runs =
               new EntryRuns(store, permissions, read.getMaxCount(), read.getMergeRanges());
-          long position = newestPosition;
+          runs.collectEntries(() -> {
+long position = newestPosition;
           while (position >= minPosition && !runs.isFull()) {
             byte[] entry = ProofPage.readEntry(store, position);
             runs.addEntry(position, entry);
             position = list.follower().getPreviousPosition(position, Entry.fromBytes(entry));
-          }
-          runs.addToPage(page, callId);
+          }});
+runs.addToPage(page, callId);
         });
   }
 

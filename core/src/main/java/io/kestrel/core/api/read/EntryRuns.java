@@ -1,5 +1,6 @@
 package io.kestrel.core.api.read;
 
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.store.EntryStore;
@@ -55,6 +56,17 @@ final class EntryRuns {
   boolean isFull() {
     return remainingCount == 0
         || entryBytes + runs.size() * ESTIMATED_PROOF_BYTES >= ProofPage.MAX_PAGE_BYTES;
+  }
+
+  /** Runs {@code collector}, and ends the page early if it needs many reads of an archive. */
+  void collectEntries(Runnable collector) {
+    try {
+      collector.run();
+    } catch (EntryTask.PageRequired exception) {
+      if (runs.isEmpty() || !EntryTask.hasFetchedManyPages()) {
+        throw exception;
+      }
+    }
   }
 
   void addEntry(long position, byte[] entry) {

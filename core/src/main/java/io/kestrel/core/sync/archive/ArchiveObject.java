@@ -59,13 +59,13 @@ sealed interface ArchiveObject {
 
   /** The manifest of {@code run}. */
   record Manifest(RunObjects run) implements ArchiveObject {
-    String formatName() {
-      return RunObjects.formatManifestName(run.range(), run.manifest().getRun());
+    String formatKey() {
+      return RunObjects.formatManifestKey(run.manifest().getRun());
     }
 
     @Override
     public long verifyContent(ArchiveContext context, ArchiveStore store) {
-      store.requireDurable(formatName());
+      store.requireDurable(run.range(), formatKey());
       return RunObjects.readManifest(store, run.range(), run.manifest().getRun())
           .getHeader()
           .computeManifestBytes();
@@ -76,7 +76,7 @@ sealed interface ArchiveObject {
   record PartitionGroup(RunObjects run, int group) implements ArchiveObject {
     @Override
     public long verifyContent(ArchiveContext context, ArchiveStore store) {
-      store.requireDurable(run.formatGroupName(group));
+      store.requireDurable(run.range(), run.formatGroupKey(group));
       return IntStream.range(run.getFirstPartition(group), run.getFirstPartition(group + 1))
           .mapToLong(partition -> run.readPartition(store, partition).length)
           .sum();

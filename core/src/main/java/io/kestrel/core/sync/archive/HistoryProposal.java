@@ -1,5 +1,6 @@
 package io.kestrel.core.sync.archive;
 
+import static java.util.Objects.requireNonNull;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.trust.SignatureCollector;
@@ -51,7 +52,7 @@ final class HistoryProposal {
     this.range = range;
     archive = context.getHistory().archive();
     upload =
-        archive == null ? null : new RangeUpload(context, fetcher, archive.location(), objects);
+        archive == null ? null : new RangeUpload(context, fetcher, archive.location(), range, objects);
     timeoutNanos = computeTimeoutNanos(objects.size());
     firstSignerIndex = context.environment().random().nextInt(Configuration.MAX_VOTER_COUNT);
   }
@@ -91,8 +92,9 @@ final class HistoryProposal {
   }
 
   void continueProposal(Configuration configuration) {
-    if (upload != null && !upload.isComplete()) {
-      upload.startObjects();
+    ArchivedRange uploaded = upload == null ? range : upload.findUploadedRange();
+    if (uploaded == null) {
+      requireNonNull(upload).startObjects();
     } else if (findOperation(configuration) == null && context.getNowNanos() >= nextRoundNanos) {
       nextRoundNanos = context.getNowNanos() + ROUND_NANOS;
       roundCount++;
@@ -103,16 +105,14 @@ final class HistoryProposal {
               new HistoryStatement(
                   configuration.clusterId(),
                   configuration.epoch(),
-                  sequence,
-                  range,
-                  context.loadTreeHead(range.end()).root()),
+                  sequence, uploaded, context.loadTreeHead(range.end()).root()),
           outcome -> {
             if (outcome.value() != null) {
               collectSignatures(configuration, outcome.value());
             }
           });
       if (roundCount % (timeoutNanos / ROUND_NANOS) == 0) {
-        verifyUpload();
+        verifyUpload(uploaded);
       }
     }
   }
@@ -143,12 +143,11 @@ final class HistoryProposal {
                     new SyncRequest.SignHistory(statement)));
   }
 
-  private void verifyUpload() {
+  private void verifyUpload(ArchivedRange uploaded) {
     if (archive != null && !isVerifying) {
       isVerifying = true;
       new RangeVerifier(context, archive.location())
-          .verifyRange(
-              range,
+          .verifyRange(uploaded,
               outcome -> {
                 isVerifying = false;
                 isDamaged = outcome.isDamaged();

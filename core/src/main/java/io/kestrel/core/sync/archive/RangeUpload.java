@@ -1,5 +1,8 @@
 package io.kestrel.core.sync.archive;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryStore;
@@ -33,6 +36,12 @@ final class RangeUpload {
   private final ArchiveFetcher fetcher;
   private final ArchiveLocation location;
   private final Deque<ArchiveObject> remainingObjects;
+  private final ArchivedRange range;
+
+  /** Workers add to it. */
+  private final List<ArchiveStore.CreatedObject> createdObjects = Collections.synchronizedList(new ArrayList<>());
+
+  private @Nullable ArchivedRange uploadedRange;
   private int runningObjectCount;
   private long retryNanos = Long.MIN_VALUE;
 
@@ -40,15 +49,17 @@ final class RangeUpload {
       ArchiveContext context,
       ArchiveFetcher fetcher,
       ArchiveLocation location,
-      List<ArchiveObject> objects) {
+      ArchivedRange range, List<ArchiveObject> objects) {
+ this.range = range;
     this.context = context;
     this.fetcher = fetcher;
     this.location = location;
     remainingObjects = new ArrayDeque<>(objects);
   }
 
-  boolean isComplete() {
-    return remainingObjects.isEmpty() && runningObjectCount == 0;
+  /** Returns null until the upload is complete. */
+  @Nullable ArchivedRange findUploadedRange() {
+    return uploadedRange;
   }
 
   boolean awaitsRetry() {
@@ -60,16 +71,25 @@ final class RangeUpload {
   }
 
   void startObjects() {
+    if (remainingObjects.isEmpty() && runningObjectCount == 0 && !awaitsRetry()) {
+      runningObjectCount++;
+      runStep(() -> openStore().finishUpload(range, createdObjects), this::finishObject, uploaded -> uploadedRange = uploaded);
+    }
     while (runningObjectCount < MAX_RUNNING_OBJECT_COUNT
         && !remainingObjects.isEmpty()
         && !awaitsRetry()) {
       runningObjectCount++;
       ArchiveObject object = remainingObjects.remove();
-      Consumer<String> onFinished = problem -> finishObject(object, problem);
+      Consumer<String> onFinished = problem -> {
+        if (!problem.isEmpty()) {
+          remainingObjects.add(object);
+        }
+        finishObject(problem);
+      };
       switch (object) {
         case ArchiveObject.Segment segment -> uploadSegment(segment, onFinished);
         case ArchiveObject.Manifest manifest ->
-            createObject(manifest.formatName(), manifest.run().manifest().toBytes(), onFinished);
+            createObject(manifest.formatKey(), manifest.run().manifest().toBytes(), onFinished);
         case ArchiveObject.PartitionGroup group ->
             copyPartitions(
                 group, group.run().getFirstPartition(group.group()), new ByteWriter(), onFinished);
@@ -78,11 +98,10 @@ final class RangeUpload {
   }
 
   /** {@code problem} is empty after a success. */
-  private void finishObject(ArchiveObject object, String problem) {
+  private void finishObject(String problem) {
     runningObjectCount--;
     if (!problem.isEmpty()) {
       context.environment().diagnostics().recordRejection("archive_upload_failed", "%s", problem);
-      remainingObjects.add(object);
       retryNanos = Math.max(retryNanos, context.getNowNanos() + RETRY_DELAY_NANOS);
     }
     startObjects();
@@ -91,11 +110,7 @@ final class RangeUpload {
   private void uploadSegment(ArchiveObject.Segment segment, Consumer<String> onFinished) {
     runStep(
         () ->
-            context
-                .storage()
-                .archives()
-                .openStore(location)
-                .startUpload(segment.range(), segment.index()),
+            openStore().startUpload(range, segment.index()),
         onFinished,
         upload ->
             copyEntries(
@@ -105,12 +120,12 @@ final class RangeUpload {
   }
 
   private void copyEntries(
-      ArchiveStore.SegmentUpload upload, PositionRange range, Consumer<String> onFinished) {
+      ArchiveStore.SegmentUpload upload, PositionRange remaining, Consumer<String> onFinished) {
     EntryStore entries = context.storage().entries();
-    if (range.start() == range.end()) {
+    if (remaining.start() == remaining.end()) {
       int level = context.getSegmentLevel();
       runAction(
-          () -> upload.createObject(entries.getNode(level, (range.end() - 1) >>> level)),
+          () -> createdObjects.add(upload.createObject(entries.getNode(level, (remaining.end() - 1) >>> level))),
           onFinished,
           () -> onFinished.accept(""));
       return;
@@ -123,22 +138,22 @@ final class RangeUpload {
                 () ->
                     copyEntries(
                         upload,
-                        new PositionRange(range.start() + page.size(), range.end()),
+                        new PositionRange(remaining.start() + page.size(), remaining.end()),
                         onFinished));
     Consumer<EntryTask.@Nullable Page> onFetched =
         page -> {
           if (page == null) {
-            onFinished.accept("no archive or peer serves position=" + range.start());
+            onFinished.accept("no archive or peer serves position=" + remaining.start());
           } else {
             addEntries.accept(page.entries());
           }
         };
     runStep(
-        () -> entries.readEntries(range, PAGE_BYTES),
+        () -> entries.readEntries(remaining, PAGE_BYTES),
         onFinished,
         local -> {
           if (local.isEmpty()) {
-            fetcher.fetchPage(range, onFetched);
+            fetcher.fetchPage(remaining, onFetched);
           } else {
             addEntries.accept(local);
           }
@@ -152,7 +167,7 @@ final class RangeUpload {
       Consumer<String> onFinished) {
     RunObjects run = group.run();
     if (partition == run.getFirstPartition(group.group() + 1)) {
-      createObject(run.formatGroupName(group.group()), content.toByteArray(), onFinished);
+      createObject(run.formatGroupKey(group.group()), content.toByteArray(), onFinished);
       return;
     }
     IdRun id = run.manifest().getRun();
@@ -185,12 +200,16 @@ final class RangeUpload {
                         new SyncRequest.GetRunPartition(id, partition), verifier, onRead)));
   }
 
-  private void createObject(String name, byte[] content, Consumer<String> onFinished) {
+  private void createObject(String key, byte[] content, Consumer<String> onFinished) {
     runAction(
-        () -> context.storage().archives().openStore(location).createObject(name, content),
+        () -> createdObjects.add(openStore().createObject(range, key, content)),
         onFinished,
         () -> onFinished.accept(""));
   }
+
+  private ArchiveStore openStore() {
+ return context.storage().archives().openStore(location);
+}
 
   private void runAction(Runnable action, Consumer<String> onFailure, Runnable next) {
     runStep(

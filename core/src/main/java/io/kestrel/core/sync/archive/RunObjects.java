@@ -19,15 +19,15 @@ record RunObjects(ArchivedRange range, RunManifest manifest) {
 
   static RunManifest readManifest(ArchiveStore store, ArchivedRange range, IdRun run) {
     return RunManifest.decodeVerified(
-        run, store.readObject(formatManifestName(range, run), 0, RunManifest.MAX_SIZE_BYTES));
+        run, store.readObject(range, formatManifestKey(run), 0, RunManifest.MAX_SIZE_BYTES));
   }
 
-  static String formatManifestName(ArchivedRange range, IdRun run) {
-    return range.formatObjectName("run-" + run.start());
+  static String formatManifestKey(IdRun run) {
+    return "run-" + run.start();
   }
 
-  String formatGroupName(int group) {
-    return range.formatObjectName("run-" + manifest.getRun().start() + "-" + group);
+  String formatGroupKey(int group) {
+    return formatManifestKey(manifest.getRun()) + "-" + group;
   }
 
   int getGroupCount() {
@@ -77,6 +77,6 @@ record RunObjects(ArchivedRange range, RunManifest manifest) {
     long partitionOffset =
         (long) (partition % GROUP_PARTITION_COUNT) * manifest.getHeader().getPartitionBytes(0);
     return store.readObject(
-        formatGroupName(partition / GROUP_PARTITION_COUNT), partitionOffset + offset, length);
+        range, formatGroupKey(partition / GROUP_PARTITION_COUNT), partitionOffset + offset, length);
   }
 }
