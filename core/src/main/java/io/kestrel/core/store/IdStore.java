@@ -107,6 +107,15 @@ public interface IdStore extends EntrySink {
   /** Returns the filter, the directory and the rows of a local run's partition, or null. Blocks. */
   byte @Nullable [] readPartition(IdRun run, int partition);
 
+  /** Stores a verified partition for {@link #addFetchedRun}. Blocks. */
+  void writePartition(RunManifest manifest, int partition, byte[] bytes);
+
+  /** Adds a certified local run, all of whose partitions this process has written. Blocks. */
+  void addFetchedRun(RunManifest manifest);
+
+  /** Deletes the written partitions of a run that will not be added. Blocks. */
+  void discardPartitions(RunManifest manifest);
+
   /** Durably replaces a local run with a remote one. Blocks. */
   void deleteBlocks(IdRun run);
 

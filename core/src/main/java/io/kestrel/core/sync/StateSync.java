@@ -1,5 +1,6 @@
 package io.kestrel.core.sync;
 
+import io.kestrel.core.sync.history.RunBackfill;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
@@ -106,6 +107,7 @@ public final class StateSync implements ExecutionListener {
   private final EntryBackfill entryBackfill;
   private final ProofBackfill proofBackfill;
   private final FilterBackfill filterBackfill;
+  private final RunBackfill runBackfill;
   private final HistoryIndexer indexer;
   private final IdResolver idResolver;
   private final RunMaintenance runMaintenance;
@@ -253,6 +255,7 @@ public final class StateSync implements ExecutionListener {
     filterBackfill =
         new FilterBackfill(
             storage.idIndex(), ledger, indexer, sources, selectorFactory.get(), environment);
+    runBackfill = new RunBackfill(storage, ledger, indexer, sources, selectorFactory.get(), workers);
     proofScrubber = new ProofScrubber(ledger, storage.proofs(), environment);
   }
 
@@ -446,6 +449,7 @@ public final class StateSync implements ExecutionListener {
     RangeSet urgentPositions = filterBackfill.requestFilters();
     proofBackfill.requestProofs();
     entryBackfill.requestEntries(urgentPositions);
+runBackfill.requestPartitions();
     indexer.recordMissing(entryBackfill.getMissingPositions());
     indexer.indexStoredEntries(entryBackfill.getMissingPositions(), runMaintenance::isOverdue);
   }

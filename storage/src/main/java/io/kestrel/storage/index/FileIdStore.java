@@ -1,5 +1,6 @@
 package io.kestrel.storage.index;
 
+import java.util.Arrays;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.IdStore;
@@ -231,12 +232,39 @@ public final class FileIdStore implements IdStore, AutoCloseable {
 
   @Override
   public void addRemoteRun(RunManifest manifest) {
+    addWrittenRun(manifest, RunFileLayout.TEMPORARY_SUFFIX, RunFileLayout.REMOTE_SUFFIX);
+  }
+
+  @Override
+  public void writePartition(RunManifest manifest, int partition, byte[] bytes) {
+    RunManifest.Header header = manifest.getHeader();
+    RunFileLayout fileLayout = new RunFileLayout(header);
+    int filterBytes = header.getFilterBytes(partition);
+    byte[] blocks = Arrays.copyOfRange(bytes, filterBytes, bytes.length);
+    try (DiskFile file = directory.openForWriting(fileLayout.formatName(RunFileLayout.FETCHED_SUFFIX))) {
+      file.write(fileLayout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
+      file.write(fileLayout.getDirectoryOffset(partition), blocks, blocks.length);
+      file.startWriteback();
+    }
+  }
+
+  @Override
+  public void addFetchedRun(RunManifest manifest) {
+    addWrittenRun(manifest, RunFileLayout.FETCHED_SUFFIX, RunFileLayout.LOCAL_SUFFIX);
+  }
+
+  @Override
+  public void discardPartitions(RunManifest manifest) {
+    directory.delete(new RunFileLayout(manifest.getHeader()).formatName(RunFileLayout.FETCHED_SUFFIX));
+  }
+
+  private void addWrittenRun(RunManifest manifest, String temporarySuffix, String suffix) {
     RunFileLayout fileLayout = new RunFileLayout(manifest.getHeader());
-    String temporaryName = fileLayout.formatName(RunFileLayout.TEMPORARY_SUFFIX);
+    String temporaryName = fileLayout.formatName(temporarySuffix);
     try (DiskFile file = directory.openForWriting(temporaryName)) {
       RunWriter.writeManifest(file, manifest);
     }
-    catalog.addRun(temporaryName, fileLayout.formatName(RunFileLayout.REMOTE_SUFFIX));
+    catalog.addRun(temporaryName, fileLayout.formatName(suffix));
   }
 
   @Override

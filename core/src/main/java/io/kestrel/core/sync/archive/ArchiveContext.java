@@ -50,6 +50,11 @@ public record ArchiveContext(
     return member != null && member.isComplete() && directory.isResponsive(key);
   }
 
+  boolean hasStatus(ClusterStatus status) {
+    ClusterState cluster = signer.ledger().findCluster(signer.clusterId());
+    return cluster != null && cluster.getStatus() == status;
+  }
+
   long getNowNanos() {
     return environment.scheduler().getMonotonicNanos();
   }

@@ -1,5 +1,6 @@
 package io.kestrel.core.sync.archive;
 
+import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.index.HistoryIndexer;
 import io.kestrel.core.sync.message.SyncRequest;
@@ -75,7 +76,9 @@ public final class ArchiveSync {
 
   public void onTick() {
     monitor.onTick();
-    if (pruner.updateFloor(local.getSnapshotSize(), isArchiveIntact())) {
+    // A pending region's copy counts for nothing yet, and it fills its archive once it is active.
+    boolean mayDrop = context.hasStatus(ClusterStatus.PENDING) || isArchiveIntact();
+    if (pruner.updateFloor(local.getSnapshotSize(), mayDrop)) {
       if (!local.isComplete()) {
         roots.requireAllRoots();
       }

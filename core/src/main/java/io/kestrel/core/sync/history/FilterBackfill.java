@@ -85,7 +85,7 @@ public final class FilterBackfill {
         unknown.isEmpty()
             ? List.of()
             : ledger.getCertifiedRuns().runs().stream()
-                .filter(run -> isNeeded(run, unknown))
+                .filter(run -> isNeeded(run, unknown) || indexer.lacksEntries(run, unknown))
                 .toList();
     for (Download download : List.copyOf(downloads.values())) {
       if (download.inFlightCount == 0 && !neededRuns.contains(download.run)) {

@@ -144,11 +144,10 @@ public final class HistoryIndexer implements IndexCoverage {
 
   /** Returns the positions that lack a local run, except those whose runs are in the archive. */
   public RangeSet computeUnstoredPositions() {
-    long length = store.getFinalRangeEntryCount();
-    long archivedSize = entries.getRetentionFloor() / length * length;
+    
     return store
         .getUnindexedPositions()
-        .computeDifference(new RangeSet(new PositionRange(0, archivedSize)));
+        .computeDifference(new RangeSet(new PositionRange(0, getArchivedSize())));
   }
 
   /** Returns the positions whose IDs this replica needs, and has not indexed. */
@@ -156,9 +155,22 @@ public final class HistoryIndexer implements IndexCoverage {
     if (isInvalid) {
       return new RangeSet();
     }
-    return store
-        .getUnindexedPositions()
-        .computeDifference(hasMoveAfterSkippedIds() ? new RangeSet() : skippedIds.positions());
+    RangeSet excluded = hasMoveAfterSkippedIds() ? new RangeSet() : skippedIds.positions().copy();
+    // No backfill replaces the skipped IDs of archived entries.
+    excluded.remove(new PositionRange(0, entries.getRetentionFloor()));
+    return store.getUnindexedPositions().computeDifference(excluded);
+  }
+
+  /** Returns whether {@code run} has one of {@code positions} below the retention floor. */
+  public boolean lacksEntries(IdRun run, RangeSet positions) {
+    long end = Math.min(run.end(), entries.getRetentionFloor());
+    return run.start() < end && positions.overlapsRange(new PositionRange(run.start(), end));
+  }
+
+  /** Returns the prefix whose runs have their blocks in the archive. */
+  long getArchivedSize() {
+    long length = store.getFinalRangeEntryCount();
+    return entries.getRetentionFloor() / length * length;
   }
 
   private boolean hasMoveAfterSkippedIds() {

@@ -1,5 +1,6 @@
 package io.kestrel.core.sync.index;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
@@ -34,6 +35,7 @@ public final class IdResolver implements TransferIdIndex {
 
   private static final int MAX_STEP_KEY_COUNT = 128;
   private static final int MAX_RUNNING_STEP_COUNT = 4;
+  private static final int MAX_ARCHIVE_REQUEST_COUNT = 4;
   private static final int MAX_BANK_LOOKUP_COUNT = 4096;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -164,40 +166,66 @@ public final class IdResolver implements TransferIdIndex {
             Workers.Pool.CLIENT_READS,
             () -> indexer.findKeys(step.keys(), Integer.MAX_VALUE),
             result ->
-                readRemoteBlocks(step, result.positions(), new ArrayList<>(result.remoteReads())));
+                new RemoteReads(step, result).sendRequests());
   }
 
-  /** Makes the {@code remaining} reads of a step, with one request in flight. */
-  private void readRemoteBlocks(Step step, long[] positions, List<IdStore.RemoteRead> remaining) {
-    remaining.removeIf(read -> positions[read.keyIndex()] != UNRESOLVED);
-    if (remaining.isEmpty()) {
-      finishStep(step, positions);
-      return;
+  /** Makes the remote reads of a step. A failure ends it. */
+  private final class RemoteReads {
+    private final Step step;
+    private final long[] positions;
+    private final List<IdStore.RemoteRead> unanswered;
+    private final List<IdStore.RemoteRead> unsent;
+    private int inFlightCount;
+
+    RemoteReads(Step step, IdStore.Lookup lookup) {
+      this.step = step;
+      positions = lookup.positions();
+      unanswered = new ArrayList<>(lookup.remoteReads());
+      unsent = new ArrayList<>(unanswered);
     }
-    RunManifest run = remaining.getFirst().run();
-    List<IdStore.RemoteRead> reads =
-        remaining.stream()
-            .filter(read -> read.run().equals(run))
-            .limit(SyncRequest.GetRunBlocks.MAX_KEY_COUNT)
-            .toList();
-    blockReader.findPositions(
-        run,
-        reads.stream().map(read -> step.keys().get(read.keyIndex())).toList(),
-        found -> {
-          if (found == null) {
-            finishStep(step, positions);
-            return;
+
+    void sendRequests() {
+      unsent.removeIf(read -> positions[read.keyIndex()] != UNRESOLVED);
+      if (unsent.isEmpty() && inFlightCount == 0) {
+        finishStep(step, positions);
+      }
+      while (!unsent.isEmpty()) {
+        RunManifest run = unsent.getFirst().run();
+        // A peer reads a request's keys in sequence, and each takes two round trips to an archive.
+        boolean isArchived = run.getRun().end() <= indexer.getArchivedSize();
+        if (inFlightCount >= (isArchived ? MAX_ARCHIVE_REQUEST_COUNT : 1)) {
+          return;
+        }
+        List<IdStore.RemoteRead> reads =
+            unsent.stream()
+                .filter(read -> read.run().equals(run))
+                .limit(isArchived ? 1 : SyncRequest.GetRunBlocks.MAX_KEY_COUNT)
+                .toList();
+        unsent.removeAll(reads);
+        inFlightCount++;
+        blockReader.findPositions(
+            run,
+            reads.stream().map(read -> step.keys().get(read.keyIndex())).toList(),
+            found -> recordPositions(reads, found));
+      }
+    }
+
+    private void recordPositions(List<IdStore.RemoteRead> reads, long @Nullable [] found) {
+      inFlightCount--;
+      if (found == null) {
+        unsent.clear();
+      } else {
+        unanswered.removeAll(reads);
+        for (int index = 0; index < found.length; index++) {
+          int keyIndex = reads.get(index).keyIndex();
+          if (positions[keyIndex] == UNRESOLVED
+              && (found[index] != ABSENT || unanswered.stream().noneMatch(read -> read.keyIndex() == keyIndex))) {
+            positions[keyIndex] = found[index];
           }
-          remaining.removeAll(reads);
-          for (int index = 0; index < found.length; index++) {
-            int keyIndex = reads.get(index).keyIndex();
-            if (found[index] != ABSENT
-                || remaining.stream().noneMatch(read -> read.keyIndex() == keyIndex)) {
-              positions[keyIndex] = found[index];
-            }
-          }
-          readRemoteBlocks(step, positions, remaining);
-        });
+        }
+      }
+      sendRequests();
+    }
   }
 
   private void finishStep(Step step, long[] positions) {
