@@ -217,7 +217,18 @@ OPERATIONS = {
     67: ("report_complete",),
     68: ("report_keys_erased",),
     69: ("report_ids_known",),
-    71: ("certify_history", U16, U63, U63, U63, U63, read_hash, STRING, read_hash, read_run_signatures),
+    71: (
+        "certify_history",
+        U16,
+        U63,
+        U63,
+        U63,
+        U63,
+        read_hash,
+        STRING,
+        read_hash,
+        read_run_signatures,
+    ),
     72: ("certify_id_runs", U16, U63, read_id_runs, read_run_signatures),
 }
 

@@ -136,7 +136,8 @@ final class ConfigurationRules {
     List<Voter> voters = new ArrayList<>();
     for (MemberState member : members) {
       voters.add(
-          new Voter(member.getMember(), selectKey(cluster, member, renewedVoter), member.knowsAllIds()));
+          new Voter(
+              member.getMember(), selectKey(cluster, member, renewedVoter), member.knowsAllIds()));
     }
     return createConfiguration(cluster, voters);
   }

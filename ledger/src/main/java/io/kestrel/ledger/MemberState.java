@@ -14,7 +14,11 @@ import java.util.List;
  */
 public final class MemberState implements Encodable {
   /** Snapshots store the ordinal. */
-  private enum Progress { NONE, COMPLETE, KNOWS_ONLY_IDS }
+  private enum Progress {
+    NONE,
+    COMPLETE,
+    KNOWS_ONLY_IDS
+  }
 
   Member member;
   MemberRole role;
@@ -83,7 +87,7 @@ public final class MemberState implements Encodable {
     MemberState copy = new MemberState(member, role, nextSequence);
     copy.ready = ready;
     copy.complete = complete;
-copy.knowsOnlyIds = knowsOnlyIds;
+    copy.knowsOnlyIds = knowsOnlyIds;
     copy.signingKeyLost = signingKeyLost;
     copy.signingKeyReused = signingKeyReused;
     copy.epochKeys = epochKeys;
@@ -144,7 +148,10 @@ copy.knowsOnlyIds = knowsOnlyIds;
   void encode(ByteWriter writer, int formatVersion) {
     writer.write(member).writeEnum(role).writeLong(nextSequence);
     Progress partial = knowsOnlyIds ? Progress.KNOWS_ONLY_IDS : Progress.NONE;
-    writer.writeBoolean(ready).writeEnum(complete ? Progress.COMPLETE : partial).writeBoolean(signingKeyLost);
+    writer
+        .writeBoolean(ready)
+        .writeEnum(complete ? Progress.COMPLETE : partial)
+        .writeBoolean(signingKeyLost);
     writer.writeList(epochKeys).writeLong(rekeyBudgetFullMillis).writeLong(keysRefusedUntilMillis);
     if (formatVersion >= 2) {
       writer.writeBoolean(signingKeyReused);

@@ -1,34 +1,37 @@
 package io.kestrel.ledger;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.kestrel.protocol.crypto.PrivateKey;
-import java.util.ArrayList;
-import io.kestrel.protocol.command.Scope;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.kestrel.protocol.command.IdRunStatement;
-import io.kestrel.protocol.command.ArchivedRange;
-import io.kestrel.protocol.command.ReplicaOperation;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.membership.VoterSignature;
-import io.kestrel.protocol.merkle.MerkleHashes;
-import java.util.List;
-import io.kestrel.protocol.command.SetArchive;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.protocol.command.IdRun;
-import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.command.ArchiveLocation;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.command.VoterStatement;
-import io.kestrel.protocol.command.HistoryStatement;
-import java.util.stream.IntStream;
-import io.kestrel.protocol.membership.SignatureSet;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.command.HistoryStatement;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.command.IdRunStatement;
+import io.kestrel.protocol.command.ReplicaOperation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SetArchive;
+import io.kestrel.protocol.command.VoterStatement;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.membership.SignatureSet;
+import io.kestrel.protocol.membership.VoterSignature;
+import io.kestrel.protocol.merkle.MerkleHashes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class HistoryRulesTest {
   private static final ArchiveLocation FIRST = new ArchiveLocation("/first");
-  private static final ArchiveLocation SECOND = new ArchiveLocation("https://s3.example/second?region=eu-1");
+  private static final ArchiveLocation SECOND =
+      new ArchiveLocation("https://s3.example/second?region=eu-1");
 
   private final LedgerDriver driver = new LedgerDriver(4);
 
@@ -99,17 +102,36 @@ class HistoryRulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "/", "relative", "/a/", "/a//b", "/a/../b", "/a\n", "s3://bucket", "https://host/bucket", "https://HOST/bucket?region=a", "https://key@host/bucket?region=a", "https://host/bucket/prefix?region=a", "https://host:99999/bucket?region=a", "https://[/bucket?region=a"})
+  @ValueSource(
+      strings = {
+        "",
+        "/",
+        "relative",
+        "/a/",
+        "/a//b",
+        "/a/../b",
+        "/a\n",
+        "s3://bucket",
+        "https://host/bucket",
+        "https://HOST/bucket?region=a",
+        "https://key@host/bucket?region=a",
+        "https://host/bucket/prefix?region=a",
+        "https://host:99999/bucket?region=a",
+        "https://[/bucket?region=a"
+      })
   void rejectsLocationWithoutOneSpelling(String text) {
-    assertThatThrownBy(() -> new ArchiveLocation(text)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> new ArchiveLocation(text))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   private RegionHistory getHistory() {
     return driver.getCluster(0).getHistory();
   }
 
-  private ResultCode setArchive(int clusterId, @Nullable ArchiveLocation location, long retainedCount) {
-    return driver.runCommand(new Scope.RegionScope(clusterId), new SetArchive(location, retainedCount, false));
+  private ResultCode setArchive(
+      int clusterId, @Nullable ArchiveLocation location, long retainedCount) {
+    return driver.runCommand(
+        new Scope.RegionScope(clusterId), new SetArchive(location, retainedCount, false));
   }
 
   private ResultCode certifyRange(int clusterId, long start, long end) {
@@ -117,7 +139,8 @@ class HistoryRulesTest {
   }
 
   private HistoryStatement createStatement(int clusterId, ArchivedRange range) {
-    return new HistoryStatement(clusterId, 0, driver.getCluster(clusterId).getHistory().sequence(), range, Hash.ZERO);
+    return new HistoryStatement(
+        clusterId, 0, driver.getCluster(clusterId).getHistory().sequence(), range, Hash.ZERO);
   }
 
   private ResultCode submitStatement(HistoryStatement statement, int signerCount) {
@@ -130,8 +153,10 @@ class HistoryRulesTest {
   private SignatureSet signStatement(VoterStatement statement, int signerCount) {
     List<VoterSignature> signatures = new ArrayList<>();
     for (int index = 0; index < signerCount; index++) {
-      PrivateKey key = LedgerDriver.getPrivateKey("epoch-key-" + 6 * (4 * statement.clusterId() + index));
-      signatures.add(new VoterSignature(index, driver.signing.sign(key, statement.getDomain(), statement)));
+      PrivateKey key =
+          LedgerDriver.getPrivateKey("epoch-key-" + 6 * (4 * statement.clusterId() + index));
+      signatures.add(
+          new VoterSignature(index, driver.signing.sign(key, statement.getDomain(), statement)));
     }
     return new SignatureSet(signatures);
   }

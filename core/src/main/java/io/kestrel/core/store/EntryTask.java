@@ -44,7 +44,8 @@ public final class EntryTask<T> {
   public record Page(long start, List<byte[]> entries, MerkleProof proof, long treeSize) {
     /** Includes the nodes that a task computes from it. */
     public long estimateHeapBytes() {
-      return entries.stream().mapToLong(entry -> entry.length + Hash.SIZE).sum() + (long) proof.hashes().size() * Hash.SIZE;
+      return entries.stream().mapToLong(entry -> entry.length + Hash.SIZE).sum()
+          + (long) proof.hashes().size() * Hash.SIZE;
     }
   }
 
@@ -98,7 +99,9 @@ public final class EntryTask<T> {
     return CURRENT.get().computeNode(loader, level, index);
   }
 
-  /** Returns whether the current task should answer with what it has, before its client's timeout. */
+  /**
+   * Returns whether the current task should answer with what it has, before its client's timeout.
+   */
   public static boolean hasFetchedManyPages() {
     return CURRENT.isBound() && CURRENT.get().pagesByStart.size() >= MANY_PAGES_COUNT;
   }

@@ -1,6 +1,5 @@
 package io.kestrel.core.sync;
 
-import io.kestrel.core.sync.history.RunBackfill;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
@@ -29,6 +28,7 @@ import io.kestrel.core.sync.history.HistoryHandover;
 import io.kestrel.core.sync.history.ProofBackfill;
 import io.kestrel.core.sync.history.ProofScrubber;
 import io.kestrel.core.sync.history.RetirementPoll;
+import io.kestrel.core.sync.history.RunBackfill;
 import io.kestrel.core.sync.history.SegmentEndCheck;
 import io.kestrel.core.sync.history.StoredHistory;
 import io.kestrel.core.sync.index.HistoryIndexer;
@@ -255,7 +255,8 @@ public final class StateSync implements ExecutionListener {
     filterBackfill =
         new FilterBackfill(
             storage.idIndex(), ledger, indexer, sources, selectorFactory.get(), environment);
-    runBackfill = new RunBackfill(storage, ledger, indexer, sources, selectorFactory.get(), workers);
+    runBackfill =
+        new RunBackfill(storage, ledger, indexer, sources, selectorFactory.get(), workers);
     proofScrubber = new ProofScrubber(ledger, storage.proofs(), environment);
   }
 
@@ -449,7 +450,7 @@ public final class StateSync implements ExecutionListener {
     RangeSet urgentPositions = filterBackfill.requestFilters();
     proofBackfill.requestProofs();
     entryBackfill.requestEntries(urgentPositions);
-runBackfill.requestPartitions();
+    runBackfill.requestPartitions();
     indexer.recordMissing(entryBackfill.getMissingPositions());
     indexer.indexStoredEntries(entryBackfill.getMissingPositions(), runMaintenance::isOverdue);
   }

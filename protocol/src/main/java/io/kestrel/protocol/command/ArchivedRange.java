@@ -15,7 +15,8 @@ import java.util.HexFormat;
  * @param catalogVersion in a versioned bucket, the version of the object that lists the versions of
  *     the others, so that a later version replaces nothing; otherwise empty
  */
-public record ArchivedRange(long start, long end, Hash nameSeed, String catalogVersion) implements Encodable {
+public record ArchivedRange(long start, long end, Hash nameSeed, String catalogVersion)
+    implements Encodable {
   public static final int MAX_VERSION_BYTES = 128;
 
   public ArchivedRange(long start, long end, Hash nameSeed) {
@@ -31,7 +32,12 @@ public record ArchivedRange(long start, long end, Hash nameSeed, String catalogV
 
   public static ArchivedRange decode(ByteReader reader) {
     return reader.readValidated(
-        () -> new ArchivedRange(reader.readLong(), reader.readLong(), Hash.decode(reader), reader.readString(MAX_VERSION_BYTES)));
+        () ->
+            new ArchivedRange(
+                reader.readLong(),
+                reader.readLong(),
+                Hash.decode(reader),
+                reader.readString(MAX_VERSION_BYTES)));
   }
 
   /** Returns the name in the archive of the object that {@code key} describes. */

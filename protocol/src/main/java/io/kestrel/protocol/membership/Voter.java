@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A member as one configuration lists it.
  *
  * @param signingKey its key for this epoch; without one the voter counts in n but cannot sign
- * @param complete whether it knew every transfer ID when the configuration was decided. Only such
- *     a voter leads or signs an absence. The ledger tracks separately which entries it stores.
+ * @param complete whether it knew every transfer ID when the configuration was decided. Only such a
+ *     voter leads or signs an absence. The ledger tracks separately which entries it stores.
  */
 public record Voter(Member member, @Nullable PublicKey signingKey, boolean complete)
     implements Encodable {

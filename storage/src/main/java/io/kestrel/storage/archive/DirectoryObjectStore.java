@@ -77,7 +77,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
     } catch (IOException exception) {
       throw createFailure(exception);
     }
-return "";
+    return "";
   }
 
   @Override

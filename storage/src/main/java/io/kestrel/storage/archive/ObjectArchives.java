@@ -1,6 +1,5 @@
 package io.kestrel.storage.archive;
 
-import java.util.Map;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -15,6 +14,7 @@ import io.kestrel.storage.entries.SealedSegmentWriter;
 import io.kestrel.storage.entries.SegmentLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ public final class ObjectArchives implements ArchiveStore.Factory {
   private final Function<ArchiveLocation, ObjectStore> stores;
   private final Directory uploadDirectory;
   private final SegmentLayout layout;
-  private final LruCache<Map.Entry<ObjectStore, ArchivedRange>, RangeCatalog> catalogs = new LruCache<>(CACHED_CATALOG_COUNT);
+  private final LruCache<Map.Entry<ObjectStore, ArchivedRange>, RangeCatalog> catalogs =
+      new LruCache<>(CACHED_CATALOG_COUNT);
   private final AtomicLong uploadCount = new AtomicLong();
   private final LruCache<StoredObject, SealedSegmentReader> readers =
       new LruCache<>(CACHED_INDEX_COUNT);
@@ -104,7 +105,8 @@ public final class ObjectArchives implements ArchiveStore.Factory {
 
     @Override
     public CreatedObject createObject(ArchivedRange range, String key, byte[] content) {
-      return new CreatedObject(key, objects.createObject(range.formatObjectName(key), ByteRangeSource.wrap(content)));
+      return new CreatedObject(
+          key, objects.createObject(range.formatObjectName(key), ByteRangeSource.wrap(content)));
     }
 
     @Override
@@ -138,9 +140,9 @@ public final class ObjectArchives implements ArchiveStore.Factory {
     private final String fileName = uploadCount.incrementAndGet() + UPLOAD_SUFFIX;
     private final DiskFile file = uploadDirectory.openForWriting(fileName);
     private final List<byte[]> block = new ArrayList<>();
-private final ObjectStore objects;
-private final ArchivedRange range;
-private final String key;
+    private final ObjectStore objects;
+    private final ArchivedRange range;
+    private final String key;
     private final SealedSegmentWriter writer;
 
     Upload(ObjectStore objects, ArchivedRange range, long segmentIndex) {
@@ -171,7 +173,8 @@ private final String key;
             "the entries for object=%s have root=%s, expected %s"
                 .formatted(key, root, expectedRoot));
       }
-      return new ArchiveStore.CreatedObject(key, objects.createObject(range.formatObjectName(key), file));
+      return new ArchiveStore.CreatedObject(
+          key, objects.createObject(range.formatObjectName(key), file));
     }
 
     @Override

@@ -23,7 +23,9 @@ public final class ObjectFile implements DiskFile {
   /** Returns null if the store lacks the segment. */
   public static @Nullable ObjectFile openSegment(
       ObjectStore store, ArchivedRange range, long segmentIndex) {
-    StoredObject object = RangeCatalog.readCatalog(store, range).getObject(RangeCatalog.formatSegmentKey(segmentIndex));
+    StoredObject object =
+        RangeCatalog.readCatalog(store, range)
+            .getObject(RangeCatalog.formatSegmentKey(segmentIndex));
     long sizeBytes = object.store().getSize(object.name());
     return sizeBytes == ObjectStore.ABSENT ? null : new ObjectFile(object, sizeBytes);
   }

@@ -36,7 +36,10 @@ public final class ObjectStores {
   }
 
   static @Nullable String readOwner(ObjectStore store) {
-    byte[] bytes = store.selectVersion(store.findFirstVersion(OWNER_OBJECT_NAME)).readRange(OWNER_OBJECT_NAME, 0, Names.MAX_NAME_BYTES);
+    byte[] bytes =
+        store
+            .selectVersion(store.findFirstVersion(OWNER_OBJECT_NAME))
+            .readRange(OWNER_OBJECT_NAME, 0, Names.MAX_NAME_BYTES);
     return bytes == null
         ? null
         : new String(bytes, StandardCharsets.UTF_8).replaceAll("[^!-~]", "?");

@@ -1,41 +1,19 @@
 package io.kestrel.storage.archive;
 
-import io.kestrel.core.store.ArchiveUnavailableException;
-import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.storage.disk.ByteRangeSource;
 import java.net.HttpURLConnection;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.Profile;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
-import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.S3Object;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.ObjectVersion;
-import io.kestrel.protocol.VerificationException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects of a bucket. Reads ask for {@code version}, unless that is empty. */
 record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
@@ -49,14 +27,19 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
   @Override
   public String findFirstVersion(String name) {
     String known = bucket.firstVersionsByName.get(name);
-    if (known != null && new S3ObjectStore(bucket, known).readVersion(name).equals(Optional.of(known))) {
+    if (known != null
+        && new S3ObjectStore(bucket, known).readVersion(name).equals(Optional.of(known))) {
       return known;
     }
     String first =
-        bucket.sendRequest(
+        bucket
+            .sendRequest(
                 client ->
-                    client.listObjectVersionsPaginator(request -> request.bucket(bucket.getName()).prefix(name))
-                        .versions().stream()
+                    client
+                        .listObjectVersionsPaginator(
+                            request -> request.bucket(bucket.getName()).prefix(name))
+                        .versions()
+                        .stream()
                         .takeWhile(listed -> listed.key().equals(name))
                         .map(listed -> normalizeVersion(listed.versionId()))
                         .reduce("", (_, older) -> older))
@@ -76,7 +59,12 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
     return sendRead(
             (client, versionId) ->
                 client.getObject(
-                    request -> request.bucket(bucket.getName()).key(name).versionId(versionId).range(range),
+                    request ->
+                        request
+                            .bucket(bucket.getName())
+                            .key(name)
+                            .versionId(versionId)
+                            .range(range),
                     (_, body) -> body.readNBytes(length)))
         .orElse(null);
   }
@@ -84,9 +72,13 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
   @Override
   public String createObject(String name, ByteRangeSource content) {
     RequestBody body =
-        RequestBody.fromContentProvider(() -> new SourceInputStream(content), content.getSize(), "application/octet-stream");
-    return bucket.sendRequest(
-            client -> client.putObject(request -> request.bucket(bucket.getName()).key(name).ifNoneMatch("*"), body),
+        RequestBody.fromContentProvider(
+            () -> new SourceInputStream(content), content.getSize(), "application/octet-stream");
+    return bucket
+        .sendRequest(
+            client ->
+                client.putObject(
+                    request -> request.bucket(bucket.getName()).key(name).ifNoneMatch("*"), body),
             HttpURLConnection.HTTP_PRECON_FAILED)
         .map(response -> normalizeVersion(response.versionId()))
         .or(() -> readVersion(name))
@@ -107,18 +99,33 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
     String created = createObject(name, ByteRangeSource.wrap(new byte[1]));
     createObject(name, ByteRangeSource.wrap(new byte[2]));
     Stream.<Function<S3Client, ?>>of(
-            client -> client.putObject(request -> request.bucket(bucket.getName()).key(name), RequestBody.fromBytes(new byte[2])),
-            client -> client.deleteObject(request -> request.bucket(bucket.getName()).key(name).versionId(created.isEmpty() ? null : created)))
+            client ->
+                client.putObject(
+                    request -> request.bucket(bucket.getName()).key(name),
+                    RequestBody.fromBytes(new byte[2])),
+            client ->
+                client.deleteObject(
+                    request ->
+                        request
+                            .bucket(bucket.getName())
+                            .key(name)
+                            .versionId(created.isEmpty() ? null : created)))
         .forEach(attempt -> bucket.sendRequest(attempt, HttpURLConnection.HTTP_FORBIDDEN));
     return selectVersion(created).getSize(name) == 1;
   }
 
   @Override
   public List<String> listNames(String prefix) {
-    return bucket.sendRequest(
+    return bucket
+        .sendRequest(
             client ->
-                client.listObjectsV2Paginator(request -> request.bucket(bucket.getName()).prefix(prefix))
-                    .contents().stream().map(S3Object::key).toList())
+                client
+                    .listObjectsV2Paginator(
+                        request -> request.bucket(bucket.getName()).prefix(prefix))
+                    .contents()
+                    .stream()
+                    .map(S3Object::key)
+                    .toList())
         .orElseThrow();
   }
 
@@ -127,7 +134,10 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
   }
 
   private Optional<HeadObjectResponse> readHead(String name) {
-    return sendRead((client, versionId) -> client.headObject(request -> request.bucket(bucket.getName()).key(name).versionId(versionId)));
+    return sendRead(
+        (client, versionId) ->
+            client.headObject(
+                request -> request.bucket(bucket.getName()).key(name).versionId(versionId)));
   }
 
   /** A server may take another server's version ID for malformed. */
@@ -135,9 +145,16 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
     Optional<T> selected =
         version.isEmpty()
             ? Optional.empty()
-            : bucket.sendRequest(client -> request.apply(client, version), HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_BAD_REQUEST);
+            : bucket.sendRequest(
+                client -> request.apply(client, version),
+                HttpURLConnection.HTTP_NOT_FOUND,
+                HttpURLConnection.HTTP_BAD_REQUEST);
     return selected.or(
-        () -> bucket.sendRequest(client -> request.apply(client, null), HttpURLConnection.HTTP_NOT_FOUND, HTTP_RANGE_NOT_SATISFIABLE));
+        () ->
+            bucket.sendRequest(
+                client -> request.apply(client, null),
+                HttpURLConnection.HTTP_NOT_FOUND,
+                HTTP_RANGE_NOT_SATISFIABLE));
   }
 
   private static String normalizeVersion(@Nullable String versionId) {

@@ -1,7 +1,6 @@
 package io.kestrel.storage.archive;
 
 import io.kestrel.protocol.VerificationException;
-import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.storage.disk.ByteRangeSource;
 
 /** One object as a source of bytes. If it is absent, reads throw {@link VerificationException}. */

@@ -1,6 +1,5 @@
 package io.kestrel.storage.index;
 
-import java.util.Arrays;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.IdStore;
@@ -20,6 +19,7 @@ import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.disk.WriteQueue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -241,8 +241,10 @@ public final class FileIdStore implements IdStore, AutoCloseable {
     RunFileLayout fileLayout = new RunFileLayout(header);
     int filterBytes = header.getFilterBytes(partition);
     byte[] blocks = Arrays.copyOfRange(bytes, filterBytes, bytes.length);
-    try (DiskFile file = directory.openForWriting(fileLayout.formatName(RunFileLayout.FETCHED_SUFFIX))) {
-      file.write(fileLayout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
+    try (DiskFile file =
+        directory.openForWriting(fileLayout.formatName(RunFileLayout.FETCHED_SUFFIX))) {
+      file.write(
+          fileLayout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
       file.write(fileLayout.getDirectoryOffset(partition), blocks, blocks.length);
       file.startWriteback();
     }
@@ -255,7 +257,8 @@ public final class FileIdStore implements IdStore, AutoCloseable {
 
   @Override
   public void discardPartitions(RunManifest manifest) {
-    directory.delete(new RunFileLayout(manifest.getHeader()).formatName(RunFileLayout.FETCHED_SUFFIX));
+    directory.delete(
+        new RunFileLayout(manifest.getHeader()).formatName(RunFileLayout.FETCHED_SUFFIX));
   }
 
   private void addWrittenRun(RunManifest manifest, String temporarySuffix, String suffix) {

@@ -140,6 +140,8 @@ final class IndexCatalog implements AutoCloseable {
     String name = filters.layout.formatName(RunFileLayout.REMOTE_SUFFIX);
     synchronized (fileLock) {
       if (view.runs.containsFile(local) && !runsByName.containsKey(name)) {
+        // Its inputs would be merged again.
+        deleteRuns(run -> !run.equals(local) && local.getRun().coversRun(run.getRun()));
         directory.rename(filters.temporaryName, name);
         directory.sync();
         replaceRuns(List.of(local), openOrDelete(name));

@@ -14,7 +14,7 @@ record RunFileLayout(RunManifest.Header header, long filtersOffset) {
   static final String LOCAL_SUFFIX = ".run";
   static final String REMOTE_SUFFIX = ".filters";
   static final String TEMPORARY_SUFFIX = ".tmp";
- static final String FETCHED_SUFFIX = LOCAL_SUFFIX + TEMPORARY_SUFFIX;
+  static final String FETCHED_SUFFIX = LOCAL_SUFFIX + TEMPORARY_SUFFIX;
 
   RunFileLayout(RunManifest.Header header) {
     this(

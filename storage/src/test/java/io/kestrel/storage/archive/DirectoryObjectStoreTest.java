@@ -1,12 +1,14 @@
 package io.kestrel.storage.archive;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import io.kestrel.protocol.VerificationException;
-import io.kestrel.storage.disk.ByteRangeSource;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.storage.disk.ByteRangeSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
 class DirectoryObjectStoreTest extends ObjectStoreContract {
   @Override
   ObjectStore createStore() {
@@ -28,10 +30,12 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
   void acceptsNoLinkAndNoWritableFile() throws IOException {
     ObjectStore store = createStore();
     store.createObject("sealed", ByteRangeSource.wrap(new byte[1]));
-    Files.createSymbolicLink(directory.resolve("link"), Files.write(directory.resolve("writable"), new byte[1]));
+    Files.createSymbolicLink(
+        directory.resolve("link"), Files.write(directory.resolve("writable"), new byte[1]));
 
     store.requireDurable("sealed");
     assertThat(store.readRange("link", 0, 1)).isNull();
-    assertThatThrownBy(() -> store.requireDurable("writable")).isInstanceOf(VerificationException.class);
+    assertThatThrownBy(() -> store.requireDurable("writable"))
+        .isInstanceOf(VerificationException.class);
   }
 }

@@ -1,15 +1,17 @@
 package io.kestrel.storage.archive;
 
-import java.io.IOException;
-import io.kestrel.core.store.ArchiveUnavailableException;
-import java.util.Arrays;
-import io.kestrel.storage.disk.ByteRangeSource;
-import java.util.SplittableRandom;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.core.store.ArchiveUnavailableException;
+import io.kestrel.storage.disk.ByteRangeSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** What every real store must do. */
 abstract class ObjectStoreContract {
   @TempDir Path directory;
@@ -30,7 +32,8 @@ abstract class ObjectStoreContract {
 
     assertThat(store.getSize("first")).isEqualTo(content.length);
     assertThat(store.readRange("first", 0, content.length)).isEqualTo(content);
-    assertThat(store.readRange("first", content.length - 3, 100)).isEqualTo(Arrays.copyOfRange(content, content.length - 3, content.length));
+    assertThat(store.readRange("first", content.length - 3, 100))
+        .isEqualTo(Arrays.copyOfRange(content, content.length - 3, content.length));
     assertThat(store.readRange("first", content.length + 1L, 100)).isNullOrEmpty();
     assertThat(store.getSize("second")).isEqualTo(ObjectStore.ABSENT);
     assertThat(store.readRange("second", 0, 1)).isNull();
@@ -50,6 +53,7 @@ abstract class ObjectStoreContract {
   void absentStoreIsNotCreated() throws IOException {
     ObjectStore store = openAbsentStore();
 
-    assertThatThrownBy(() -> ObjectStores.claimStore(store, "lagos")).isInstanceOf(ArchiveUnavailableException.class);
+    assertThatThrownBy(() -> ObjectStores.claimStore(store, "lagos"))
+        .isInstanceOf(ArchiveUnavailableException.class);
   }
 }

@@ -1,28 +1,29 @@
 package io.kestrel.storage.archive;
 
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.core.store.ArchiveStore;
+import io.kestrel.core.store.ArchiveUnavailableException;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.entries.SegmentLayout;
-import io.kestrel.core.store.ArchiveStore;
-import io.kestrel.protocol.VerificationException;
-import java.util.List;
-import io.kestrel.protocol.command.ArchivedRange;
-import io.kestrel.protocol.command.ArchiveLocation;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.net.URI;
-import io.kestrel.core.store.ArchiveUnavailableException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import software.amazon.awssdk.core.sync.RequestBody;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Runs against the server of {@code .ci/serve-s3}. */
 @EnabledIfEnvironmentVariable(named = "KESTREL_S3_ENDPOINT", matches = "http://127\\..*")
@@ -43,9 +44,17 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             .forcePathStyle(true)
             .build()) {
       client.createBucket(request -> request.bucket(bucket));
-      client.putBucketVersioning(request -> request.bucket(bucket).versioningConfiguration(versioning -> versioning.status(isVersioned ? "Enabled" : "Suspended")));
-      String policy = Files.readString(Path.of("../docs/archive.md")).split("```(json)?", 3)[1]
-          .replace("kestrel-lagos", bucket).replace("\"Effect\"", "\"Principal\": \"*\", \"Effect\"");
+      client.putBucketVersioning(
+          request ->
+              request
+                  .bucket(bucket)
+                  .versioningConfiguration(
+                      versioning -> versioning.status(isVersioned ? "Enabled" : "Suspended")));
+      String policy =
+          Files.readString(Path.of("../docs/archive.md"))
+              .split("```(json)?", 3)[1]
+              .replace("kestrel-lagos", bucket)
+              .replace("\"Effect\"", "\"Principal\": \"*\", \"Effect\"");
       client.putBucketPolicy(request -> request.bucket(bucket).policy(policy));
     }
     return openAbsentStore();
@@ -54,7 +63,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   @Override
   ObjectStore openAbsentStore() throws IOException {
     writeCredentials("default", "replica", "secret");
-    return new ObjectStores(directory.resolve("credentials")).openStore(new ArchiveLocation(endpoint + "/" + bucket + "?region=test"));
+    return new ObjectStores(directory.resolve("credentials"))
+        .openStore(new ArchiveLocation(endpoint + "/" + bucket + "?region=test"));
   }
 
   @Test
@@ -78,21 +88,31 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     ObjectStore store = createStore();
     ArchivedRange unpinned = new ArchivedRange(0, 1, Hash.ZERO);
     ArchiveStore uploader = openArchive();
-    ArchivedRange range = uploader.finishUpload(unpinned, List.of(uploader.createObject(unpinned, "run-0", new byte[] {7})));
+    ArchivedRange range =
+        uploader.finishUpload(
+            unpinned, List.of(uploader.createObject(unpinned, "run-0", new byte[] {7})));
     var _ = ObjectStores.claimStore(store, "lagos");
 
     for (String name : store.listNames("")) {
-      var _ = ((S3ObjectStore) store).bucket().sendRequest(
-          client -> client.putObject(request -> request.bucket(bucket).key(name), RequestBody.fromString("sydney")));
+      var _ =
+          ((S3ObjectStore) store)
+              .bucket()
+              .sendRequest(
+                  client ->
+                      client.putObject(
+                          request -> request.bucket(bucket).key(name),
+                          RequestBody.fromString("sydney")));
     }
 
     ArchiveStore reader = openArchive();
     assertThat(reader.readOwner()).isEqualTo("lagos");
     assertThat(reader.readObject(range, "run-0", 0, 10)).containsExactly(7);
     reader.requireDurable(range, "run-0");
-    assertThatThrownBy(() -> reader.requireDurable(unpinned, "run-0")).isInstanceOf(VerificationException.class);
+    assertThatThrownBy(() -> reader.requireDurable(unpinned, "run-0"))
+        .isInstanceOf(VerificationException.class);
     ArchivedRange invented = new ArchivedRange(0, 1, Hash.ZERO, "0".repeat(32));
-    assertThatThrownBy(() -> reader.requireDurable(invented, "run-0")).isInstanceOf(VerificationException.class);
+    assertThatThrownBy(() -> reader.requireDurable(invented, "run-0"))
+        .isInstanceOf(VerificationException.class);
   }
 
   @Test
@@ -100,17 +120,25 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     ObjectStore store = createStore();
 
     writeCredentials("default", "replica", "mistyped");
-    assertThatThrownBy(() -> store.getSize("first")).isInstanceOf(ArchiveUnavailableException.class).hasMessageNotContaining("mistyped");
+    assertThatThrownBy(() -> store.getSize("first"))
+        .isInstanceOf(ArchiveUnavailableException.class)
+        .hasMessageNotContaining("mistyped");
     writeCredentials("another-bucket", "replica", "secret");
-    assertThatThrownBy(() -> store.readRange("first", 0, 1)).isInstanceOf(ArchiveUnavailableException.class).hasMessageContaining("expected aws_access_key_id");
+    assertThatThrownBy(() -> store.readRange("first", 0, 1))
+        .isInstanceOf(ArchiveUnavailableException.class)
+        .hasMessageContaining("expected aws_access_key_id");
   }
 
   private ArchiveStore openArchive() throws IOException {
     ObjectStore store = openAbsentStore();
-    return new ObjectArchives(_ -> store, new FileSystemDirectory(directory), SegmentLayout.DEFAULT).openStore(new ArchiveLocation("/unused"));
+    return new ObjectArchives(_ -> store, new FileSystemDirectory(directory), SegmentLayout.DEFAULT)
+        .openStore(new ArchiveLocation("/unused"));
   }
 
   private void writeCredentials(String section, String keyId, String secret) throws IOException {
-    Files.writeString(directory.resolve("credentials"), "[%s]\naws_access_key_id = %s\naws_secret_access_key = %s\n".formatted(section, keyId, secret));
+    Files.writeString(
+        directory.resolve("credentials"),
+        "[%s]\naws_access_key_id = %s\naws_secret_access_key = %s\n"
+            .formatted(section, keyId, secret));
   }
 }

@@ -117,7 +117,7 @@ final class ReplicaAgent implements ServerHooks {
         head.size(),
         head.root().toString(),
         entries.getMissingRanges().isEmpty(),
-status.sync(),
+        status.sync(),
         requireNonNull(network).getWideAreaBytesSent(),
         importedBytes,
         eventCounts,

@@ -35,7 +35,8 @@ public final class ArchiveScenario implements Scenario {
                 .drawSettings(seed, REGION_COUNTS, VOTER_COUNTS)
                 .withSnapshotInterval(new SnapshotInterval(20L << random.nextInt(3), 500)));
     simulation.setRunLayout(
-        new RunLayout(1 + random.nextInt(2), random.nextBoolean() ? List.of(3, 5, 6) : List.of(3, 5, 7, 8)));
+        new RunLayout(
+            1 + random.nextInt(2), random.nextBoolean() ? List.of(3, 5, 6) : List.of(3, 5, 7, 8)));
     simulation.setIdleCores(_ -> RandomSettings.hasIdleCores(seed));
   }
 

@@ -91,7 +91,7 @@ public final class SimulatedObjectStore implements ObjectStore {
     byte[] bytes = content.read(0, (int) content.getSize());
     objects.putIfAbsent(name, bytes);
     createdObjects.putIfAbsent(name, bytes);
-return "";
+    return "";
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.kestrel.testkit.network;
 
-import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.client.admin.ChangeAssessor;
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.MembershipViews;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.testkit.fixture.CommandSigner;
 import java.util.List;

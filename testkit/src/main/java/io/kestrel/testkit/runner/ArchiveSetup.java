@@ -1,18 +1,19 @@
 package io.kestrel.testkit.runner;
 
-import io.kestrel.storage.archive.ObjectStores;
-import java.nio.file.Path;
-import java.util.List;
-import java.time.Duration;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.SetArchive;
+import io.kestrel.server.local.RunFailure;
+import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.testkit.network.Directories;
 import io.kestrel.testkit.network.LocalNetwork;
+import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.Operators;
 import java.io.IOException;
-import io.kestrel.server.local.RunFailure;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
-import io.kestrel.testkit.network.LocalReplica;
+
 /** Gives each region of a run an archive in a directory, and reports what the replicas store. */
 record ArchiveSetup(RunPlan plan, LocalNetwork network, Consumer<String> progress) {
   private static final Duration TIMEOUT = Duration.ofHours(1);
@@ -29,13 +30,19 @@ record ArchiveSetup(RunPlan plan, LocalNetwork network, Consumer<String> progres
     for (String region : plan.workload().topology().getRegions()) {
       Path directory = network.createScratchDirectory().toRealPath();
       ArchiveLocation location = new ArchiveLocation(directory.toString());
-      var _ = ObjectStores.claimStore(ObjectStores.createForDataDirectory(directory).openStore(location), region);
-      operators.setArchive(region, new SetArchive(location, retainedCount, /* allowsMutableStore= */ true));
+      var _ =
+          ObjectStores.claimStore(
+              ObjectStores.createForDataDirectory(directory).openStore(location), region);
+      operators.setArchive(
+          region, new SetArchive(location, retainedCount, /* allowsMutableStore= */ true));
     }
     long maxOverdueCount = retainedCount / 4 + UNCERTIFIED_ENTRY_COUNT;
     if (!LocalNetwork.waitForReplicas(
-            voters, observation -> observation.sync().archive().overdueEntryCount() <= maxOverdueCount
-                && !observation.sync().archive().location().isEmpty(), TIMEOUT)
+            voters,
+            observation ->
+                observation.sync().archive().overdueEntryCount() <= maxOverdueCount
+                    && !observation.sync().archive().location().isEmpty(),
+            TIMEOUT)
         .isEmpty()) {
       throw new RunFailure("the voters did not drop their history within timeout=" + TIMEOUT);
     }
@@ -44,12 +51,19 @@ record ArchiveSetup(RunPlan plan, LocalNetwork network, Consumer<String> progres
 
   /** Waits for a joiner that started at {@code startNanos}. */
   void reportCompletion(LocalReplica joiner, long startNanos) throws InterruptedException {
-    if (LocalNetwork.waitForReplicas(List.of(joiner), observation -> observation.sync().historyComplete(), TIMEOUT).isEmpty()) {
-      progress.accept("Complete after %.1f s; %s".formatted((System.nanoTime() - startNanos) / 1e9, describeDisk(joiner)));
+    if (LocalNetwork.waitForReplicas(
+            List.of(joiner), observation -> observation.sync().historyComplete(), TIMEOUT)
+        .isEmpty()) {
+      progress.accept(
+          "Complete after %.1f s; %s"
+              .formatted((System.nanoTime() - startNanos) / 1e9, describeDisk(joiner)));
     }
   }
 
   private static String describeDisk(LocalReplica replica) {
-    return "%s stores %,d MB".formatted(replica.getPlan().getName(), Directories.measureTreeBytes(replica.getDataDirectory()) / 1_000_000);
+    return "%s stores %,d MB"
+        .formatted(
+            replica.getPlan().getName(),
+            Directories.measureTreeBytes(replica.getDataDirectory()) / 1_000_000);
   }
 }

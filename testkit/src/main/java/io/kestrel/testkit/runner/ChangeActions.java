@@ -1,6 +1,5 @@
 package io.kestrel.testkit.runner;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.Operators;
@@ -8,6 +7,7 @@ import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the voters of a region and the set of regions, and starts and stops their processes. */
 final class ChangeActions {
@@ -27,7 +27,7 @@ final class ChangeActions {
       Operators operators,
       @Nullable ArchiveSetup archives,
       RunClock clock) {
- this.archives = archives;
+    this.archives = archives;
     this.network = network;
     this.tracker = tracker;
     this.selector = selector;
@@ -53,7 +53,7 @@ final class ChangeActions {
   void removeVoters(EventExecution execution, Action.OnReplicas action)
       throws IOException, InterruptedException {
     List<ReplicaPlan> targets = selector.claimTargets(execution, action);
- long startNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
     for (int i = 0; i < targets.size(); i++) {
       ReplicaPlan voter = targets.get(i);
       List<ReplicaPlan> learners = execution.getNewReplicas().stream().skip(i).limit(1).toList();

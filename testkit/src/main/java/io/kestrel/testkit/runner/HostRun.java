@@ -1,11 +1,11 @@
 package io.kestrel.testkit.runner;
 
-import io.kestrel.support.InputException;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ClientSettings;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.RunFailure;
+import io.kestrel.support.InputException;
 import io.kestrel.testkit.baseline.MergeProtocols;
 import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.fixture.CommandSigner;
@@ -74,7 +74,9 @@ final class HostRun implements AutoCloseable {
     MergeProtocols.requireSupported(options.mergeName(), workload);
     networkPlan.setMergeName(options.mergeName());
     if (role.isSplit() && workload.topology().retainedEntryCount() > 0) {
-      throw new InputException("topology.retained_entries needs one shared directory, expected 0 with several hosts or topology.packets");
+      throw new InputException(
+          "topology.retained_entries needs one shared directory, expected 0 with several hosts or"
+              + " topology.packets");
     }
     Path logDirectory = Files.createDirectories(options.outputDirectory().resolve("logs"));
     load = new ClientLoad(plan, role);
@@ -93,7 +95,10 @@ final class HostRun implements AutoCloseable {
             : new ImpairmentPlanner(networkPlan, topology.siteCounts(), 0, 0);
     network = new LocalNetwork(networkPlan, directory, logDirectory);
     setup = new NetworkSetup(plan, network, provisioner);
- archives = topology.retainedEntryCount() > 0 ? new ArchiveSetup(plan, network, options.progress()) : null;
+    archives =
+        topology.retainedEntryCount() > 0
+            ? new ArchiveSetup(plan, network, options.progress())
+            : null;
   }
 
   HostRecord execute() throws IOException, InterruptedException {

@@ -20,7 +20,7 @@ public record Topology(
     double delayScale,
     double jitterMillis,
     long preloadedEntryCount,
- long retainedEntryCount,
+    long retainedEntryCount,
     @Nullable PacketConditions packets) {
 
   public List<String> getRegions() {

@@ -83,7 +83,14 @@ public final class WorkloadParser {
 
   private static Topology parseTopology(TomlValue table) {
     table.requireKeysAmong(
-        List.of("replicas", "sites", "delay_scale", "jitter_ms", "preloaded_entries", "retained_entries", "packets"));
+        List.of(
+            "replicas",
+            "sites",
+            "delay_scale",
+            "jitter_ms",
+            "preloaded_entries",
+            "retained_entries",
+            "packets"));
     SequencedMap<String, Integer> replicaCounts = parseReplicaCounts(table.getChild("replicas"));
     return new Topology(
         replicaCounts,
@@ -91,7 +98,7 @@ public final class WorkloadParser {
         table.getChild("delay_scale").getNumber(0, 100, 1),
         table.getChild("jitter_ms").getNumber(0, 10_000, 0),
         table.getChild("preloaded_entries").getInt(0, MAX_PRELOADED_ENTRIES, 0),
- table.getChild("retained_entries").getInt(0, MAX_PRELOADED_ENTRIES, 0),
+        table.getChild("retained_entries").getInt(0, MAX_PRELOADED_ENTRIES, 0),
         parsePacketConditions(table));
   }
 

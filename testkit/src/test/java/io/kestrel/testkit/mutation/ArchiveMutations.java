@@ -1,17 +1,31 @@
 package io.kestrel.testkit.mutation;
 
 import java.util.List;
+
 /** The injected bugs in the rules by which a region archives and drops history. */
 final class ArchiveMutations {
-  private static final Detector CAMPAIGN = Detector.create("campaign.CampaignTest", "runArchiveSeeds", 8);
+  private static final Detector CAMPAIGN =
+      Detector.create("campaign.CampaignTest", "runArchiveSeeds", 8);
   private static final String EARLY_DROP = "P1: a replica of .* drops the positions below";
 
   private ArchiveMutations() {}
 
   static List<Mutation> listMutations() {
     return List.of(
-        new Mutation("archive: one region's record allows a drop", "ledger.HistoryRules", ".min()", ".max()", CAMPAIGN, EARLY_DROP),
-        new Mutation("archive: the retention alone allows a drop", "ledger.HistoryRules", "Math.min(heldSize, expiredSize)", "expiredSize", CAMPAIGN, EARLY_DROP),
+        new Mutation(
+            "archive: one region's record allows a drop",
+            "ledger.HistoryRules",
+            ".min()",
+            ".max()",
+            CAMPAIGN,
+            EARLY_DROP),
+        new Mutation(
+            "archive: the retention alone allows a drop",
+            "ledger.HistoryRules",
+            "Math.min(heldSize, expiredSize)",
+            "expiredSize",
+            CAMPAIGN,
+            EARLY_DROP),
         new Mutation(
             "archive: a failed read-back is signed",
             "core.sync.archive.HistorySigner",
@@ -38,7 +52,10 @@ final class ArchiveMutations {
             "core.sync.archive.BalanceIndexBackfill",
             ">= configuration.getWeakQuorumSize()",
             ">= 1",
-            Detector.create("simulator.ArchiveTest", "joinerGetsPastBalancesFromItsPeersOrFromTheArchive", true),
+            Detector.create(
+                "simulator.ArchiveTest",
+                "joinerGetsPastBalancesFromItsPeersOrFromTheArchive",
+                true),
             "balance sample|the joiner's index"));
   }
 

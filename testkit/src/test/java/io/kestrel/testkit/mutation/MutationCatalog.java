@@ -34,7 +34,7 @@ final class MutationCatalog {
             SettlementMutations.listMutations(),
             CommandMutations.listMutations(),
             IndexMutations.listMutations(),
-ArchiveMutations.listMutations(),
+            ArchiveMutations.listMutations(),
             IdentityMutations.listMutations(),
             BankMoveMutations.listMutations(),
             listSavedDataMutations(),

@@ -1,23 +1,25 @@
 package io.kestrel.testkit.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.kestrel.client.TransferReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.client.Outcome;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import io.kestrel.testkit.disk.SimulatedObjectStore;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.storage.archive.ObjectStores;
-import io.kestrel.protocol.entry.ResultCode;
-import java.util.HashSet;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import java.time.Duration;
-import org.junit.jupiter.api.parallel.Execution;
-import io.kestrel.core.sync.message.SyncRequest;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Archives that are down, wrong, shared or destroyed, and voters that lie about them. */
 @Execution(ExecutionMode.CONCURRENT)
 class ArchiveFaultTest extends ArchiveScenarioSteps {
@@ -51,7 +53,8 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
     Set<ArchivedRange> forgedRanges = new HashSet<>();
     interceptor.setRule(
         transmission -> {
-          if (!transmission.sender().equals(liar) || !(transmission.getMessage() instanceof SyncRequest.SignHistory request)) {
+          if (!transmission.sender().equals(liar)
+              || !(transmission.getMessage() instanceof SyncRequest.SignHistory request)) {
             transmission.deliver();
           } else if (forgedRanges.isEmpty()) {
             forgedRanges.add(request.statement().range());
@@ -102,12 +105,15 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
     CompletableFuture<Outcome> retry = simulation.getBanks().submit(BANK_ID, old.getTransfer());
     for (int bankId : List.of(BANK_ID + 1, BANK_ID)) {
       simulation.runFor(Duration.ofMillis(500));
-      assertThat(simulation.await("a new transfer", simulation.getBanks().submitNew(bankId), Duration.ofSeconds(1)))
+      assertThat(
+              simulation.await(
+                  "a new transfer", simulation.getBanks().submitNew(bankId), Duration.ofSeconds(1)))
           .isInstanceOf(Outcome.Saved.class);
     }
 
     assertThat(retry).isNotDone();
-    assertThat(OldEntryChecker.servesAllEntries(simulation, getLeader(FRANKFURT), TIMEOUT)).isFalse();
+    assertThat(OldEntryChecker.servesAllEntries(simulation, getLeader(FRANKFURT), TIMEOUT))
+        .isFalse();
     store.setDown(false);
     assertRetryKeepsPosition(old);
     simulation.finish(TIMEOUT);
@@ -121,16 +127,25 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
     SimulatedObjectStore other = setNewArchive(SINGAPORE);
     dropFirstRun(FRANKFURT);
     dropFirstRun(SINGAPORE);
-    ArchivedRange runRange = simulation.getArchives().getHistory(FRANKFURT).archive().findRange(FINAL_RUN_ENTRY_COUNT - 1);
+    ArchivedRange runRange =
+        simulation
+            .getArchives()
+            .getHistory(FRANKFURT)
+            .archive()
+            .findRange(FINAL_RUN_ENTRY_COUNT - 1);
 
-    for (String prefix : isDestroyed ? List.of("segment-", "run-") : List.of("segment-0.", "run-0-")) {
+    for (String prefix :
+        isDestroyed ? List.of("segment-", "run-") : List.of("segment-0.", "run-0-")) {
       store.damageObject(prefix, simulation.getRandom());
       if (isDestroyed) {
         store.deleteObjects(prefix);
       }
     }
     waitUntilIntact(FRANKFURT);
-    runUntil("the run's repair", () -> !simulation.getArchives().getHistory(FRANKFURT).archive().ranges().contains(runRange));
+    runUntil(
+        "the run's repair",
+        () ->
+            !simulation.getArchives().getHistory(FRANKFURT).archive().ranges().contains(runRange));
     simulation.runUntilVotersAreCurrent(TIMEOUT);
     other.setDown(true);
 
@@ -147,7 +162,8 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
     store.setFull(true);
     simulation.runFor(TIME_TO_VOTE);
 
-    CompletableFuture<ResultCode> retirement = simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
+    CompletableFuture<ResultCode> retirement =
+        simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
     simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
 
     assertThat(retirement).as("retirement").isNotDone();

@@ -1,17 +1,19 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.testkit.disk.SimulatedObjectStore;
-import java.util.List;
-import io.kestrel.core.sync.archive.ArchiveStatus;
-import io.kestrel.protocol.genesis.SnapshotInterval;
-import java.time.Duration;
-import io.kestrel.protocol.command.ArchiveLocation;
-import io.kestrel.client.TransferReceipt;
-import java.util.stream.Stream;
-import io.kestrel.storage.index.RunLayout;
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.protocol.entry.ResultCode;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.sync.archive.ArchiveStatus;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.SnapshotInterval;
+import io.kestrel.storage.index.RunLayout;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
 /** The steps that the tests of archives share. */
 abstract class ArchiveScenarioSteps extends MembershipScenario {
   static final int RETAINED_ENTRY_COUNT = 100;
@@ -20,7 +22,8 @@ abstract class ArchiveScenarioSteps extends MembershipScenario {
 
   /** Starts a network, and returns one of Frankfurt's first transfers. */
   TransferReceipt startSmallNetwork(int... voterCounts) {
-    createNetwork(settings -> settings.withSnapshotInterval(new SnapshotInterval(200, 2_000)), voterCounts);
+    createNetwork(
+        settings -> settings.withSnapshotInterval(new SnapshotInterval(200, 2_000)), voterCounts);
     simulation.setRunLayout(new RunLayout(2, List.of(5, 7, 9)));
     simulation.start().getBanks().startTraffic(10);
     return Stream.generate(() -> saveTransfer(FRANKFURT))
@@ -45,6 +48,8 @@ abstract class ArchiveScenarioSteps extends MembershipScenario {
   void dropFirstRun(int clusterId) {
     growLedger(2 * FINAL_RUN_ENTRY_COUNT);
     waitUntilDropped(clusterId, FINAL_RUN_ENTRY_COUNT);
+    assertThat(getLeader(clusterId).getStorage().idIndex().listLocalRuns())
+        .allMatch(run -> run.start() >= FINAL_RUN_ENTRY_COUNT);
   }
 
   void waitUntilDropped(int clusterId, long size) {
@@ -58,7 +63,9 @@ abstract class ArchiveScenarioSteps extends MembershipScenario {
   }
 
   void waitUntilIntact(int clusterId) {
-    runUntil("an intact archive", () -> simulation.getOperator().isIdle() && simulation.getArchives().isIntact(clusterId));
+    runUntil(
+        "an intact archive",
+        () -> simulation.getOperator().isIdle() && simulation.getArchives().isIntact(clusterId));
   }
 
   ArchiveStatus getArchiveStatus(int clusterId) {
@@ -66,7 +73,9 @@ abstract class ArchiveScenarioSteps extends MembershipScenario {
   }
 
   void assertServesAllEntries(SimulatedReplica replica) {
-    assertThat(OldEntryChecker.servesAllEntries(simulation, replica, TIMEOUT)).as("%s serves every entry", replica.getName()).isTrue();
+    assertThat(OldEntryChecker.servesAllEntries(simulation, replica, TIMEOUT))
+        .as("%s serves every entry", replica.getName())
+        .isTrue();
   }
 
   <T> T awaitResult(CompletableFuture<T> future) {

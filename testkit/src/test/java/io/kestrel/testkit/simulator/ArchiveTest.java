@@ -1,26 +1,25 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.client.Feed;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.Outcome;
-import io.kestrel.client.AccountStatement;
-import java.util.Set;
-import io.kestrel.testkit.disk.SimulatedObjectStore;
-import java.util.List;
-import java.util.UUID;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.protocol.runtime.Cancellable;
-import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.client.BankClient;
-import java.util.HashSet;
-import io.kestrel.core.store.BalanceIndex;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import io.kestrel.core.sync.message.SyncResponse;
-import org.junit.jupiter.api.parallel.Execution;
-import io.kestrel.core.sync.message.SyncRequest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.AccountStatement;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Feed;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.store.BalanceIndex;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Regions move their history to archives, and back. */
 @Execution(ExecutionMode.CONCURRENT)
 class ArchiveTest extends ArchiveScenarioSteps {
@@ -37,13 +36,16 @@ class ArchiveTest extends ArchiveScenarioSteps {
       waitUntilComplete(joiner);
       switchOff(voter);
       voter.wipeDisk();
-      assertThat(joiner.getDisk().listPaths()).filteredOn(path -> path.endsWith(".segment")).hasSizeLessThan(10);
+      assertThat(joiner.getDisk().listPaths())
+          .filteredOn(path -> path.endsWith(".segment"))
+          .hasSizeLessThan(10);
     }
 
     assertRetryKeepsPosition(old);
     BankClient bank = simulation.getBanks().getClient(BANK_ID);
     try (Feed feed = bank.openFeed(old.getPosition())) {
-      assertThat(awaitResult(feed.readNext()).getFirst().getTransfer()).isEqualTo(old.getTransfer());
+      assertThat(awaitResult(feed.readNext()).getFirst().getTransfer())
+          .isEqualTo(old.getTransfer());
     }
     assertServesAllEntries(getLeader(FRANKFURT));
     simulation.finish(TIMEOUT);
@@ -58,7 +60,8 @@ class ArchiveTest extends ArchiveScenarioSteps {
     waitUntilDropped(FRANKFURT, 2_700);
     SimulatedReplica reference = simulation.getVoters(FRANKFURT).getFirst();
     SimulatedReplica liar = simulation.getVoters(FRANKFURT).getLast();
-    runUntil("the peers' index", () -> reference.getStorage().balanceIndex().getIndexedSize() >= 2_700);
+    runUntil(
+        "the peers' index", () -> reference.getStorage().balanceIndex().getIndexedSize() >= 2_700);
     store.setDown(usesPeers);
     Set<Long> sampleRequestIds = new HashSet<>();
     interceptor.setRule(
@@ -70,7 +73,8 @@ class ArchiveTest extends ArchiveScenarioSteps {
               sampleRequestIds.add(requestId);
               transmission.deliver();
             }
-            case SyncResponse.Chunk(byte[] bytes) when transmission.sender().equals(liar) && sampleRequestIds.contains(requestId) ->
+            case SyncResponse.Chunk(byte[] bytes)
+                when transmission.sender().equals(liar) && sampleRequestIds.contains(requestId) ->
                 transmission.deliverInstead(new SyncResponse.Chunk(new byte[bytes.length]));
             default -> transmission.deliver();
           }
@@ -87,7 +91,9 @@ class ArchiveTest extends ArchiveScenarioSteps {
           .isEqualTo(reference.getStorage().balanceIndex().findSample(BANK_ID, position));
     }
     store.setDown(false);
-AccountStatement statement = awaitResult(simulation.getBanks().getClient(BANK_ID).getStatement(BANK_ID, 300, 300)).value();
+    AccountStatement statement =
+        awaitResult(simulation.getBanks().getClient(BANK_ID).getStatement(BANK_ID, 300, 300))
+            .value();
     assertThat(statement.entries()).hasSizeGreaterThan(50);
     assertThat(statement.openingBalance()).isZero();
   }

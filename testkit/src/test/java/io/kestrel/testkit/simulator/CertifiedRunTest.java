@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.protocol.crypto.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
@@ -11,6 +10,7 @@ import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -59,13 +59,15 @@ class CertifiedRunTest extends MembershipScenario {
     SimulatedReplica joiner = addMember(FRANKFURT);
     PublicKey key = joiner.getMember().identityKey();
     waitUntilVoting(joiner);
-    runUntil("its report", () -> simulation.getNewestLedger().findMember(FRANKFURT, key).knowsAllIds());
+    runUntil(
+        "its report", () -> simulation.getNewestLedger().findMember(FRANKFURT, key).knowsAllIds());
 
     var _ = simulation.getOperator().removeMember(listFollowers(FRANKFURT).getFirst(), false);
     SimulatedReplica second = addMember(FRANKFURT);
     simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
 
-    assertThat(simulation.getNewestLedger().getConfiguration(FRANKFURT).findVoter(key).canLead()).isTrue();
+    assertThat(simulation.getNewestLedger().getConfiguration(FRANKFURT).findVoter(key).canLead())
+        .isTrue();
     assertThat(simulation.getVoters(FRANKFURT)).hasSize(4).doesNotContain(second);
     interceptor.clearRule();
     waitUntilVoting(second);

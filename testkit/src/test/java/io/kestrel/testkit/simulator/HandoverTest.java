@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.admin.ChangeProgress;
@@ -36,6 +35,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -259,7 +259,8 @@ class HandoverTest extends MembershipScenario {
   void learnerIsNotPromotedBeforeItsRetractionHasExecuted() {
     startQuietNetwork(4);
     blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
-    List<SimulatedReplica> learners = listFollowers(FRANKFURT).stream().limit(2).map(this::replaceMember).toList();
+    List<SimulatedReplica> learners =
+        listFollowers(FRANKFURT).stream().limit(2).map(this::replaceMember).toList();
     learners.forEach(learner -> learner.setApiReachable(false));
     runUntil(
         "decisions that list both learners as incomplete",
@@ -285,7 +286,9 @@ class HandoverTest extends MembershipScenario {
     learners.getLast().setApiReachable(true);
     simulation.runFor(LONG_OUTAGE);
 
-    assertThat(simulation.getVoters(FRANKFURT).stream().filter(learners::contains)).as("promoted learners").hasSize(1);
+    assertThat(simulation.getVoters(FRANKFURT).stream().filter(learners::contains))
+        .as("promoted learners")
+        .hasSize(1);
     blockedBackfill.cancel();
     learners.forEach(this::waitUntilVoting);
     simulation.finish(TIMEOUT);

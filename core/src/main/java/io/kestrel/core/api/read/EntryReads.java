@@ -1,6 +1,5 @@
 package io.kestrel.core.api.read;
 
-import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.LedgerLookups;
@@ -97,14 +96,16 @@ public final class EntryReads {
         page -> {
           EntryRuns runs =
               new EntryRuns(store, permissions, read.getMaxCount(), read.getMergeRanges());
-          runs.collectEntries(() -> {
-long position = newestPosition;
-          while (position >= minPosition && !runs.isFull()) {
-            byte[] entry = ProofPage.readEntry(store, position);
-            runs.addEntry(position, entry);
-            position = list.follower().getPreviousPosition(position, Entry.fromBytes(entry));
-          }});
-runs.addToPage(page, callId);
+          runs.collectEntries(
+              () -> {
+                long position = newestPosition;
+                while (position >= minPosition && !runs.isFull()) {
+                  byte[] entry = ProofPage.readEntry(store, position);
+                  runs.addEntry(position, entry);
+                  position = list.follower().getPreviousPosition(position, Entry.fromBytes(entry));
+                }
+              });
+          runs.addToPage(page, callId);
         });
   }
 

@@ -1,9 +1,9 @@
 package io.kestrel.core.api.read;
 
-import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.EntryKind;

@@ -1,6 +1,5 @@
 package io.kestrel.core.api.read;
 
-import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.Failures;
@@ -37,7 +36,8 @@ public record StatementScans(Ledger ledger, EntryStore store, BalanceIndex index
         page -> {
           EntryRuns runs =
               new EntryRuns(store, permissions, read.getMaxCount(), /* mergesRanges= */ true);
-          runs.collectEntries(() -> collectEntries(account, start, Math.min(end, page.getLedgerSize()), runs));
+          runs.collectEntries(
+              () -> collectEntries(account, start, Math.min(end, page.getLedgerSize()), runs));
           runs.addToPage(page, call.getFrame().getCallId());
         });
   }

@@ -1,10 +1,10 @@
 package io.kestrel.core.sync.archive;
 
-import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.index.HistoryIndexer;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.Operation;

@@ -1,6 +1,7 @@
 package io.kestrel.core.sync.archive;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.trust.SignatureCollector;
@@ -52,7 +53,9 @@ final class HistoryProposal {
     this.range = range;
     archive = context.getHistory().archive();
     upload =
-        archive == null ? null : new RangeUpload(context, fetcher, archive.location(), range, objects);
+        archive == null
+            ? null
+            : new RangeUpload(context, fetcher, archive.location(), range, objects);
     timeoutNanos = computeTimeoutNanos(objects.size());
     firstSignerIndex = context.environment().random().nextInt(Configuration.MAX_VOTER_COUNT);
   }
@@ -105,7 +108,9 @@ final class HistoryProposal {
               new HistoryStatement(
                   configuration.clusterId(),
                   configuration.epoch(),
-                  sequence, uploaded, context.loadTreeHead(range.end()).root()),
+                  sequence,
+                  uploaded,
+                  context.loadTreeHead(range.end()).root()),
           outcome -> {
             if (outcome.value() != null) {
               collectSignatures(configuration, outcome.value());
@@ -147,7 +152,8 @@ final class HistoryProposal {
     if (archive != null && !isVerifying) {
       isVerifying = true;
       new RangeVerifier(context, archive.location())
-          .verifyRange(uploaded,
+          .verifyRange(
+              uploaded,
               outcome -> {
                 isVerifying = false;
                 isDamaged = outcome.isDamaged();

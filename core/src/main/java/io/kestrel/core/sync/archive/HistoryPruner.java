@@ -4,7 +4,6 @@ import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.protocol.command.IdRun;
-import java.util.List;
 import java.util.Optional;
 
 /** Applies the ledger's retention floor to the disk. Used on the replica thread. */
@@ -66,15 +65,8 @@ final class HistoryPruner {
     if (isRunning || floor == 0) {
       return;
     }
-    List<IdRun> certified = context.signer().ledger().getCertifiedRuns().runs();
     Optional<IdRun> run =
-        index.listLocalRuns().stream()
-            .filter(
-                local ->
-                    local.end() <= floor
-                        && local.end() - local.start() == index.getFinalRangeEntryCount())
-            .filter(certified::contains)
-            .findFirst();
+        index.listLocalRuns().stream().filter(local -> isArchived(local, floor)).findFirst();
     if (prunedFloor == floor && run.isEmpty()) {
       return;
     }
@@ -85,7 +77,7 @@ final class HistoryPruner {
         .submit(
             Workers.Pool.MAINTENANCE,
             () -> {
-              run.ifPresent(index::deleteBlocks);
+              run.ifPresent(this::dropRun);
               return entries.deleteBelowRetentionFloor(STEP_FILE_COUNT);
             },
             fileCount -> {
@@ -99,6 +91,30 @@ final class HistoryPruner {
                 startNextStep();
               }
             });
+  }
+
+  /**
+   * Returns whether a final run below {@code floor} covers {@code run}, and has its filters here.
+   */
+  private boolean isArchived(IdRun run, long floor) {
+    return run.end() <= floor
+        && context.signer().ledger().getCertifiedRuns().runs().stream()
+            .filter(
+                certified ->
+                    certified.end() <= floor && isFinal(certified) && certified.coversRun(run))
+            .anyMatch(certified -> index.findManifest(certified) != null);
+  }
+
+  private void dropRun(IdRun run) {
+    if (isFinal(run)) {
+      index.deleteBlocks(run);
+    } else {
+      index.deleteRun(run);
+    }
+  }
+
+  private boolean isFinal(IdRun run) {
+    return run.end() - run.start() == index.getFinalRangeEntryCount();
   }
 
   private long getLedgerFloor() {

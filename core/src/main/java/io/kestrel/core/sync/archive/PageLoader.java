@@ -1,18 +1,18 @@
 package io.kestrel.core.sync.archive;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.HashMap;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PositionRange;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Completes the tasks that read dropped entries, a few at a time. Used on the replica thread. */
 final class PageLoader implements EntryTask.Loader {
@@ -28,7 +28,8 @@ final class PageLoader implements EntryTask.Loader {
   /** A past balance follows up to 128 links, so a client repeats its call before the first ends. */
   private final SequencedMap<PositionRange, EntryTask.Page> cachedPages = new LinkedHashMap<>();
 
-  private final Map<PositionRange, List<Consumer<EntryTask.@Nullable Page>>> callbacksByRange = new HashMap<>();
+  private final Map<PositionRange, List<Consumer<EntryTask.@Nullable Page>>> callbacksByRange =
+      new HashMap<>();
   private long cachedBytes;
   private int runningTaskCount;
 
@@ -57,7 +58,8 @@ final class PageLoader implements EntryTask.Loader {
       onPage.accept(cached);
       return;
     }
-    List<Consumer<EntryTask.@Nullable Page>> callbacks = callbacksByRange.computeIfAbsent(range, _ -> new ArrayList<>());
+    List<Consumer<EntryTask.@Nullable Page>> callbacks =
+        callbacksByRange.computeIfAbsent(range, _ -> new ArrayList<>());
     callbacks.add(onPage);
     if (callbacks.size() == 1) {
       fetcher.fetchPage(
@@ -88,7 +90,8 @@ final class PageLoader implements EntryTask.Loader {
       onFinished.run();
       return;
     }
-    fetchPage(range,
+    fetchPage(
+        range,
         page ->
             workers.submit(
                 Workers.Pool.CLIENT_READS,

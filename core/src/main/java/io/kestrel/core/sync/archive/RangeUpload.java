@@ -1,8 +1,5 @@
 package io.kestrel.core.sync.archive;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryStore;
@@ -12,8 +9,11 @@ import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.IdRun;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +39,8 @@ final class RangeUpload {
   private final ArchivedRange range;
 
   /** Workers add to it. */
-  private final List<ArchiveStore.CreatedObject> createdObjects = Collections.synchronizedList(new ArrayList<>());
+  private final List<ArchiveStore.CreatedObject> createdObjects =
+      Collections.synchronizedList(new ArrayList<>());
 
   private @Nullable ArchivedRange uploadedRange;
   private int runningObjectCount;
@@ -49,8 +50,9 @@ final class RangeUpload {
       ArchiveContext context,
       ArchiveFetcher fetcher,
       ArchiveLocation location,
-      ArchivedRange range, List<ArchiveObject> objects) {
- this.range = range;
+      ArchivedRange range,
+      List<ArchiveObject> objects) {
+    this.range = range;
     this.context = context;
     this.fetcher = fetcher;
     this.location = location;
@@ -73,19 +75,23 @@ final class RangeUpload {
   void startObjects() {
     if (remainingObjects.isEmpty() && runningObjectCount == 0 && !awaitsRetry()) {
       runningObjectCount++;
-      runStep(() -> openStore().finishUpload(range, createdObjects), this::finishObject, uploaded -> uploadedRange = uploaded);
+      runStep(
+          () -> openStore().finishUpload(range, createdObjects),
+          this::finishObject,
+          uploaded -> uploadedRange = uploaded);
     }
     while (runningObjectCount < MAX_RUNNING_OBJECT_COUNT
         && !remainingObjects.isEmpty()
         && !awaitsRetry()) {
       runningObjectCount++;
       ArchiveObject object = remainingObjects.remove();
-      Consumer<String> onFinished = problem -> {
-        if (!problem.isEmpty()) {
-          remainingObjects.add(object);
-        }
-        finishObject(problem);
-      };
+      Consumer<String> onFinished =
+          problem -> {
+            if (!problem.isEmpty()) {
+              remainingObjects.add(object);
+            }
+            finishObject(problem);
+          };
       switch (object) {
         case ArchiveObject.Segment segment -> uploadSegment(segment, onFinished);
         case ArchiveObject.Manifest manifest ->
@@ -109,8 +115,7 @@ final class RangeUpload {
 
   private void uploadSegment(ArchiveObject.Segment segment, Consumer<String> onFinished) {
     runStep(
-        () ->
-            openStore().startUpload(range, segment.index()),
+        () -> openStore().startUpload(range, segment.index()),
         onFinished,
         upload ->
             copyEntries(
@@ -125,7 +130,9 @@ final class RangeUpload {
     if (remaining.start() == remaining.end()) {
       int level = context.getSegmentLevel();
       runAction(
-          () -> createdObjects.add(upload.createObject(entries.getNode(level, (remaining.end() - 1) >>> level))),
+          () ->
+              createdObjects.add(
+                  upload.createObject(entries.getNode(level, (remaining.end() - 1) >>> level))),
           onFinished,
           () -> onFinished.accept(""));
       return;
@@ -208,8 +215,8 @@ final class RangeUpload {
   }
 
   private ArchiveStore openStore() {
- return context.storage().archives().openStore(location);
-}
+    return context.storage().archives().openStore(location);
+  }
 
   private void runAction(Runnable action, Consumer<String> onFailure, Runnable next) {
     runStep(

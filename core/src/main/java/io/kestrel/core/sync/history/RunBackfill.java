@@ -1,25 +1,27 @@
 package io.kestrel.core.sync.history;
 
-import java.util.stream.Stream;
-import io.kestrel.protocol.crypto.PublicKey;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.core.store.ReplicaStorage;
-import java.util.stream.IntStream;
-import io.kestrel.core.sync.message.SyncRequest;
-import io.kestrel.core.sync.message.SyncResponse;
-import io.kestrel.ledger.Ledger;
-import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.runtime.Workers;
-import java.util.ArrayDeque;
-import io.kestrel.core.sync.request.RequestOutcome;
+import io.kestrel.core.store.RangeSet;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.core.sync.index.HistoryIndexer;
-import io.kestrel.protocol.command.IdRun;
-import java.util.Deque;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.PeerSelector;
+import io.kestrel.core.sync.request.RequestOutcome;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.crypto.PublicKey;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Turns remote ID runs into local ones, by fetching their partitions. It serves the runs that this
- * replica must store and cannot build, since their entries are archived. Used on the replica thread.
+ * replica must store and cannot build, since their entries are archived. Used on the replica
+ * thread.
  */
 public final class RunBackfill {
   private static final int MAX_IN_FLIGHT_COUNT = 8;
@@ -38,7 +40,12 @@ public final class RunBackfill {
   private int inFlightCount;
 
   public RunBackfill(
-      ReplicaStorage storage, Ledger ledger, HistoryIndexer indexer, BackfillSources sources, PeerSelector peers, Workers workers) {
+      ReplicaStorage storage,
+      Ledger ledger,
+      HistoryIndexer indexer,
+      BackfillSources sources,
+      PeerSelector peers,
+      Workers workers) {
     this.storage = storage;
     this.ledger = ledger;
     this.indexer = indexer;
@@ -77,7 +84,8 @@ public final class RunBackfill {
             .findFirst()
             .orElse(null);
     if (manifest != null) {
-      IntStream.range(0, manifest.getHeader().getPartitionCount()).forEach(unrequestedPartitions::add);
+      IntStream.range(0, manifest.getHeader().getPartitionCount())
+          .forEach(unrequestedPartitions::add);
     }
   }
 

@@ -144,7 +144,7 @@ public final class HistoryIndexer implements IndexCoverage {
 
   /** Returns the positions that lack a local run, except those whose runs are in the archive. */
   public RangeSet computeUnstoredPositions() {
-    
+
     return store
         .getUnindexedPositions()
         .computeDifference(new RangeSet(new PositionRange(0, getArchivedSize())));

@@ -1,6 +1,5 @@
 package io.kestrel.core.sync.index;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up transfer IDs in two stages. The first reads memory, the filters and a few local blocks,
@@ -165,8 +165,7 @@ public final class IdResolver implements TransferIdIndex {
         .submit(
             Workers.Pool.CLIENT_READS,
             () -> indexer.findKeys(step.keys(), Integer.MAX_VALUE),
-            result ->
-                new RemoteReads(step, result).sendRequests());
+            result -> new RemoteReads(step, result).sendRequests());
   }
 
   /** Makes the remote reads of a step. A failure ends it. */
@@ -219,7 +218,8 @@ public final class IdResolver implements TransferIdIndex {
         for (int index = 0; index < found.length; index++) {
           int keyIndex = reads.get(index).keyIndex();
           if (positions[keyIndex] == UNRESOLVED
-              && (found[index] != ABSENT || unanswered.stream().noneMatch(read -> read.keyIndex() == keyIndex))) {
+              && (found[index] != ABSENT
+                  || unanswered.stream().noneMatch(read -> read.keyIndex() == keyIndex))) {
             positions[keyIndex] = found[index];
           }
         }
