@@ -94,4 +94,15 @@ The comparison is not clean: by mistake, the empty ledger had three regions of 4
 
 The batch misses the goal of 20%. That bank's index had 32 KiB, so the likely cause is the constant cost of loading RocksDB and of a few more look-ups; this was not measured separately. The migration took 155 s.
 
+A repeat at `10b79238` used two equal sandboxes of 4 replicas on tmpfs, and seven alternating runs after one warm-up. Three of its 11 cores ran other tests.
+The SDK had paid the 20,024,376 entries, for the same bank. That bank started migrated, so this shows the cost of the ledger's size, and does not repeat that of the migration's index.
+
+| file | empty ledger | 20 million entries | change |
+| --- | --- | --- | --- |
+| CSV | 2.43 s (2.21–2.89) | 2.39 s (2.31–2.74) | −2% |
+| `--batch` | 2.58 s (2.21–2.69) | 2.60 s (2.34–2.89) | +1% |
+| pacs.008 | 3.26 s (2.68–3.99) | 3.01 s (2.68–3.75) | −8% |
+
+The 24 files added 25 entries to the empty ledger: one each, and the key policy.
+
 A CSV file of a million rows with `-Xmx192m`, on one region of 4 replicas, took 60.6 s and 60.5 s, and 52.8 s with 0.3.0 between those runs. The client used 52, 51 and 48 s of CPU time. Other tests shared the 4 cores, so this needs a clean repeat.

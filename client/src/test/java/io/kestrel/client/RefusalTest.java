@@ -17,12 +17,14 @@ import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusalTest extends ScriptedTestBase {
   private static final Duration LIFETIME = ClientSettings.DEFAULT.requestLifetime();
@@ -297,7 +299,21 @@ class RefusalTest extends ScriptedTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The history check blocks the bank's whole queue",
+      withExceptions = AssertionError.class)
+  void failingHistoryCheckDelaysNoOtherTransfer() {
+    BankClient bank = openActiveBank();
+    overrideSubmitsDuringBackfill(null);
+    CompletableFuture<Outcome> unchecked = bank.submit(createTransfer(1).withId(new UUID(-1, 1)));
+
+    assertSaved(bank.submit(createTransfer(2).withId(new UUID(1, 1))), Duration.ofSeconds(1));
+    assertThat(unchecked).isNotDone();
+  }
+
+  @Test
   void throttledBankSendsNewTransfersWhileItsExpiredRequestsAwaitABackfill() {
+    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
     BankClient bank = openActiveBank();
     overrideSubmitsDuringBackfill(createFailure(ErrorCode.QUOTA_EXCEEDED));
     List<CompletableFuture<Outcome>> expiredOutcomes =

@@ -27,6 +27,7 @@ public final class ScriptedReplica {
   private final List<ScriptedSession> sessions = new ArrayList<>();
   private final List<Request> receivedRequests = new ArrayList<>();
 
+  private boolean haveBanksStartedMigrated;
   private Function<ClientFrame, @Nullable ServerFrame> callOverride = call -> null;
   private Function<ServerFrame, @Nullable ServerFrame> outputFilter = frame -> frame;
   private Duration receiptDelay = Duration.ZERO;
@@ -140,5 +141,14 @@ public final class ScriptedReplica {
 
   void pushFrame(ServerFrame.Builder frame) {
     sessions.forEach(session -> session.sendFrame(frame));
+  }
+
+  /** Makes it say that no bank has entries of an earlier release. */
+  public void markBanksStartedMigrated() {
+    haveBanksStartedMigrated = true;
+  }
+
+  boolean haveBanksStartedMigrated() {
+    return haveBanksStartedMigrated;
   }
 }

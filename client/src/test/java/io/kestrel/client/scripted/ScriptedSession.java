@@ -217,7 +217,9 @@ public final class ScriptedSession {
       throw new CallFailedException(ErrorCode.INVALID_SIGNATURE, "check the key file");
     }
     isAuthenticated = true;
-    return Acknowledgement.getDefaultInstance();
+    return Acknowledgement.newBuilder()
+        .setBankStartedMigrated(replica.haveBanksStartedMigrated())
+        .build();
   }
 
   private void orderRequest(ClientFrame call) {
