@@ -109,7 +109,7 @@ A model-run review compared these tests at 1b473371 with 98dc7eed, by reading. I
 | `EditedFileTest`, `MigratedBankTest`, `RepeatedFileTest` | 41 of 136 cases were renamed or removed, mostly on claims, extended batches, shared `TxId`s and which run paid. | Accepted; those rules changed. `ReleasedFileTest` has the recorded feeds of the releases. |
 | `PaymentFileModelTest` | Overlapping runs may both report `settled`, and an inserted batch row may conflict. | Accepted by design; each payment still occurs once, and a later run may not report it as `settled`. |
 | `GatewayTest` | The parsing budget is 31.5 MiB, not 24. | Accepted; still four bodies. |
-| `conformance.test.ts` | `assertSaved` repeats no refusal, but its payments run one at a time. The pause repeats until it precedes the outcome. | Stricter assertions, **weakened workload:** clients no longer pay concurrently, even after every voter was replaced. |
+| `conformance.test.ts` | `assertSaved` repeats no refusal, but its payments run one at a time. The pause repeats until it precedes the outcome. | Stricter assertions. The weakened workload is [concurrent again](test-races.md#version-040-the-conformance-test). |
 | `SentIdsTest`, `WithdrawalAfterUpgradeTest` | The cases with running processes of 0.2.0 are gone. | Accepted; that support was dropped. |
 | `DatagramTransportTest`, `HandoverTest`, `PartialPartitionTest`, `JumpMutations` | Injected ticks; no undated proof; skewed clocks; both mutants are in `IndexMutations`. | As strict or stricter |
 

@@ -68,3 +68,7 @@ The CLI's tests of operators, banks, the gateway and backups passed 2 or 3 runs 
 `assertSaved` repeated a refusal if the client's start had taken over 7 s, so the result depended on the wall clock. It now repeats nothing, and runs one payment at a time, so five clients no longer start at once.
 The paused command could finish before its signal on a busy machine, and the test then checked nothing. It now runs until the pause precedes the outcome.
 One run of the whole file on 2 cores, beside builds, passed in about 15 minutes. A machine that stalls one client for over 7 s still fails it, since the SDK then refuses.
+
+The payments are concurrent again. Each start of an SDK client used to compile its driver from source, beside the other clients' handshakes; the driver is now compiled once per sandbox. That saving was not measured by itself, and the SDK's start timeout is unchanged.
+In one run on 3 cores, beside other networks and builds, the first 13 scenarios passed, including nine concurrent payments after every voter was replaced.
+The 14th, which makes no payment, failed: `status` exited with 1 directly after `dev up`. The last two need its third region, and failed too. There was no control run, so the cause is unknown.

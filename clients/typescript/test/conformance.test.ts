@@ -27,7 +27,6 @@ const sandbox = new Sandbox();
 const savedIds = new Map<Client, string>();
 const openIds = new Map<Client, string>();
 const refusedIds = new Map<Client, string>();
-let lastPayment: Promise<unknown> = Promise.resolve();
 let clients: Client[];
 
 function runForEach(
@@ -47,11 +46,8 @@ function listFirstClients(): Client[] {
   return clients.slice(0, 4);
 }
 
-/** Payments run one at a time, so that no client's start competes with four others for a core. */
 function assertSaved(client: Client, id: string, euros: number): Promise<Outcome> {
-  const outcome = lastPayment.then(() => assertStatus(client.submitTransfer(id, euros), "saved"));
-  lastPayment = outcome.catch(() => {});
-  return outcome;
+  return assertStatus(client.submitTransfer(id, euros), "saved");
 }
 
 async function waitUntilWritesAreRefused(): Promise<void> {

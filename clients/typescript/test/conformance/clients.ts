@@ -1,7 +1,7 @@
 import { execFileSync, type ChildProcess } from "node:child_process";
 import { createPrivateKey } from "node:crypto";
 import { once } from "node:events";
-import { readdirSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, readdirSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
@@ -189,17 +189,19 @@ export function createSdkClient(
   { timeoutSeconds = TIMEOUT_SECONDS, region = HOME_REGION, environment }: Options = {},
   store: "file" | "custom" = "file",
 ): SdkClient {
+  const javaHome = execFileSync(join(CHECKOUT, "bin/find-jdk"), { encoding: "utf8" }).trim();
+  const classPath = compileSdkDriver(sandbox, javaHome);
   const { callDriver, killDriver } = createDriver(() => {
-    const javaHome = execFileSync(join(CHECKOUT, "bin/find-jdk"), { encoding: "utf8" }).trim();
     return sandbox.startProcess(
       join(javaHome, "bin/java"),
       [
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-XX:TieredStopAtLevel=1",
+        "-XX:+UseSerialGC",
         "-cp",
-        join(findNewestBuild(), "lib/*"),
-        join(CHECKOUT, "clients/typescript/test/conformance/SdkDriver.java"),
+        classPath,
+        "SdkDriver",
         ...["genesis.bin", region, KEY_FILE, `clients/${name}.state`, store],
       ],
       environment,
@@ -214,6 +216,25 @@ export function createSdkClient(
     callDriver,
     killProcess: killDriver,
   };
+}
+
+/** Compiles the driver once per sandbox, and returns its class path. */
+function compileSdkDriver(sandbox: Sandbox, javaHome: string): string {
+  const libraries = join(findNewestBuild(), "lib/*");
+  const classDirectory = join(sandbox.directory, "sdk-driver");
+  if (!existsSync(classDirectory)) {
+    const sourceFile = join(CHECKOUT, "clients/typescript/test/conformance/SdkDriver.java");
+    execFileSync(join(javaHome, "bin/javac"), [
+      "-J-XX:TieredStopAtLevel=1",
+      "-proc:none",
+      "-cp",
+      libraries,
+      "-d",
+      classDirectory,
+      sourceFile,
+    ]);
+  }
+  return `${classDirectory}:${libraries}`;
 }
 
 function findNewestBuild(): string {
