@@ -145,7 +145,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`kestrel bootstrap` took a closed connection for an answer](bugs/bootstrap-closed-connection.md)
 - [Clock skew stopped the catch-up through a third region](bugs/clock-skew-stops-catch-up.md)
 - [A moved bank's daily limit did not reset](bugs/daily-limit-after-retirement.md)
-- [One region's fast clocks failed its banks' reservations](bugs/deadlines-under-fast-clocks.md)
+- [Deadlines under fast clocks, and after an outage](bugs/deadlines-under-fast-clocks.md)
 - [An export ended inside a group](bugs/export-ends-inside-group.md)
 - [A UUID that 0.1.0 paid without hyphens is paid again by a single transfer](bugs/first-release-uuid-without-hyphens.md)
 - [A region that was retired while frozen confirmed stale reads](bugs/frozen-region-confirms-reads.md)
@@ -261,7 +261,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A retired region that ran again kept its banks from the successor](bugs/retired-region-holds-banks.md)
 - [A retired region's replicas kept reading the ledger](bugs/retired-region-still-served.md)
 - [A retired region's successor answered and acted in its name](bugs/status-of-retired-region.md)
-- [A retired replica waits for regions that were retired after it (open)](bugs/second-retirement-blocks-release.md)
+- [A retired replica waits for regions that were retired after it](bugs/second-retirement-blocks-release.md)
 - [A retirement counted a region that had just failed as live](bugs/retirement-counts-dead-region.md)
 - [A returning region could not join a region that was added during its outage](bugs/returning-region-stranded.md)
 - [A rolling restart made a returned region refuse writes until its backfill ended](bugs/restart-after-return-refuses-writes.md)

@@ -1,4 +1,4 @@
-# A retired replica waits for regions that were retired after it (open)
+# A retired replica waits for regions that were retired after it
 
 **Found by** a model-written simulator test of [the fix for replaced successors](retired-replica-never-released.md).
 
@@ -6,6 +6,7 @@
 
 **Cause.** It needs a majority of the regions in its own ledger, which ends soon after its retirement. Half of those are gone.
 
-**Fix.** None. Peers offer no public proof of a retirement, so a fix needs a new signed message. Taking a silent region for retired could release the last copy of an entry.
+**Fix.** It asks a region that has confirmed the history whether a silent one is retired, and believes f + 1 of its voters. We first thought that this needed a signed proof.
+It does not: the confirmations themselves rest on the same authenticated connections. Taking a silent region for retired could release the last copy of an entry.
 
-**Test.** `RetiredPeerTest.retiredVoterRepeatsItsHandoverAfterAnotherRetirement`, an expected failure.
+**Test.** `RetiredPeerTest.retiredVoterRepeatsItsHandoverAfterAnotherRetirement`.

@@ -8,8 +8,9 @@
 
 **Fix.** A first voter's `member.toml` and the proposal carry the ID. `region add` and `proposal submit` refuse the command unless that is the next one, so it can be submitted again in its turn. An ID in `add_region` itself would have needed a new signed format.
 
-**What remains.** The check is the command line's. It misses files of 0.2.0, and two proposals that have the same ID and are submitted at the same moment.
+**Second fix.** That check missed the SDK, and two concurrent proposals with the same ID. Under rules version 4, `add_region_with_id` signs the ID, and execution checks it.
+An addition that names no ID, as from the member files of 0.2.0, is still unchecked.
 
 **Cost.** Those two files have version 2, which 0.2.0 cannot read. All other member files and proposals keep version 1.
 
-**Tests.** `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId` and `additionIsSubmittedOnlyWhileItsClusterIdIsTheNext`.
+**Tests.** `RegionTest.addsARegionOnlyUnderTheIdThatItNames`, `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId` and `additionIsSubmittedOnlyWhileItsClusterIdIsTheNext`.

@@ -19,6 +19,7 @@ import io.kestrel.protocol.evidence.EquivocationProof;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.Endorsement;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
@@ -43,6 +44,7 @@ final class ProofExporter {
   private final Genesis genesis;
   private final Router router;
   private final TrustedState trustedState;
+  private final EndorsementFetcher endorsements;
 
   ProofExporter(
       Scheduler scheduler,
@@ -55,22 +57,26 @@ final class ProofExporter {
     this.genesis = genesis;
     this.router = router;
     this.trustedState = trustedState;
+    this.endorsements = new EndorsementFetcher(scheduler, signing, router, this);
   }
 
   CompletableFuture<ReceiptFile> exportReceipt(CallContext callContext, Receipt receipt) {
-    Checkpoint checkpoint = receipt.checkpoint().statement();
-    return proveConfiguration(
-        callContext,
-        checkpoint.clusterId(),
-        checkpoint.epoch(),
-        (proofs, addition) -> new ReceiptFile(signing.networkId(), receipt, proofs, addition));
+    return createFile(callContext, receipt, /* isCompact= */ false);
   }
 
   CompletableFuture<ReceiptFile> exportCompactReceipt(CallContext callContext, Receipt receipt) {
-    ReceiptFile compact = createCompactFile(receipt);
+    return createFile(callContext, receipt, /* isCompact= */ true)
+        .thenCompose(compact -> addProofsIfSmall(callContext, compact));
+  }
+
+  private CompletableFuture<ReceiptFile> addProofsIfSmall(
+      CallContext callContext, ReceiptFile compact) {
+    Receipt receipt = compact.receipt();
     long epochCount = 0;
     for (ReceiptFile file = compact; file != null; file = file.addition()) {
       epochCount += file.receipt().checkpoint().statement().epoch();
+      epochCount +=
+          file.endorsements().stream().mapToLong(step -> step.addition().statement().epoch()).sum();
     }
     if (epochCount > MAX_COMPACT_PROOF_BYTES / MIN_PROOF_BYTES) {
       return CompletableFuture.completedFuture(compact);
@@ -80,15 +86,15 @@ final class ProofExporter {
         .thenApply(file -> file.toBytes().length <= maxBytes ? file : compact);
   }
 
-  private ReceiptFile createCompactFile(Receipt receipt) {
-    int clusterId = receipt.checkpoint().statement().clusterId();
-    return new ReceiptFile(
-        signing.networkId(),
-        receipt,
-        List.of(),
-        clusterId < genesis.getConfigurations().size()
-            ? null
-            : createCompactFile(getAdditionReceipt(clusterId)));
+  private CompletableFuture<ReceiptFile> createFile(
+      CallContext callContext, Receipt receipt, boolean isCompact) {
+    Checkpoint checkpoint = receipt.checkpoint().statement();
+    return proveConfiguration(
+        callContext,
+        checkpoint.clusterId(),
+        checkpoint.epoch(),
+        isCompact,
+        (proofs, addition) -> new ReceiptFile(signing.networkId(), receipt, proofs, addition));
   }
 
   CompletableFuture<List<ConfigurationProof>> collectProofs(
@@ -102,6 +108,7 @@ final class ProofExporter {
         callContext,
         equivocation.getClusterId(),
         equivocation.getEpoch(),
+        /* isCompact= */ false,
         (proofs, addition) -> new EquivocationProof(equivocation, proofs, addition));
   }
 
@@ -110,17 +117,57 @@ final class ProofExporter {
       CallContext callContext,
       int clusterId,
       long epoch,
+      boolean isCompact,
       BiFunction<List<ConfigurationProof>, @Nullable ReceiptFile, T> createFile) {
-    if (clusterId < genesis.getConfigurations().size()) {
-      return collectProofs(callContext, genesis.getConfigurations().get(clusterId), epoch)
-          .thenApply(proofs -> createFile.apply(proofs, null));
+    CompletableFuture<List<ConfigurationProof>> proofs =
+        collectEpochs(callContext, clusterId, epoch, isCompact);
+    return isInGenesis(clusterId)
+        ? proofs.thenApply(collected -> createFile.apply(collected, null))
+        : proofs.thenCombine(proveAddition(callContext, clusterId, isCompact), createFile);
+  }
+
+  private CompletableFuture<List<ConfigurationProof>> collectEpochs(
+      CallContext callContext, int clusterId, long lastEpoch, boolean isCompact) {
+    return isCompact
+        ? CompletableFuture.completedFuture(List.of())
+        : collectProofs(callContext, getFirstConfiguration(clusterId), lastEpoch);
+  }
+
+  /**
+   * A client that found only retired clusters has the addition's receipt from the added cluster
+   * itself.
+   */
+  private CompletableFuture<ReceiptFile> proveAddition(
+      CallContext callContext, int clusterId, boolean isCompact) {
+    Receipt receipt = getAdditionReceipt(clusterId);
+    Checkpoint checkpoint = receipt.checkpoint().statement();
+    if (checkpoint.clusterId() != clusterId) {
+      return createFile(callContext, receipt, isCompact);
     }
-    Receipt additionReceipt = getAdditionReceipt(clusterId);
-    Configuration first = additionReceipt.findAddition(clusterId).orElseThrow().configuration();
-    return exportReceipt(callContext, additionReceipt)
+    return collectEpochs(callContext, clusterId, checkpoint.epoch(), isCompact)
         .thenCombine(
-            collectProofs(callContext, first, epoch),
-            (addition, proofs) -> createFile.apply(proofs, addition));
+            endorsements.fetchChain(callContext, clusterId),
+            (proofs, chain) ->
+                new ReceiptFile(
+                    signing.networkId(),
+                    receipt,
+                    proofs,
+                    null,
+                    isCompact
+                        ? chain.stream()
+                            .map(step -> new Endorsement(step.addition(), List.of()))
+                            .toList()
+                        : chain));
+  }
+
+  Configuration getFirstConfiguration(int clusterId) {
+    return isInGenesis(clusterId)
+        ? genesis.getConfigurations().get(clusterId)
+        : getAdditionReceipt(clusterId).findAddition(clusterId).orElseThrow().configuration();
+  }
+
+  boolean isInGenesis(int clusterId) {
+    return clusterId < genesis.getConfigurations().size();
   }
 
   private Receipt getAdditionReceipt(int clusterId) {
@@ -129,7 +176,7 @@ final class ProofExporter {
     if (additionReceipt == null) {
       throw new CallFailedException(
           ErrorCode.NOT_FOUND,
-          "this connection has not verified the addition of clusterId=%d; export through a connection to that region without a pinned configuration, or with a state file from before the older regions were retired"
+          "this connection has not verified the addition of clusterId=%d; export through a connection to that region without a pinned configuration"
               .formatted(clusterId));
     }
     return additionReceipt;

@@ -10,13 +10,11 @@ import io.kestrel.protocol.api.ServerFrame;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new connection finds a healthy home at the first attempt, whichever other regions fail. */
 class HomeSearchTest extends ScriptedTestBase {
@@ -158,9 +156,6 @@ class HomeSearchTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A receipt file cannot hold the proof of an addition in place of its receipt",
-      withExceptions = CompletionException.class)
   void exportsAReceiptOfASuccessorThatNoKnownRegionHasProved() {
     network = createNetwork(4);
     ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);

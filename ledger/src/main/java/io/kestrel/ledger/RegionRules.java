@@ -67,6 +67,14 @@ final class RegionRules {
             cluster.getClusterId());
       }
     }
+    if (add.clusterId() != null && add.clusterId() != draft.getClusters().size()) {
+      throw new CommandRejection(
+          ResultCode.UNKNOWN_REGION,
+          "the region's replicas have cluster_id=%d, expected the next ID, %d; add the regions with"
+              + " lower IDs first, or create its replicas again",
+          add.clusterId(),
+          draft.getClusters().size());
+    }
     CommandRejection.requireCapacity(
         "regionCount",
         draft.getClusters().stream().filter(ClusterState::isListed).count() + 1,

@@ -22,6 +22,7 @@ import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RegionTest {
@@ -63,6 +64,26 @@ class RegionTest {
 
     assertThat(driver.ledger.listClusterIds()).containsExactly(0, 1, 2, 4);
     assertThat(driver.ledger.listMembers(3)).isEmpty();
+  }
+
+  @Test
+  void addsARegionOnlyUnderTheIdThatItNames() {
+    List<Member> members = MEMBER_NAMES.stream().map(LedgerDriver::createMember).toList();
+
+    assertThat(
+            Stream.of(2, 4, 3)
+                .map(
+                    clusterId ->
+                        driver.runCommand(
+                            Scope.NETWORK,
+                            new AddRegion(
+                                "tokyo",
+                                "linear",
+                                createOperators(new Scope.RegionScope(3)),
+                                members,
+                                clusterId))))
+        .containsExactly(UNKNOWN_REGION, UNKNOWN_REGION, OK);
+    driver.assertReproducible();
   }
 
   @Test

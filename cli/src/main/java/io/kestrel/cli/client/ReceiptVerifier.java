@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +165,13 @@ final class ReceiptVerifier implements AutoCloseable {
     ClusterRecord cluster = state.findCluster(clusterId);
     if (cluster != null && cluster.isRetired()) {
       return cluster;
+    }
+    if (!file.endorsements().isEmpty()) {
+      return file.endorsements().stream()
+          .flatMap(step -> Stream.ofNullable(state.findCluster(step.getSignerId())))
+          .filter(ClusterRecord::isRetired)
+          .findFirst()
+          .orElse(null);
     }
     if (clusterId < genesis.getClusters().size()) {
       return null;

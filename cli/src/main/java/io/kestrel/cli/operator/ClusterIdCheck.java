@@ -4,7 +4,9 @@ import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;
+import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.RegionOperation;
+import java.util.List;
 
 /**
  * Refuses to add a region whose replicas have another ID than execution would assign, because it
@@ -42,5 +44,21 @@ final class ClusterIdCheck {
                 clusterId,
                 nextId,
                 clusterId > nextId ? "Add the regions with lower IDs first, or create" : "Create"));
+  }
+
+  /** Returns the command for a check before signing, when other additions may still precede it. */
+  static Command removeClusterId(Command command) {
+    if (!(command.operations().getFirst() instanceof RegionOperation.AddRegion add)) {
+      return command;
+    }
+    return new Command(
+        command.scope(),
+        command.sequence(),
+        command.sequenceCount(),
+        command.expiryMillis(),
+        command.chainTimeLeadMillis(),
+        List.of(
+            new RegionOperation.AddRegion(
+                add.name(), add.engineName(), add.operators(), add.members())));
   }
 }

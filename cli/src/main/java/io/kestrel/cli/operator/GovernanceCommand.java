@@ -81,7 +81,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
       List<Operation> operations = List.of(createValidOperation(session));
       Scope scope = getScope(session);
       Command command = createCommand(session, scope, operations);
-      session.getAdministrator().checkNewCommand(command);
+      session.getAdministrator().checkNewCommand(ClusterIdCheck.removeClusterId(command));
       RequiredSigners signers =
           RequiredSigners.create(session.getAdministrator().getMembership(), command);
       SignedCommand signed =

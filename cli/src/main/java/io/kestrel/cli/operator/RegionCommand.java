@@ -5,6 +5,7 @@ import io.kestrel.command.Table;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.OperationType;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.MemberFile;
@@ -121,8 +122,15 @@ public final class RegionCommand {
             "the member files have cluster_id=" + clusterIds + ", expected the same in all");
       }
       addedClusterId = clusterIds.isEmpty() ? null : clusterIds.getFirst();
+      boolean signsId =
+          session.getAdministrator().getMembership().getRulesVersion()
+              >= OperationType.ADD_REGION_WITH_ID.getFirstRulesVersion();
       return new RegionOperation.AddRegion(
-          name, engineName, operators.createOperatorSet(), members);
+          name,
+          engineName,
+          operators.createOperatorSet(),
+          members,
+          signsId ? addedClusterId : null);
     }
   }
 

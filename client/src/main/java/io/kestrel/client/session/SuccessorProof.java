@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  *       checkpoint's.
  * </ol>
  *
- * <p>While a known cluster remains, the attempt changes nothing: only that cluster's receipt of an
- * addition lets the client export the added cluster's receipts.
+ * <p>While a known cluster remains, the attempt changes nothing: that cluster's receipt of an
+ * addition gives receipt files that every release verifies.
  */
 final class SuccessorProof implements CallListener {
   private static final int CALL_TICK_COUNT = 20;
@@ -148,13 +148,13 @@ final class SuccessorProof implements CallListener {
   }
 
   private void applyChanges(Configuration signer) {
-    trustedState.advanceConfiguration(signer);
     for (Change change : changes) {
       if (change.entry().topology().networkEpoch() == getNetworkEpoch() + 1) {
         trustedState.applyTopologyChange(change.entry(), change.receipt());
         environment.diagnostics().recordEvent("topology_verified", "%s", change.entry().topology());
       }
     }
+    trustedState.advanceConfiguration(signer);
     progressListener.run();
   }
 

@@ -27,6 +27,7 @@ import io.kestrel.core.sync.history.FilterBackfill;
 import io.kestrel.core.sync.history.HistoryHandover;
 import io.kestrel.core.sync.history.ProofBackfill;
 import io.kestrel.core.sync.history.ProofScrubber;
+import io.kestrel.core.sync.history.RemainingClusters;
 import io.kestrel.core.sync.history.RetirementPoll;
 import io.kestrel.core.sync.history.RunBackfill;
 import io.kestrel.core.sync.history.SegmentEndCheck;
@@ -231,7 +232,11 @@ public final class StateSync implements ExecutionListener {
             ledger,
             storage.proofs(),
             new Confirmations(client, scheduler),
-            locator::getNewestConfiguration);
+            locator::getNewestConfiguration,
+            new RemainingClusters(
+                locator::listTrustedClusterIds,
+                locator::getNewestConfiguration,
+                () -> new Confirmations(client, scheduler)));
     throttle = new BackfillThrottle(bytesPerSecond);
     BackfillSources sources =
         new BackfillSources(

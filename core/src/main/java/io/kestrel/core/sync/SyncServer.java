@@ -132,6 +132,7 @@ final class SyncServer {
       queue.submit(recipient, localRead);
     } else if (request instanceof SyncRequest.GetProofs
         || request instanceof SyncRequest.GetAdditions
+        || (request instanceof SyncRequest.ConfirmRetired && makesClaims)
         || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
             && storedHistory.isRetirementSize(ledgerSize))) {
@@ -189,6 +190,10 @@ final class SyncServer {
       case SyncRequest.GetBalancePart getPart -> archiveSync.prepareBalancePart(getPart);
       case SyncRequest.ConfirmEpochStored(long epoch) -> {
         SyncResponse response = storedHistory.confirmEpoch(epoch);
+        yield () -> response;
+      }
+      case SyncRequest.ConfirmRetired(int clusterId) -> {
+        SyncResponse response = storedHistory.confirmRetirement(clusterId);
         yield () -> response;
       }
       case SyncRequest.ConfirmStored(long ledgerSize) -> {

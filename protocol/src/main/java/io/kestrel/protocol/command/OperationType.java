@@ -28,6 +28,7 @@ public enum OperationType {
   ADD_REGION(32, RegionOperation.AddRegion::decodeFields),
   CANCEL_REGION(33, RegionOperation.CancelRegion::decodeFields),
   RETIRE_REGION(34, RegionOperation.RetireRegion::decodeFields),
+  ADD_REGION_WITH_ID(35, RegionOperation.AddRegion::decodeFieldsWithId, Rules.V4),
   ADD_MEMBER(48, MemberOperation.AddMember::decodeFields),
   REMOVE_MEMBER(49, MemberOperation.RemoveMember::decodeFields),
   REPLACE_MEMBER(50, MemberOperation.ReplaceMember::decodeFields),

@@ -8,6 +8,7 @@ import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change of the set of clusters, which the network's operators sign. */
 public sealed interface RegionOperation extends Operation {
@@ -21,13 +22,34 @@ public sealed interface RegionOperation extends Operation {
   /**
    * Lists a pending cluster under the next unused ID. It joins the topology, last in preference
    * order, once all its members are ready and complete.
+   *
+   * @param clusterId the ID that its replicas have; the operation fails unless that is the next
+   *     one. It needs rules version 4.
    */
-  record AddRegion(String name, String engineName, OperatorSet operators, List<Member> members)
+  record AddRegion(
+      String name,
+      String engineName,
+      OperatorSet operators,
+      List<Member> members,
+      @Nullable Integer clusterId)
       implements RegionOperation {
 
     public AddRegion {
       members = List.copyOf(members);
       GenesisCluster.validateDefinition(name, engineName, members);
+      if (clusterId != null) {
+        Arguments.requireClusterId("clusterId", clusterId);
+      }
+    }
+
+    public AddRegion(String name, String engineName, OperatorSet operators, List<Member> members) {
+      this(name, engineName, operators, members, null);
+    }
+
+    static AddRegion decodeFieldsWithId(ByteReader reader) {
+      AddRegion fields = decodeFields(reader);
+      return new AddRegion(
+          fields.name, fields.engineName, fields.operators, fields.members, reader.readShort());
     }
 
     static AddRegion decodeFields(ByteReader reader) {
@@ -40,13 +62,16 @@ public sealed interface RegionOperation extends Operation {
 
     @Override
     public OperationType getType() {
-      return OperationType.ADD_REGION;
+      return clusterId == null ? OperationType.ADD_REGION : OperationType.ADD_REGION_WITH_ID;
     }
 
     @Override
     public void encodeFields(ByteWriter writer) {
       writer.writeString(name).writeString(engineName).write(operators);
       writer.writeList(members);
+      if (clusterId != null) {
+        writer.writeShort(clusterId);
+      }
     }
   }
 

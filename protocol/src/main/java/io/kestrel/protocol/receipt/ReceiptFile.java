@@ -21,15 +21,20 @@ import org.jspecify.annotations.Nullable;
  * @param configurationProofs consecutive proofs of the receipt's cluster that lead to its epoch;
  *     none in a compact file, whose verifier has followed the membership
  * @param addition if that cluster is not in the genesis: the file that proves the entry which added
- *     it, signed by an older cluster
+ *     it
+ * @param endorsements replace {@code addition} if no older cluster is left to sign that entry. They
+ *     lead from the genesis to the receipt's cluster.
  */
 public record ReceiptFile(
     Hash networkId,
     Receipt receipt,
     List<ConfigurationProof> configurationProofs,
-    @Nullable ReceiptFile addition)
+    @Nullable ReceiptFile addition,
+    List<Endorsement> endorsements)
     implements Encodable {
   public static final int VERSION = 1;
+
+  private static final int VERSION_WITH_ENDORSEMENTS = 2;
 
   /**
    * Bounds the recursion. Each level is a cluster that was added after the one of the next level.
@@ -41,6 +46,15 @@ public record ReceiptFile(
 
   public ReceiptFile {
     configurationProofs = List.copyOf(configurationProofs);
+    endorsements = List.copyOf(endorsements);
+  }
+
+  public ReceiptFile(
+      Hash networkId,
+      Receipt receipt,
+      List<ConfigurationProof> configurationProofs,
+      @Nullable ReceiptFile addition) {
+    this(networkId, receipt, configurationProofs, addition, List.of());
   }
 
   /** Creates the file of a receipt that a cluster of the genesis has signed. */
@@ -62,21 +76,33 @@ public record ReceiptFile(
       throw new DecodeException(
           "file starts with 0x%08x, expected 0x%08x: it is not a receipt".formatted(magic, MAGIC));
     }
-    reader.expectVersion("receipt file", VERSION);
+    int version = reader.readVersion("receipt file", VERSION_WITH_ENDORSEMENTS);
     Hash networkId = Hash.decode(reader);
     Receipt receipt = Receipt.decode(reader);
-    // The list grows as proofs decode, so the input's size bounds it.
-    List<ConfigurationProof> proofs = new ArrayList<>();
-    for (int count = reader.readNonNegativeInt("proofCount"); count > 0; count--) {
-      proofs.add(ConfigurationProof.decode(reader));
+    List<ConfigurationProof> proofs = decodeProofs(reader);
+    if (version == VERSION_WITH_ENDORSEMENTS) {
+      List<Endorsement> endorsements = reader.readList(MAX_ADDITION_COUNT, Endorsement::decode);
+      if (endorsements.isEmpty()) {
+        throw new DecodeException("endorsementCount=0, expected at least 1");
+      }
+      return new ReceiptFile(networkId, receipt, proofs, null, endorsements);
     }
     ReceiptFile addition = reader.getRemaining() == 0 ? null : decodeNested(reader, depth + 1);
     return new ReceiptFile(networkId, receipt, proofs, addition);
   }
 
+  static List<ConfigurationProof> decodeProofs(ByteReader reader) {
+    // The list grows as proofs decode, so the input's size bounds it.
+    List<ConfigurationProof> proofs = new ArrayList<>();
+    for (int count = reader.readNonNegativeInt("proofCount"); count > 0; count--) {
+      proofs.add(ConfigurationProof.decode(reader));
+    }
+    return proofs;
+  }
+
   /** Returns the file of another receipt of the same cluster and epoch. */
   public ReceiptFile withReceipt(Receipt otherReceipt) {
-    return new ReceiptFile(networkId, otherReceipt, configurationProofs, addition);
+    return new ReceiptFile(networkId, otherReceipt, configurationProofs, addition, endorsements);
   }
 
   /**
@@ -139,11 +165,13 @@ public record ReceiptFile(
     checkNetworkId(signing.networkId());
     Checkpoint checkpoint = receipt.checkpoint().statement();
     Issuer first =
-        Issuer.verifyFirstConfiguration(
-            genesis,
-            checkpoint.clusterId(),
-            addition,
-            file -> file.verify(signing, genesis, resolver));
+        !endorsements.isEmpty()
+            ? Endorsement.verifyChain(signing, genesis, endorsements, resolver)
+            : Issuer.verifyFirstConfiguration(
+                genesis,
+                checkpoint.clusterId(),
+                addition,
+                file -> file.verify(signing, genesis, resolver));
     Configuration configuration =
         resolver.resolveConfiguration(
             first.configuration(), checkpoint.epoch(), configurationProofs);
@@ -177,10 +205,16 @@ public record ReceiptFile(
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeInt(MAGIC).writeByte(VERSION).write(networkId).write(receipt);
+    writer
+        .writeInt(MAGIC)
+        .writeByte(endorsements.isEmpty() ? VERSION : VERSION_WITH_ENDORSEMENTS)
+        .write(networkId)
+        .write(receipt);
     writer.writeInt(configurationProofs.size());
     configurationProofs.forEach(writer::write);
-    if (addition != null) {
+    if (!endorsements.isEmpty()) {
+      writer.writeList(endorsements);
+    } else if (addition != null) {
       writer.write(addition);
     }
   }

@@ -51,7 +51,7 @@ final class CommandCells {
     if (value.isObject()) {
       return value
           .propertyStream()
-          .filter(field -> !field.getKey().equals("signature"))
+          .filter(field -> !field.getKey().equals("signature") && !field.getValue().isNull())
           .map(field -> field.getKey() + "=" + formatValue(field.getValue()))
           .collect(Collectors.joining(" ", "(", ")"));
     }

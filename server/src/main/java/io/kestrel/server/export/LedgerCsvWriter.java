@@ -1,5 +1,6 @@
 package io.kestrel.server.export;
 
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a ledger as CSV. Decoding and formatting cost several times more than reading and writing,
@@ -25,11 +27,13 @@ public final class LedgerCsvWriter {
   private static final int CHUNK_ENTRY_BYTES = 128 << 10;
   private static final int MAX_PENDING_CHUNK_COUNT = 32;
 
+  private final Genesis genesis;
   private final OutputStream output;
   private final boolean hasCommandColumns;
   private final Map<Integer, String> regionNames = new HashMap<>();
   private final Queue<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
   private List<byte[]> chunk = new ArrayList<>();
+  private @Nullable Hash namesNetworkId;
   private int chunkBytes;
   private long chunkPosition;
 
@@ -43,7 +47,7 @@ public final class LedgerCsvWriter {
       throws IOException {
     this.hasCommandColumns = hasCommandColumns;
     this.output = output;
-    genesis.getClusters().forEach(cluster -> regionNames.put(regionNames.size(), cluster.name()));
+    this.genesis = genesis;
     String header = CsvRowFormatter.HEADER + (hasCommandColumns ? CommandCells.HEADER : "") + "\n";
     output.write(header.getBytes(StandardCharsets.UTF_8));
   }
@@ -52,6 +56,13 @@ public final class LedgerCsvWriter {
    * Adds the next encoded entry, counting from position 0. The caller must not change the array.
    */
   public void writeEntry(byte[] entry) throws IOException {
+    Genesis current = genesis.getGenesisAt(chunkPosition + chunk.size());
+    if (!current.getNetworkId().equals(namesNetworkId)) {
+      submitChunk();
+      namesNetworkId = current.getNetworkId();
+      regionNames.clear();
+      current.getClusters().forEach(cluster -> regionNames.put(regionNames.size(), cluster.name()));
+    }
     if (EntryLayout.getKind(entry) == EntryKind.TOPOLOGY
         && Entry.fromBytes(entry) instanceof TopologyEntry topology) {
       submitChunk();

@@ -375,7 +375,12 @@ public final class Simulation {
       int clusterId, @Nullable PinnedConfiguration pin, @Nullable Duration batchInterval) {
     List<String> seeds =
         replicas.stream()
-            .filter(replica -> replica.getClusterId() == clusterId || replica.getClusterId() == 0)
+            .filter(
+                replica ->
+                    replica.getClusterId() == clusterId
+                        || replica.getClusterId() == 0
+                        || (replica.getClusterId() >= genesis.getClusters().size()
+                            && replica.getClusterId() < clusterId))
             .map(replica -> replica.getMember().peerAddress())
             .distinct()
             .toList();

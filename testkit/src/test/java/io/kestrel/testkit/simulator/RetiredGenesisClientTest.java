@@ -1,33 +1,37 @@
 package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A client that knows only the genesis finds a network that has retired all of those regions. */
+/**
+ * A client or a replica that knows only the genesis finds a network that has retired all of those
+ * regions.
+ */
 class RetiredGenesisClientTest extends MembershipScenario {
+  private static final int SUCCESSOR_ID = 1;
+
   @Test
   void paysAtTheSuccessorOfTheOnlyRegionOfTheGenesis() {
-    int successorId = 1;
-    startNetwork(4);
-    var _ = simulation.getOperator().addRegion("lagos", 4);
-    simulation.getReplicas(successorId).forEach(this::waitUntilVoting);
-    waitUntilVoting(addMember(FRANKFURT));
-    var result = simulation.getOperator().retireRegion(FRANKFURT, successorId);
-    assertThat(simulation.await("the retirement", result, TIMEOUT)).isEqualTo(ResultCode.OK);
-    simulation.runFor(Duration.ofSeconds(5));
-    simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::kill);
+    replaceGenesisRegion();
     int bankId = SimulatedBanks.getFirstBankId(FRANKFURT);
     Transfer transfer = simulation.getBanks().createTransfer(bankId);
     simulation.getBanks().recordSigned(transfer);
-    String seed = simulation.getReplicas(successorId).getFirst().getMember().apiAddress();
+    String seed = simulation.getReplicas(SUCCESSOR_ID).getFirst().getMember().apiAddress();
 
     BankClient client =
         simulation
@@ -39,7 +43,60 @@ class RetiredGenesisClientTest extends MembershipScenario {
                 Signer.create(
                     FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId)));
 
-    assertThat(simulation.await("the outcome", client.submit(transfer), TIMEOUT))
-        .isInstanceOf(Outcome.Saved.class);
+    TransferReceipt receipt =
+        ((Outcome.Saved) simulation.await("the outcome", client.submit(transfer), TIMEOUT))
+            .receipt();
+
+    SigningContext signing =
+        new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
+    for (var export :
+        List.of(client.exportReceipt(receipt), client.exportCompactReceipt(receipt))) {
+      byte[] bytes = simulation.await("the export", export, TIMEOUT).toBytes();
+      assertThat(
+              ByteReader.decode(bytes, ReceiptFile::decode)
+                  .verify(signing, simulation.getGenesis())
+                  .regionName())
+          .isEqualTo("lagos");
+      bytes[bytes.length - 10] ^= 1;
+      assertThatThrownBy(
+              () ->
+                  ByteReader.decode(bytes, ReceiptFile::decode)
+                      .verify(signing, simulation.getGenesis()))
+          .isInstanceOf(VerificationException.class);
+    }
+  }
+
+  @Test
+  void joinerAndWipedVoterFindTheSuccessor() {
+    replaceGenesisRegion();
+    SimulatedReplica wiped = listFollowers(SUCCESSOR_ID).getFirst();
+
+    waitUntilVoting(addMember(SUCCESSOR_ID));
+    wiped.restartOnDisk(new SimulatedDisk());
+    waitUntilVoting(wiped);
+
+    assertThat(wiped.getReplica().getLedger().getTopology().clusterIds())
+        .containsExactly(SUCCESSOR_ID);
+  }
+
+  @Test
+  void addsARegionAfterTheLastOneOfTheGenesisIsGone() {
+    replaceGenesisRegion();
+
+    var _ = simulation.getOperator().addRegion("nairobi", 4);
+
+    simulation.getReplicas(SUCCESSOR_ID + 1).forEach(this::waitUntilVoting);
+    assertThat(simulation.getNewestLedger().getTopology().clusterIds()).hasSize(2);
+  }
+
+  private void replaceGenesisRegion() {
+    startNetwork(4);
+    var _ = simulation.getOperator().addRegion("lagos", 4);
+    simulation.getReplicas(SUCCESSOR_ID).forEach(this::waitUntilVoting);
+    waitUntilVoting(addMember(FRANKFURT));
+    var result = simulation.getOperator().retireRegion(FRANKFURT, SUCCESSOR_ID);
+    assertThat(simulation.await("the retirement", result, TIMEOUT)).isEqualTo(ResultCode.OK);
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::kill);
   }
 }

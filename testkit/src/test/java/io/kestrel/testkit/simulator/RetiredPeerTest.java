@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 final class RetiredPeerTest extends MembershipScenario {
   private static final long REQUEST_ID = 1L << 40;
@@ -112,9 +110,6 @@ final class RetiredPeerTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a later retirement has no public proof",
-      withExceptions = AssertionFailedError.class)
   void retiredVoterRepeatsItsHandoverAfterAnotherRetirement() {
     SimulatedReplica retired = startNetworkWithRetiredVoter();
     simulation.await(

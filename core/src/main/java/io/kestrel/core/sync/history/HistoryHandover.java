@@ -35,6 +35,7 @@ public final class HistoryHandover {
   private final Ledger ledger;
   private final ConfigurationProofStore proofs;
   private final Confirmations confirmations;
+  private final RemainingClusters remainingClusters;
 
   /** Returns a cluster's newest proved configuration, which may be beyond the end of the ledger. */
   private final IntFunction<Configuration> newestConfigurations;
@@ -42,6 +43,7 @@ public final class HistoryHandover {
   /** The ledger size that must be confirmed; 0 until this replica has left. */
   private long requiredSize;
 
+  private int pollIndex;
   private boolean wasMember;
   private boolean complete;
 
@@ -51,7 +53,9 @@ public final class HistoryHandover {
       Ledger ledger,
       ConfigurationProofStore proofs,
       Confirmations confirmations,
-      IntFunction<Configuration> newestConfigurations) {
+      IntFunction<Configuration> newestConfigurations,
+      RemainingClusters remainingClusters) {
+    this.remainingClusters = remainingClusters;
     this.ownClusterId = ownClusterId;
     this.identityKey = identityKey;
     this.ledger = ledger;
@@ -110,6 +114,21 @@ public final class HistoryHandover {
         .flatMap(this::streamVoters)
         .forEach(
             voter -> confirmations.renewConfirmation(voter, request, this::countConfirmations));
+    pollNextRetirement();
+  }
+
+  /** Asks a cluster that stores the history about one that has not confirmed it, in rotation. */
+  private void pollNextRetirement() {
+    List<Integer> successorIds = listSuccessorIds();
+    List<Integer> silentIds =
+        successorIds.stream().filter(clusterId -> !hasConfirmed(clusterId)).toList();
+    if (!silentIds.isEmpty()) {
+      int clusterId = silentIds.get(Math.floorMod(pollIndex++, silentIds.size()));
+      successorIds.stream()
+          .filter(this::hasConfirmed)
+          .findFirst()
+          .ifPresent(witnessId -> remainingClusters.pollRetirement(clusterId, witnessId));
+    }
   }
 
   private void countConfirmations() {
@@ -123,7 +142,7 @@ public final class HistoryHandover {
   }
 
   private List<Integer> listSuccessorIds() {
-    return getOwnCluster().isListed() ? List.of(ownClusterId) : ledger.getTopology().clusterIds();
+    return getOwnCluster().isListed() ? List.of(ownClusterId) : remainingClusters.listClusterIds();
   }
 
   private boolean hasConfirmed(int clusterId) {

@@ -75,6 +75,13 @@ public final class StoredHistory {
   }
 
   /** Confirms the archive too, on which the retirement of another region relies. */
+  public SyncResponse confirmRetirement(int clusterId) {
+    ClusterState cluster = ledger.findCluster(clusterId);
+    return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED
+        ? new SyncResponse.Stored()
+        : new SyncResponse.Unavailable();
+  }
+
   public SyncResponse confirmSize(long ledgerSize) {
     return isArchiveIntact.getAsBoolean()
         ? confirmLocalSize(ledgerSize)

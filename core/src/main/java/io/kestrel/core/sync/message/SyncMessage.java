@@ -13,6 +13,7 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     GET_ENTRIES,
     CONFIRM_STORED,
     CONFIRM_EPOCH_STORED,
+    CONFIRM_RETIRED,
     SIGN_ADDITION,
     GET_ADDITIONS,
     GET_RUN_MANIFEST,

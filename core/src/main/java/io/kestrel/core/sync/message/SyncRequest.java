@@ -317,4 +317,21 @@ public sealed interface SyncRequest extends SyncMessage {
       writer.writeLong(ledgerSize);
     }
   }
+
+  /** Asks a replica to confirm that it has executed the retirement of {@code clusterId}. */
+  record ConfirmRetired(int clusterId) implements SyncRequest {
+    static ConfirmRetired decode(ByteReader reader) {
+      return new ConfirmRetired(reader.readShort());
+    }
+
+    @Override
+    public Type getType() {
+      return Type.CONFIRM_RETIRED;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeShort(clusterId);
+    }
+  }
 }

@@ -110,11 +110,12 @@ public final class SnapshotLocator {
 
   /** Returns the ledger's configuration of a cluster, or a later one that has been proved. */
   public Configuration getNewestConfiguration(int clusterId) {
-    Configuration executed = ledger.getConfiguration(clusterId);
-    OfferTally tally = tallies.get(clusterId);
-    return tally != null && tally.getConfiguration().epoch() > executed.epoch()
-        ? tally.getConfiguration()
-        : executed;
+    return getTally(clusterId).getConfiguration();
+  }
+
+  /** Returns the clusters of the executed topology, and those that are proved beyond it. */
+  public List<Integer> listTrustedClusterIds() {
+    return additions.listTrustedClusterIds();
   }
 
   public void onPeerConnected(PublicKey peer) {
@@ -157,7 +158,7 @@ public final class SnapshotLocator {
     if (ownClusterListed) {
       pollCluster(settings.clusterId(), roundIndex);
     }
-    if (!ownClusterOnly) {
+    if (!(ownClusterListed && ownClusterOnly)) {
       seedPeers.forEach(additions::pollPeer);
     }
     if (!remoteClusterIds.isEmpty() && !(ownClusterListed && ownClusterOnly)) {
