@@ -9,8 +9,7 @@ import java.time.Duration;
  * @param maxTransfersPerRequest how many transfers of one bank may share a signature
  * @param linger the longest that a transfer waits for others of its bank while the connection is
  *     busy. It adds to the latency, and saves f + 2 replicas a signature check per transfer that
- *     joins. The SDK lingers less while the cluster has idle cores, and longer while it has a
- *     backlog.
+ *     joins. The SDK lingers longer while the cluster is short of CPU or has a backlog.
  * @param timeout the deadline of each call, unless a client's {@code withTimeout} replaces it
  * @param requestLifetime how long, in chain time, a sent request can be recorded. After it, the SDK
  *     can prove a refusal, so it should be well below {@code timeout}.

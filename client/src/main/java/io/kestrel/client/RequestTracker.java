@@ -7,6 +7,7 @@ import io.kestrel.client.session.Principal;
 import io.kestrel.client.session.ReplicaLink;
 import io.kestrel.client.session.Router;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -62,7 +63,7 @@ final class RequestTracker {
   private final RequestWindow window;
   private Runnable capacityListener = () -> {};
   private long backlogLingerNanos;
-  private boolean clusterPrefersSmallRequests;
+  private long batchIntervalNanos;
 
   /** When the newest request that has an outcome was signed. */
   private long newestFinishedNanos = Long.MIN_VALUE;
@@ -104,9 +105,9 @@ final class RequestTracker {
     return backlogLingerNanos;
   }
 
-  /** Returns whether a correct voter of the home cluster prefers small requests. */
-  boolean areSmallRequestsPreferred() {
-    return clusterPrefersSmallRequests;
+  /** Returns an interval that a correct voter of the home cluster has at least advertised. */
+  long getBatchIntervalNanos() {
+    return batchIntervalNanos;
   }
 
   /** Returns the voter that should get the bank's next request, or null if nothing may be sent. */
@@ -207,9 +208,11 @@ final class RequestTracker {
     window.resizeIfDue(scheduler.getMonotonicNanos(), countSendableRequests());
     ClusterSession home = router.findHomeSession();
     backlogLingerNanos = 0;
-    clusterPrefersSmallRequests =
-        home != null
-            && home.computeLowerBound(state -> state.getPrefersSmallRequests() ? 1 : 0) > 0;
+    batchIntervalNanos =
+        home == null
+            ? 0
+            : TimeUnit.MILLISECONDS.toNanos(
+                home.computeLowerBound(ReplicaState::getBatchIntervalMillis));
     if (home == null || requests.isEmpty()) {
       return;
     }

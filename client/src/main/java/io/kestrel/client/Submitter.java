@@ -30,13 +30,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * travel together (journal/client-batching.md).
  */
 final class Submitter {
-  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-  /** With idle cores, larger requests gain nothing (journal/idle-cores.md). */
-  private static final double IDLE_LINGER_SHARE = 0.4;
-
-  /** Up to this rate, a cluster with idle cores can check one signature for each transfer. */
-  private static final int MAX_UNBATCHED_TRANSFERS_PER_POLL = 32;
+  /** Limits how far a long batch interval extends the configured linger. */
+  private static final int MAX_LINGER_FACTOR = 5;
 
   /** Keeps a fast producer from starving the sockets. */
   private static final int MAX_TRANSFERS_PER_POLL = 4096;
@@ -160,17 +157,14 @@ final class Submitter {
   private void pollInbox(boolean isFirstPoll) {
     long nowNanos = scheduler.getMonotonicNanos();
     long backlogLingerNanos = tracker.getBacklogLingerNanos();
-    double lingerShare = tracker.areSmallRequestsPreferred() ? IDLE_LINGER_SHARE : 1;
-    long lingerNanos =
-        Math.max((long) (settings.linger().toNanos() * lingerShare), backlogLingerNanos);
+    long minLingerNanos = settings.linger().toNanos();
+    long pacedLingerNanos =
+        Math.min(tracker.getBatchIntervalNanos() / 2, MAX_LINGER_FACTOR * minLingerNanos);
+    long lingerNanos = Math.max(Math.max(minLingerNanos, pacedLingerNanos), backlogLingerNanos);
     long intervalNanos = Math.min(lingerNanos / 2, MAX_POLL_INTERVAL_NANOS);
     int takenCount = drainInbox(nowNanos);
     // A transfer has spent up to one interval in the inbox.
-    boolean sendsAll =
-        isFirstPoll
-            || (tracker.areSmallRequestsPreferred()
-                && takenCount <= MAX_UNBATCHED_TRANSFERS_PER_POLL);
-    long maxAgeNanos = sendsAll && backlogLingerNanos == 0 ? 0 : lingerNanos - intervalNanos;
+    long maxAgeNanos = isFirstPoll && backlogLingerNanos == 0 ? 0 : lingerNanos - intervalNanos;
     while (!lingeringBanks.isEmpty()
         && nowNanos - lingeringBanks.element().getLingerStartNanos() >= maxAgeNanos) {
       BankQueue bank = lingeringBanks.remove();

@@ -85,23 +85,24 @@ class SubmissionTest extends ScriptedTestBase {
   }
 
   @Test
-  void sendsSmallerRequestsWhileTheClusterPrefersThem() {
+  void sendsFewerRequestsWhileTheClusterAdvertisesALongInterval() {
     RegionConnection connection = openConnection(createBuilder());
     BankClient bank = openActiveBank(connection);
-    long contendedCount = countRequestsOfOneSecond(connection, bank);
+    long initialCount = countRequestsOfOneSecond(connection, bank);
 
     for (var voter : getHome().getVoters()) {
       voter.filterOutput(
           frame ->
               frame.hasState()
                   ? frame.toBuilder()
-                      .setState(frame.getState().toBuilder().setPrefersSmallRequests(true))
+                      .setState(frame.getState().toBuilder().setBatchIntervalMillis(100))
                       .build()
                   : frame);
     }
     scheduler.advance(Duration.ofSeconds(1));
 
-    assertThat(countRequestsOfOneSecond(connection, bank)).isGreaterThan(4 * contendedCount);
+    assertThat(countRequestsOfOneSecond(connection, bank))
+        .isBetween(initialCount / 8, initialCount / 4);
   }
 
   private long countRequestsOfOneSecond(RegionConnection connection, BankClient bank) {

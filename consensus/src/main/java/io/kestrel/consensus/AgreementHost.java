@@ -24,9 +24,6 @@ public interface AgreementHost {
 
   void send(PublicKey peer, byte[] message);
 
-  /** Returns whether this replica can afford more messages in exchange for fewer delays. */
-  boolean hasIdleCores();
-
   /** Returns whether {@code peer} is connected, and has recently sent a message of any kind. */
   boolean isPeerResponsive(PublicKey peer);
 

@@ -60,6 +60,7 @@ final class FailureDetector {
   /** The sync time of a quorum or of this voter at the last tick, whichever is longer. */
   private long syncNanos;
 
+  private long quorumDelayNanos;
   private long viewStartNanos;
   private long progressNanos;
   private long proposalNanos;
@@ -85,7 +86,8 @@ final class FailureDetector {
   }
 
   LeaderTimeouts getLeaderTimeouts() {
-    return new LeaderTimeouts(estimator.getScale(), getRoundDelayNanos(), getCommitTimeoutNanos());
+    return new LeaderTimeouts(
+        estimator.getScale(), getRoundDelayNanos(), getCommitTimeoutNanos(), quorumDelayNanos);
   }
 
   /** Returns how long a peer's suspicion counts unless the peer repeats it. */
@@ -165,6 +167,13 @@ final class FailureDetector {
     }
     syncNanos =
         Math.min(Math.max(quorumSyncNanos.orElse(0), syncTimer.getSyncNanos()), MAX_SYNC_NANOS);
+    quorumDelayNanos =
+        quorumSyncNanos.isEmpty()
+            ? 0
+            : WRITES_PER_COMMIT
+                    * SyncTimer.SYNCS_PER_WRITE
+                    * Math.min(quorumSyncNanos.getAsLong(), MAX_SYNC_NANOS)
+                + computeLagNanos(LAGS_PER_ROUND);
   }
 
   /**

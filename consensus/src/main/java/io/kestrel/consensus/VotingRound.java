@@ -39,12 +39,6 @@ final class VotingRound {
     void onProposalRejected(String reason);
   }
 
-  /** In a larger cluster, sending each vote to every voter takes longer than the delay it saves. */
-  private static final int MAX_PREPARE_BROADCAST_COUNT = 16;
-
-  /** Lower, since a broadcast commit vote does not reach the leader any sooner. */
-  private static final int MAX_COMMIT_BROADCAST_COUNT = 7;
-
   private final Round round;
   private final VoterSet voters;
   private final int leaderIndex;
@@ -314,12 +308,9 @@ final class VotingRound {
   private void sendOwnVote(Phase phase) {
     SignedVote vote = getTally(phase).findVote(voters.getOwnIndex());
     if (vote != null) {
-      int maxCount =
-          phase == Phase.PREPARE ? MAX_PREPARE_BROADCAST_COUNT : MAX_COMMIT_BROADCAST_COUNT;
-      boolean broadcast = voters.getVoterCount() <= maxCount && host.hasIdleCores();
       voters.multicast(
           new VoteMessage(phase, round, vote.vote().headerHash(), vote.signature().signature()),
-          index -> broadcast || routing.isCollector(index, leaderIndex));
+          index -> routing.isCollector(index, leaderIndex));
     }
   }
 

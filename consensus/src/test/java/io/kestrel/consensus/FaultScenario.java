@@ -35,7 +35,6 @@ final class FaultScenario {
     Configuration first = drawConfiguration(0);
     cluster = new TestCluster(engineName, seed, first);
     cluster.setBatchIntervalMillis(random.nextBoolean() ? 20 : 100);
-    cluster.setIdleCores(seed % 2 == 0 ? 0 : new SplittableRandom(~seed).nextLong());
     startNewVoters(first);
   }
 

@@ -22,7 +22,6 @@ import java.util.random.RandomGenerator;
 final class TestCluster {
   private static final long FOLLOW_INTERVAL_NANOS = VirtualClock.toNanos(200);
 
-  private long idleCoreMask;
   private final String engineName;
   private final RandomGenerator random;
   private final VirtualClock clock = new VirtualClock();
@@ -52,15 +51,6 @@ final class TestCluster {
     replicaIds.forEach(id -> cluster.startReplica(id, TestDisk.createFormatted()));
     cluster.waitForBatches(5, 2_000);
     return cluster;
-  }
-
-  /** Bit i of {@code replicaMask} gives replica i idle cores. */
-  void setIdleCores(long replicaMask) {
-    idleCoreMask = replicaMask;
-  }
-
-  boolean hasIdleCores(int replicaId) {
-    return (idleCoreMask >> replicaId & 1) != 0;
   }
 
   String getEngineName() {

@@ -85,11 +85,6 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   }
 
   @Override
-  public boolean hasIdleCores() {
-    return cluster.hasIdleCores(replicaId);
-  }
-
-  @Override
   public long getProposalDueNanos() {
     return Long.MAX_VALUE;
   }

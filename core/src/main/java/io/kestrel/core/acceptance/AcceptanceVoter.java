@@ -64,6 +64,7 @@ public final class AcceptanceVoter implements ChainListener {
   private final ReplicaLog log;
   private final PeerDirectory directory;
   private final Roles roles;
+  private final boolean requestsVotes;
   private final Environment environment;
 
   private @Nullable PendingRequest pendingRequest;
@@ -93,7 +94,9 @@ public final class AcceptanceVoter implements ChainListener {
       ReplicaLog log,
       PeerDirectory directory,
       Roles roles,
+      boolean requestsVotes,
       Environment environment) {
+    this.requestsVotes = requestsVotes;
     this.signing = signing;
     this.gate = gate;
     this.collector = collector;
@@ -133,7 +136,7 @@ public final class AcceptanceVoter implements ChainListener {
     List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
     if (voters.size() > MAX_VOTER_COUNT
         || chains.getChains().size() > VoteRequest.MAX_RELAY_COUNT
-        || !environment.workers().hasIdleCores()) {
+        || !requestsVotes) {
       return;
     }
     CutId cut = gate.findNewestHeldCut();

@@ -30,6 +30,7 @@ import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.WriteAvailability;
+import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LocalAgreement;
@@ -71,6 +72,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       WriteAvailability availability,
       LocalAgreement agreement,
       ReadBarriers readBarriers,
+      BatchPacer pacer,
       CoordinatorMonitor coordinatorMonitor,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
@@ -101,7 +103,12 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     this.scheduler = environment.scheduler();
     this.state =
         new ExecutedState(
-            ledger, store, backend.chains(), backend.executor(), backend.availability());
+            ledger,
+            store,
+            backend.chains(),
+            backend.executor(),
+            backend.availability(),
+            backend.pacer());
     this.certifier =
         new CheckpointCertifier(
             signing,

@@ -3,7 +3,6 @@ package io.kestrel.core.api;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.session.ClientSession;
 import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -33,7 +32,6 @@ final class StatePusher {
 
   private final ExecutedState state;
   private final Scheduler scheduler;
-  private final Workers workers;
 
   /** A view of the open sessions. */
   private final Collection<ClientSession> sessions;
@@ -54,7 +52,6 @@ final class StatePusher {
     this.closeListener = closeListener;
     this.state = state;
     this.scheduler = environment.scheduler();
-    this.workers = environment.workers();
     this.sessions = Collections.unmodifiableCollection(sessions);
   }
 
@@ -131,10 +128,6 @@ final class StatePusher {
     int intervalMillis = session.getIntervalTicks() * ClientService.TICK_MILLIS;
     session.outbox.send(
         ServerFrame.newBuilder()
-            .setState(
-                current.toBuilder()
-                    .setPushIntervalMillis(intervalMillis)
-                    .setPrefersSmallRequests(
-                        workers.hasIdleCores() && !state.isCoordinatingOtherClusters())));
+            .setState(current.toBuilder().setPushIntervalMillis(intervalMillis)));
   }
 }

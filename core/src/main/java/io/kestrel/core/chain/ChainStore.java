@@ -76,10 +76,6 @@ public final class ChainStore {
    * Returns whether this replica's cluster makes the cuts of other clusters. Their transfers then
    * wait for each of its agreements, while its own transfers have the shortest path.
    */
-  public boolean isCoordinatingOtherClusters() {
-    Chain chain = findOwnChain();
-    return chain != null && chain.getTip().header().isCut() && chains.size() > 1;
-  }
 
   /** Returns the replica's own chain, or null while its cluster is not part of the network. */
   public @Nullable Chain findOwnChain() {

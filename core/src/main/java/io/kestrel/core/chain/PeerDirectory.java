@@ -54,7 +54,6 @@ public final class PeerDirectory implements ChainListener {
   private final EventLoopLag eventLoopLag = new EventLoopLag();
   private List<PublicKey> localPeers = List.of();
   private long membershipVersion = -1;
-  private double signatureFactor = 1;
   private double intervalFactor = 1;
   private boolean stale = true;
 
@@ -203,10 +202,6 @@ public final class PeerDirectory implements ChainListener {
     }
   }
 
-  public boolean isCoordinatingOtherClusters() {
-    return chains.isCoordinatingOtherClusters();
-  }
-
   /** Returns whether {@code replica} had just started, or lagged behind, at the last status. */
   public boolean isCold(PublicKey replica) {
     Contact contact = contacts.get(replica);
@@ -222,14 +217,6 @@ public final class PeerDirectory implements ChainListener {
           scheduler.getMonotonicNanos() + RESPONSE_TIMEOUT_NANOS + 2 * getEventLoopLagNanos();
     }
     return contact != null;
-  }
-
-  /**
-   * Returns the factor by which the number of clusters alone lengthens the interval; at least 1.
-   */
-  public double getClusterCountFactor() {
-    refresh();
-    return intervalFactor / signatureFactor;
   }
 
   public void recordDisconnection(PublicKey peerKey) {
@@ -301,7 +288,7 @@ public final class PeerDirectory implements ChainListener {
     List<Integer> clusterIds = ledger.getTopology().clusterIds();
     int signatureCount =
         clusterIds.stream().mapToInt(id -> ledger.getConfiguration(id).getQuorumSize()).sum();
-    signatureFactor = Math.max(1, signatureCount / BASE_SIGNATURE_COUNT);
+    double signatureFactor = Math.max(1, signatureCount / BASE_SIGNATURE_COUNT);
     // A further cluster adds a batch to each round, and an import to every header.
     double clusterFactor = 1 + (clusterIds.size() - BASE_CLUSTER_COUNT) * FACTOR_PER_CLUSTER;
     intervalFactor = Math.max(Math.min(clusterFactor, MAX_CLUSTER_FACTOR), signatureFactor);

@@ -60,7 +60,6 @@ public final class CoordinatorMonitor implements ChainListener {
   /** The change of coordinator is slow too when CPU is short. */
   private static final long MAX_LAG_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
-  private static final int TOLERATED_INTERVAL_COUNT = 10;
   private static final int MAX_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT * 3 / 4;
   private static final int MAX_EXTRA_LATE_SAMPLE_COUNT = AcceptanceLags.WINDOW_SAMPLE_COUNT / 6;
 
@@ -275,7 +274,7 @@ public final class CoordinatorMonitor implements ChainListener {
   }
 
   private long getToleranceNanos() {
-    return (long) (estimator.getScale() * TOLERATED_INTERVAL_COUNT * pacer.getBaseIntervalNanos());
+    return (long) (estimator.getScale() * pacer.getLatenessToleranceNanos());
   }
 
   /** Returns the term that this replica wants, which is {@code currentTerm} while all is well. */

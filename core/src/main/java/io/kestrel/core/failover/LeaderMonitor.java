@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderMonitor implements LeaderObserver {
 
   private static final int WINDOW_TIMEOUT_COUNT = 4;
-  private static final int SLOW_BATCH_INTERVAL_COUNT = 12;
 
   /**
    * Over this period a correct leader advances chain time by half as much at least, whatever the
@@ -157,7 +156,7 @@ public final class LeaderMonitor implements LeaderObserver {
   /** Returns true at the end of a window in a third of which a due batch was late. */
   private boolean isPersistentlySlow(long batchDueNanos, LeaderTimeouts timeouts) {
     long limitNanos =
-        timeouts.scaleLimit(SLOW_BATCH_INTERVAL_COUNT * builder.getBaseIntervalNanos())
+        timeouts.scaleLimit(builder.getLatenessToleranceNanos() * 6 / 5)
             + timeouts.roundDelayNanos();
     if (batchDueNanos < scheduler.getMonotonicNanos() - limitNanos) {
       slowSampleCount++;

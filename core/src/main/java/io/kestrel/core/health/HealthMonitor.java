@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -54,16 +55,21 @@ public final class HealthMonitor {
   private static final long MIN_SYNC_EXCESS_MICROS = 1_200;
   private static final int MIN_COMPARED_SYNC_COUNT = 150;
 
+  /** Above this, the time of a sync is mostly that of waiting for a core. */
+  private static final int MAX_COMPARED_PRESSURE_PERCENT = 50;
+
   private final SampleWindow window;
   private final ReplicaLog log;
   private final ChainStore chains;
   private final Ledger ledger;
   private final PeerDirectory directory;
   private final Supplier<@Nullable OrderingStatus> orderingStatus;
+  private final LongConsumer pressureListener;
   private final Environment environment;
   private final Map<PublicKey, PeerHealth> peers = new HashMap<>();
   private final ImpairmentTracker impairment;
   private HostProbe hostProbe = HostProbe.NONE;
+  private long cpuPressurePercent;
   private long startNanos;
   private long sampleStartNanos;
   private long sampleCount;
@@ -81,7 +87,9 @@ public final class HealthMonitor {
       Ledger ledger,
       PeerDirectory directory,
       Supplier<@Nullable OrderingStatus> orderingStatus,
+      LongConsumer pressureListener,
       Environment environment) {
+    this.pressureListener = pressureListener;
     this.window = window;
     this.log = log;
     this.chains = chains;
@@ -167,6 +175,8 @@ public final class HealthMonitor {
     measureChainStalls(sample);
     if (sampleCount == 0 || getNowNanos() - sampleStartNanos >= SAMPLE_NANOS) {
       closeSample(sample);
+      cpuPressurePercent = environment.workers().sampleCpuPressurePercent();
+      pressureListener.accept(computeMedianPressurePercent());
       updateDiagnosis();
     }
     scheduleTick();
@@ -255,7 +265,9 @@ public final class HealthMonitor {
     Progress progress = window.listSamples(1).getFirst().progress;
     for (PublicKey key : directory.getLocalPeers()) {
       HealthReport report =
-          getPeer(key).createReport(diagnosis, impairment.isImpaired(), progress, getNowNanos());
+          getPeer(key)
+              .createReport(
+                  diagnosis, impairment.isImpaired(), progress, cpuPressurePercent, getNowNanos());
       environment.network().send(key, Topic.HEALTH, report.toBytes());
     }
   }
@@ -269,13 +281,29 @@ public final class HealthMonitor {
             .sum();
     if (status == null
         || syncCount < MIN_COMPARED_SYNC_COUNT
-        || !environment.workers().hasIdleCores()) {
+        || cpuPressurePercent > MAX_COMPARED_PRESSURE_PERCENT) {
       return false;
     }
     double maxRatio = status.leading() ? MAX_LEADER_SYNC_RATIO : MAX_FOLLOWER_SYNC_RATIO;
     double fastMicros =
         Math.min(syncMicros / maxRatio, (double) (syncMicros - MIN_SYNC_EXCESS_MICROS));
     return !isSharedByMajority(peer -> peer.getSyncMicros(getNowNanos()) > fastMicros);
+  }
+
+  /**
+   * A voter without a recent report counts as 0, so f liars cannot exceed a correct voter's value.
+   */
+  private long computeMedianPressurePercent() {
+    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
+    return MergeRules.findHighestReachedBy(
+        voters.size() / 2 + 1,
+        voters.stream()
+            .mapToLong(
+                key ->
+                    key.equals(directory.getIdentityKey())
+                        ? cpuPressurePercent
+                        : getPeer(key).getCpuPressurePercent(getNowNanos()))
+            .toArray());
   }
 
   private boolean isMajorityImpaired() {

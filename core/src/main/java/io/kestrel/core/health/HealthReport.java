@@ -12,6 +12,7 @@ import io.kestrel.protocol.codec.Encodable;
  * @param echoNanos the receiver's last {@code sendNanos} plus the time since its arrival, or 0
  * @param receiverLags whether the receiver's last report was seconds behind the sender
  * @param lossPerMillion the packet loss from the sender to the receiver
+ * @param cpuPressurePercent the sender's wait for a core, in percent of its time on one
  */
 record HealthReport(
     Diagnosis diagnosis,
@@ -20,7 +21,8 @@ record HealthReport(
     long sendNanos,
     long echoNanos,
     boolean receiverLags,
-    long lossPerMillion)
+    long lossPerMillion,
+    long cpuPressurePercent)
     implements Encodable {
   static HealthReport decode(ByteReader reader) {
     return new HealthReport(
@@ -30,13 +32,14 @@ record HealthReport(
         reader.readLong(),
         reader.readLong(),
         reader.readBoolean(),
-        reader.readNonNegativeLong("lossPerMillion"));
+        reader.readNonNegativeLong("lossPerMillion"),
+        reader.readNonNegativeLong("cpuPressurePercent"));
   }
 
   @Override
   public void encode(ByteWriter writer) {
     writer.write(diagnosis).writeBoolean(impaired).write(progress);
     writer.writeLong(sendNanos).writeLong(echoNanos);
-    writer.writeBoolean(receiverLags).writeLong(lossPerMillion);
+    writer.writeBoolean(receiverLags).writeLong(lossPerMillion).writeLong(cpuPressurePercent);
   }
 }

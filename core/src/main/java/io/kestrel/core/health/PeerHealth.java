@@ -32,10 +32,21 @@ final class PeerHealth {
   }
 
   HealthReport createReport(
-      Diagnosis diagnosis, boolean impaired, Progress progress, long nowNanos) {
+      Diagnosis diagnosis,
+      boolean impaired,
+      Progress progress,
+      long cpuPressurePercent,
+      long nowNanos) {
     long echoNanos = report == null ? 0 : report.sendNanos() + nowNanos - arrivalNanos;
     return new HealthReport(
-        diagnosis, impaired, progress, nowNanos, echoNanos, lags, getOutboundLossPerMillion());
+        diagnosis,
+        impaired,
+        progress,
+        nowNanos,
+        echoNanos,
+        lags,
+        getOutboundLossPerMillion(),
+        cpuPressurePercent);
   }
 
   /** A hung disk soon blocks the replica thread too, so it remains the cause of a silence. */
@@ -58,6 +69,11 @@ final class PeerHealth {
     return recent != null && recent.diagnosis().voting()
         ? recent.diagnosis().syncMicros()
         : Long.MAX_VALUE;
+  }
+
+  long getCpuPressurePercent(long nowNanos) {
+    HealthReport recent = findRecentReport(nowNanos);
+    return recent == null ? 0 : recent.cpuPressurePercent();
   }
 
   boolean isAhead(long nowNanos) {

@@ -28,12 +28,9 @@ public final class RequestRouter {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
 
   /** Below this, a message to each voter costs more than the bytes that it saves the leader. */
-  private static final int MIN_SPREAD_BYTES = 384;
+  private static final int MIN_SPREAD_BYTES = 8 << 10;
 
-  /** The same limit while cores are short, when only the checkers have a use for an early copy. */
-  private static final int MIN_CONTENDED_SPREAD_BYTES = 8 << 10;
-
-  /** A request's wait for a batch in a small network whose replicas are short of cores. */
+  /** A request's wait for a batch at the default interval. */
   private static final long BASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int LAGS_PER_WAIT = 3;
@@ -45,6 +42,7 @@ public final class RequestRouter {
   private final SharedVerification<PendingRequest> sharedVerification;
   private final Network network;
   private final Scheduler scheduler;
+  private final LongSupplier pacedIntervalNanos;
   private final LongSupplier relayIntervalNanos;
   private final BundleQueue relayQueue;
   private final BundleQueue uncheckedQueue;
@@ -61,30 +59,24 @@ public final class RequestRouter {
       Network network,
       Scheduler scheduler) {
     this.directory = directory;
+    this.pacedIntervalNanos = pacedIntervalNanos;
     this.clusterId = settings.clusterId();
     this.leaderLocator = leaderLocator;
     this.checkers = checkers;
     this.sharedVerification = sharedVerification;
     this.network = network;
     this.scheduler = scheduler;
-    long intervalNanos = settings.batchIntervalNanos();
     relayIntervalNanos = () -> pacedIntervalNanos.getAsLong() / 3;
     relayQueue = new BundleQueue(scheduler, relayIntervalNanos, this::sendRelay);
-    // Each shared bundle causes f + 1 messages to every voter, so those bundles are larger.
-    // So are the coordinator's, since every packet slows its agreements.
-    LongSupplier bundleIntervalNanos =
-        () ->
-            directory.scaleInterval(intervalNanos)
-                / (checkers.isSharing() || directory.isCoordinatingOtherClusters() ? 1 : 3);
     uncheckedQueue =
         new BundleQueue(
             scheduler,
-            bundleIntervalNanos,
+            relayIntervalNanos,
             requests -> sendFirstTime(requests, /* checked= */ false));
     checkedQueue =
         new BundleQueue(
             scheduler,
-            bundleIntervalNanos,
+            relayIntervalNanos,
             requests -> sendFirstTime(requests, /* checked= */ true));
   }
 
@@ -131,7 +123,8 @@ public final class RequestRouter {
    * short.
    */
   long getWaitToleranceNanos() {
-    return directory.scaleInterval(BASE_WAIT_NANOS)
+    return Math.max(
+            directory.scaleInterval(BASE_WAIT_NANOS), pacedIntervalNanos.getAsLong() * 5 / 2)
         - BASE_WAIT_NANOS
         + LAGS_PER_WAIT * directory.getEventLoopLagNanos();
   }
@@ -197,11 +190,10 @@ public final class RequestRouter {
     if (leader == null) {
       return;
     }
-    int minSpreadBytes = checkers.hasIdleCores() ? MIN_SPREAD_BYTES : MIN_CONTENDED_SPREAD_BYTES;
     boolean spread =
         isShared(requests, checked)
             || requests.stream().mapToInt(pending -> pending.request.getSizeBytes()).sum()
-                >= minSpreadBytes;
+                >= MIN_SPREAD_BYTES;
     List<PublicKey> receivers = new ArrayList<>();
     if (spread) {
       receivers.addAll(directory.getVoters(clusterId));

@@ -13,6 +13,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Determines from this replica's own chain whether its cluster can commit a write now. */
@@ -22,6 +23,9 @@ public final class WriteAvailability {
 
   /** Covers a change of coordinator after its timeout, so healthy regions refuse nothing in one. */
   private static final long COORDINATOR_CHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_350);
+
+  /** A request that waits for longer expires anyway. */
+  private static final long MAX_QUORUM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(7);
 
   /** Also limits the wait for an import, since clusters import batches whoever coordinates. */
   private final long quorumTimeoutNanos;
@@ -33,6 +37,7 @@ public final class WriteAvailability {
   private final PeerDirectory directory;
   private final IndexCoverage coverage;
   private final ClusterCoverage clusterCoverage;
+  private final LongSupplier quorumDelayNanos;
   private final Scheduler scheduler;
 
   public WriteAvailability(
@@ -42,10 +47,12 @@ public final class WriteAvailability {
       PeerDirectory directory,
       IndexCoverage coverage,
       ClusterCoverage clusterCoverage,
+      LongSupplier quorumDelayNanos,
       ReplicaSettings settings,
       Scheduler scheduler) {
     this.quorumTimeoutNanos = settings.leaderTimeoutNanos() + LEADER_CHANGE_NANOS;
     this.unorderedTimeoutNanos = settings.orderingTimeoutNanos() + COORDINATOR_CHANGE_NANOS;
+    this.quorumDelayNanos = quorumDelayNanos;
     this.ledger = ledger;
     this.chains = chains;
     this.executor = executor;
@@ -71,7 +78,9 @@ public final class WriteAvailability {
           "this replica is still indexing the transfer IDs of clusterId=%d; use another replica",
           chain.getClusterId());
     }
-    if (scheduler.getMonotonicNanos() - chain.getLastLink().getArrivalNanos()
+    // A quorum that responds but is slow still commits, so its measured delay does not count.
+    long delayNanos = Math.min(quorumDelayNanos.getAsLong(), MAX_QUORUM_DELAY_NANOS);
+    if (scheduler.getMonotonicNanos() - chain.getLastLink().getArrivalNanos() - delayNanos
         > quorumTimeoutNanos) {
       return Refusal.create(
           RefusalCode.NO_QUORUM,
@@ -82,7 +91,7 @@ public final class WriteAvailability {
           directory.countResponsiveVoters(chain.getConfiguration()),
           chain.getConfiguration().getQuorumSize());
     }
-    long unorderedNanos = getUnorderedNanos();
+    long unorderedNanos = getUnorderedNanos() - delayNanos;
     if (unorderedNanos > unorderedTimeoutNanos
         || (unorderedNanos > quorumTimeoutNanos && isCutOff(chain))) {
       return Refusal.create(

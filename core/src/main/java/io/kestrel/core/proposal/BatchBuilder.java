@@ -3,7 +3,6 @@ package io.kestrel.core.proposal;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
-import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.merge.CutExecutor;
@@ -66,6 +65,7 @@ public final class BatchBuilder {
   private long lastBuildNanos;
   private long lastFullImportNanos;
   private boolean followingCuts;
+  private boolean wasLastBatchFull;
 
   /** Whether the last batch could hold no request; see {@link ImportRules#importsCurrentDay}. */
   private boolean requestsDeferred;
@@ -112,11 +112,12 @@ public final class BatchBuilder {
       return Long.MAX_VALUE;
     }
     if (chain.getTip().headerHash().equals(proposedHash)) {
-      ChainLink link = chain.getLastLink();
-      long agreementNanos = link.getArrivalNanos() - lastBuildNanos;
+      long agreementNanos = chain.getLastLink().getArrivalNanos() - lastBuildNanos;
       Stage.AGREEMENT.recordDuration(diagnostics, agreementNanos);
-      pacer.recordAgreement(agreementNanos, link.getLocation().payloadSizeBytes());
       proposedHash = null;
+    }
+    if (wasLastBatchFull && getOldestRequestNanos(chain) != Long.MAX_VALUE) {
+      return lastBuildNanos;
     }
     long intervalNanos = pacer.getIntervalNanos();
     if (plan.urgent()) {
@@ -214,7 +215,14 @@ public final class BatchBuilder {
                     plan.imports(),
                     plan.merge()));
     proposedHash = batch.getHeaderHash();
+    wasLastBatchFull = isFull(payload);
     return acceptanceGate.tryPrepare(batch.getHeader(), payload) ? batch : null;
+  }
+
+  /** Returns whether another large request might not have fitted into {@code payload}. */
+  static boolean isFull(Payload payload) {
+    return payload.requests().stream().mapToLong(marked -> marked.request().getSizeBytes()).sum()
+        >= MAX_REQUEST_BYTES * 3L / 4;
   }
 
   /** Times the imports that a transfer waits for: all of a cut's, and otherwise the cuts. */
@@ -250,7 +258,8 @@ public final class BatchBuilder {
 
   /** Returns the longest time for which a correct leader delays work after its previous batch. */
   long getMaxDelayNanos() {
-    return pacer.getMaxIntervalNanos() * 3 / 2;
+    // The leader's interval, or that of the cuts which it follows, may exceed this replica's.
+    return Math.min(pacer.getIntervalNanos() * 5 / 2, pacer.getMaxIntervalNanos()) * 3 / 2;
   }
 
   /** Returns the time after which a batch imports every chain again. */
@@ -258,8 +267,8 @@ public final class BatchBuilder {
     return settings.heartbeatIntervalNanos() / 2;
   }
 
-  public long getBaseIntervalNanos() {
-    return pacer.getBaseIntervalNanos();
+  public long getLatenessToleranceNanos() {
+    return pacer.getLatenessToleranceNanos();
   }
 
   /** Returns whether a leader with this replica's chains would make a batch at each heartbeat. */

@@ -1,6 +1,7 @@
 package io.kestrel.core.proposal;
 
 import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 
@@ -22,8 +23,11 @@ public final class BatchRateLimit {
     this.budget = new TokenBucket(scheduler, TimeUnit.SECONDS.toMicros(1));
   }
 
-  /** Returns whether another batch is within the limit now, and counts it if so. */
-  boolean tryAcquire() {
+  /** Returns whether a batch is within the limit now, and counts it if so. A full one is exempt. */
+  boolean tryAcquire(Payload payload) {
+    if (BatchBuilder.isFull(payload)) {
+      return true;
+    }
     if (budget.getDelayNanos() > 0) {
       return false;
     }

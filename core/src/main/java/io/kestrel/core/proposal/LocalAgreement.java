@@ -21,7 +21,6 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Stage;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -67,7 +66,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private final VerificationBudgets budgets;
   private final Network network;
   private final Scheduler scheduler;
-  private final Workers workers;
   private final Diagnostics diagnostics;
   private final Function<AgreementHost, AgreementEngine> engineFactory;
   private final PendingCheck validation = new PendingCheck();
@@ -124,7 +122,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
-    this.workers = environment.workers();
     this.evidence = evidence;
     this.budgets = budgets;
   }
@@ -195,6 +192,11 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   /** Returns the highest batch above the tip that this replica has voted to commit, if any. */
   public @Nullable BatchHeader findLockedHeader() {
     return engine == null ? null : engine.findLockedHeader();
+  }
+
+  /** Returns what slow disks and cores add to a commit, or 0 if no quorum responds. */
+  public long getQuorumDelayNanos() {
+    return engine == null ? 0 : engine.getLeaderTimeouts().quorumDelayNanos();
   }
 
   /** Returns how long the last write of the vote state took to become durable. */
@@ -284,11 +286,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   @Override
   public void send(PublicKey peer, byte[] message) {
     network.send(peer, Topic.AGREEMENT, message);
-  }
-
-  @Override
-  public boolean hasIdleCores() {
-    return workers.hasIdleCores();
   }
 
   @Override

@@ -133,7 +133,7 @@ public final class ProposalValidator {
         () -> payload.startsTermHistory() || executor.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
-        rateLimit::tryAcquire,
+        () -> rateLimit.tryAcquire(payload),
         () -> verifyVotedCutImported(header, payload));
   }
 

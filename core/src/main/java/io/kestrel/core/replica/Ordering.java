@@ -55,6 +55,7 @@ final class Ordering {
   final RequestAttestations attestations;
   final SharedVerification<PendingRequest> sharedVerification;
   final LocalAgreement agreement;
+  final BatchPacer pacer;
   final ReadBarriers readBarriers;
   final CoordinatorMonitor coordinatorMonitor;
   final EpochKeys epochKeys;
@@ -66,7 +67,6 @@ final class Ordering {
   private final ReplicaSettings settings;
   private final Environment environment;
   private final ReplicatedState state;
-  private final BatchPacer pacer;
   private final ClusterCoverage clusterCoverage;
   private final CheckerSelection checkers;
   private final AcceptanceGate acceptanceGate;
@@ -102,11 +102,12 @@ final class Ordering {
             directory,
             coverage,
             clusterCoverage,
+            this::getQuorumDelayNanos,
             settings,
             environment.scheduler());
     evidence =
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
-    pacer = new BatchPacer(settings, directory, environment.workers());
+    pacer = new BatchPacer(settings, directory);
     checkers = new CheckerSelection(chains, directory, settings, environment.workers());
     attestations = new RequestAttestations(checkers, clusterCoverage, directory, environment);
     sharedVerification =
@@ -279,6 +280,7 @@ final class Ordering {
             exchange::listUncongestedSubscribers,
             agreement::getLastSyncNanos,
             agreement::isBehindLeader),
+        settings.acceptanceVotes(),
         environment);
   }
 
@@ -293,6 +295,10 @@ final class Ordering {
         environment.diagnostics(),
         settings.leaderTimeoutNanos(),
         state.log.getVoteState());
+  }
+
+  private long getQuorumDelayNanos() {
+    return agreement.getQuorumDelayNanos();
   }
 
   private @Nullable PublicKey findLeader() {

@@ -169,6 +169,7 @@ public final class Replica {
             state.ledger,
             state.directory,
             ordering.agreement::findStatus,
+            ordering.pacer::recordCpuPressure,
             environment);
     drain =
         new DrainController(
@@ -301,6 +302,7 @@ public final class Replica {
         ordering.availability,
         ordering.agreement,
         ordering.readBarriers,
+        ordering.pacer,
         ordering.coordinatorMonitor,
         ordering.evidence,
         ordering.epochChanges,

@@ -32,11 +32,11 @@ public interface Workers {
   <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult);
 
   /**
-   * Returns whether the machine has idle cores. The replica then does redundant work that saves
-   * message delays; see journal/idle-cores.md. Called on the replica thread.
+   * Returns how long the replica thread has waited for a core since the previous call, in percent
+   * of the time for which it ran. Called on that thread.
    */
-  default boolean hasIdleCores() {
-    return false;
+  default long sampleCpuPressurePercent() {
+    return 0;
   }
 
   /** Returns the largest heap of the process. The default is that of the server's JVM options. */

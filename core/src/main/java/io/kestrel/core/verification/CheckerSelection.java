@@ -99,12 +99,7 @@ public final class CheckerSelection implements ChainListener {
 
   /** Returns whether this replica is likely to check the requests of the next proposal. */
   public boolean isCheckingAhead(long nowNanos) {
-    return nowNanos < dutyEndNanos || isCheckingRedundantly();
-  }
-
-  /** Returns whether this replica checks requests although attestations would follow. */
-  boolean isCheckingRedundantly() {
-    return !sharing && hasIdleCores();
+    return nowNanos < dutyEndNanos;
   }
 
   /** Returns whether the cluster's rate calls for {@link SharedVerification}. */
@@ -127,10 +122,6 @@ public final class CheckerSelection implements ChainListener {
                 (long) ATTESTATION_MICROS * chain.getConfiguration().getWeakQuorumSize());
   }
 
-  public boolean hasIdleCores() {
-    return workers.hasIdleCores();
-  }
-
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
@@ -145,9 +136,6 @@ public final class CheckerSelection implements ChainListener {
 
   /** Returns whom this replica, as the leader, sends requests ahead of their proposal. */
   public List<PublicKey> selectRelayReceivers(long nowNanos) {
-    if (isCheckingRedundantly()) {
-      return directory.getVoters(chains.getOwnClusterId());
-    }
     Checkers checkers = selectCheckers(directory.getIdentityKey());
     List<PublicKey> receivers = new ArrayList<>(checkers.active());
     if (checkers.spare() != null

@@ -108,8 +108,7 @@ public final class RequestAttestations {
   /**
    * Returns a resumable check of the requests of a fresh proposal, which replaces the last one.
    *
-   * @param ownCheck makes this replica's own check; while attestations may come, it runs only on
-   *     idle cores
+   * @param ownCheck makes this replica's own check
    */
   public BooleanSupplier createCheck(
       Hash headerHash,
@@ -159,10 +158,8 @@ public final class RequestAttestations {
     boolean isSpare = directory.getIdentityKey().equals(checkers.spare());
     // After shared verification a voter has almost all results, and need not wait for a message.
     boolean redundant =
-        selection.isCheckingRedundantly()
-            || (selection.isSharing()
-                && ownCheck.estimateUnstartedMicros()
-                    <= checkMicros / configuration.voters().size());
+        selection.isSharing()
+            && ownCheck.estimateUnstartedMicros() <= checkMicros / configuration.voters().size();
     if (redundant && isSpare) {
       return attestingCheck;
     }

@@ -19,6 +19,7 @@ public record Tuning(
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
     boolean everyVoterChecks,
+    boolean acceptanceVotes,
     WideAreaPayloads wideAreaPayloads,
     int verificationThreadCount) {
   private static final int MAX_INTERVAL_MILLIS = 1_000;
@@ -44,6 +45,7 @@ public record Tuning(
           "ordering_timeout_ms",
           "backfill_bytes_per_s",
           "every_voter_checks",
+          "acceptance_votes",
           "wide_area_payloads",
           "verification_threads");
 
@@ -79,6 +81,9 @@ public record Tuning(
             table
                 .getChild("every_voter_checks")
                 .readOrDefault(defaults.everyVoterChecks(), TomlValue::getBoolean),
+            table
+                .getChild("acceptance_votes")
+                .readOrDefault(defaults.acceptanceVotes(), TomlValue::getBoolean),
             table
                 .getChild("wide_area_payloads")
                 .readOrDefault(
@@ -123,6 +128,7 @@ public record Tuning(
         orderingTimeoutNanos,
         backfillBytesPerSecond,
         everyVoterChecks,
+        acceptanceVotes,
         wideAreaPayloads);
   }
 }

@@ -25,7 +25,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
 
   private final ReplicaThread replicaThread;
   private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
-  private final CoreContention contention = CoreContention.createForThisMachine();
+  private final CpuPressureSampler pressureSampler = CpuPressureSampler.createForCallingThread();
   private volatile long lastWakeupNanos = System.nanoTime();
 
   public WorkerPools(ReplicaThread replicaThread, int verificationThreadCount) {
@@ -111,8 +111,8 @@ public final class WorkerPools implements Workers, AutoCloseable {
   }
 
   @Override
-  public boolean hasIdleCores() {
-    return !contention.isContended(System.nanoTime());
+  public long sampleCpuPressurePercent() {
+    return pressureSampler.samplePercent();
   }
 
   public int getQueueLength(Pool pool) {

@@ -37,7 +37,7 @@ public final class ArchiveScenario implements Scenario {
     simulation.setRunLayout(
         new RunLayout(
             1 + random.nextInt(2), random.nextBoolean() ? List.of(3, 5, 6) : List.of(3, 5, 7, 8)));
-    simulation.setIdleCores(_ -> RandomSettings.hasIdleCores(seed));
+    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
   }
 
   @Override

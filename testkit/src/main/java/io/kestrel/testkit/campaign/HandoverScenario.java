@@ -68,7 +68,7 @@ public final class HandoverScenario implements Scenario {
                 .withEngineName(
                     AgreementEngines.NAMES.get(random.nextInt(AgreementEngines.NAMES.size())))
                 .withSnapshotInterval(new SnapshotInterval(1_000, 1_000)));
-    simulation.setIdleCores(_ -> RandomSettings.hasIdleCores(seed));
+    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
     diagnostics = simulation.getLog().createDiagnostics("scenario");
   }
 

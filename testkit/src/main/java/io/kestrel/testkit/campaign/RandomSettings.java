@@ -22,7 +22,7 @@ record RandomSettings(RandomGenerator random) {
   }
 
   /** Alternates between blocks of 128 seeds, so that it is independent of the scenario's kind. */
-  static boolean hasIdleCores(long seed) {
+  static boolean usesAcceptanceVotes(long seed) {
     return (seed & 128) != 0;
   }
 

@@ -69,7 +69,7 @@ public final class RotationScenario implements Scenario {
     String engineName = AgreementEngines.NAMES.get(random.nextInt(AgreementEngines.NAMES.size()));
     simulation =
         new Simulation(SimulationSettings.create(seed, voterCounts).withEngineName(engineName));
-    simulation.setIdleCores(_ -> RandomSettings.hasIdleCores(seed));
+    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
   }
 
   @Override

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -34,7 +33,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private long clockOffsetMillis;
   private boolean alive = true;
   private boolean paused;
-  private BooleanSupplier idleCores = () -> false;
+  private long cpuPressurePercent;
   private IntSupplier checkCostFactor = () -> 1;
 
   /** Creates a process; {@code onFailure} receives an exception that escapes one of its tasks. */
@@ -69,13 +68,13 @@ public final class SimulatedProcess implements Scheduler, Workers {
     meanTaskNanos = nanos;
   }
 
-  void setIdleCores(BooleanSupplier condition) {
-    idleCores = condition;
+  void setCpuPressurePercent(long percent) {
+    cpuPressurePercent = percent;
   }
 
   @Override
-  public boolean hasIdleCores() {
-    return idleCores.getAsBoolean();
+  public long sampleCpuPressurePercent() {
+    return cpuPressurePercent;
   }
 
   void setCheckCostFactor(IntSupplier factor) {

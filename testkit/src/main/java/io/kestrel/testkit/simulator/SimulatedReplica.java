@@ -216,6 +216,13 @@ public final class SimulatedReplica {
         () -> simulation.getRandom().nextLong(maxPause.toNanos()), STARVED_RUN_NANOS);
   }
 
+  /** Sets what the running process measures. It delays no task. */
+  public void setCpuPressurePercent(long percent) {
+    if (running != null) {
+      running.process().setCpuPressurePercent(percent);
+    }
+  }
+
   /** Pauses the machine at the start of every {@code period}, until it is cancelled. */
   public Cancellable pausePeriodically(Duration pause, Duration period) {
     return startPauses(pause::toNanos, period.minus(pause).toNanos());
@@ -272,7 +279,6 @@ public final class SimulatedReplica {
         new SimulatedProcess(simulation.getEvents(), simulation.splitRandom(), this::onFailure);
     process.setClockOffsetMillis(clockOffsetMillis);
     process.setMeanTaskNanos(meanTaskNanos);
-    process.setIdleCores(() -> simulation.hasIdleCores(this));
     process.setCheckCostFactor(simulation::getCheckCostFactor);
     process.runTask(() -> startReplica(process));
     if (running == null) {
@@ -360,7 +366,11 @@ public final class SimulatedReplica {
         new Replica(
             simulation.getGenesis(),
             simulation.getKeys().getIdentityKey(member.name()),
-            simulation.createReplicaSettings(clusterId, pinnedConfiguration, batchInterval),
+            simulation.createReplicaSettings(
+                clusterId,
+                pinnedConfiguration,
+                batchInterval,
+                simulation.usesAcceptanceVotes(this)),
             hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage),
             storage,
             new SimulatedAddressProber(simulation, host, process),

@@ -62,7 +62,7 @@ public final class Simulation {
   private @Nullable Duration failoverTimeout;
   private int checkCostFactor = 1;
   private RunLayout runLayout = SimulatedStorage.SETTINGS.runLayout();
-  private Predicate<SimulatedReplica> idleCores = _ -> false;
+  private Predicate<SimulatedReplica> acceptanceVotes = _ -> false;
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
   public Simulation(SimulationSettings settings) {
@@ -100,9 +100,9 @@ public final class Simulation {
     return this;
   }
 
-  /** Selects the replicas whose machines have idle cores. The answer may change at any time. */
-  public Simulation setIdleCores(Predicate<SimulatedReplica> condition) {
-    idleCores = condition;
+  /** Selects the replicas that have the setting {@code acceptanceVotes} from their next start. */
+  public Simulation setAcceptanceVotes(Predicate<SimulatedReplica> condition) {
+    acceptanceVotes = condition;
     return this;
   }
 
@@ -125,8 +125,8 @@ public final class Simulation {
     return checkCostFactor;
   }
 
-  boolean hasIdleCores(SimulatedReplica replica) {
-    return idleCores.test(replica);
+  boolean usesAcceptanceVotes(SimulatedReplica replica) {
+    return acceptanceVotes.test(replica);
   }
 
   /** Starts every replica, and runs until every replica knows the banks. */
@@ -372,7 +372,10 @@ public final class Simulation {
 
   /** An operator would list the current members' addresses as seeds. */
   ReplicaSettings createReplicaSettings(
-      int clusterId, @Nullable PinnedConfiguration pin, @Nullable Duration batchInterval) {
+      int clusterId,
+      @Nullable PinnedConfiguration pin,
+      @Nullable Duration batchInterval,
+      boolean usesAcceptanceVotes) {
     List<String> seeds =
         replicas.stream()
             .filter(
@@ -396,6 +399,7 @@ public final class Simulation {
         failoverTimeout == null ? defaults.orderingTimeoutNanos() : failoverTimeout.toNanos(),
         defaults.backfillBytesPerSecond(),
         settings.everyVoterChecks(),
+        usesAcceptanceVotes,
         settings.getPayloads(clusterId));
   }
 

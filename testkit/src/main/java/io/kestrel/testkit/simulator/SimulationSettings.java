@@ -1,6 +1,7 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import java.time.Duration;
@@ -38,7 +39,7 @@ public record SimulationSettings(
         countByRegion,
         List.of(AgreementEngines.DEFAULT_NAME),
         new SnapshotInterval(200, 4_000),
-        Duration.ofMillis(10),
+        Duration.ofNanos(ReplicaSettings.createDefault(0, List.of()).batchIntervalNanos()),
         List.of(WideAreaPayloads.ONE_COPY),
         false);
   }

@@ -21,7 +21,7 @@ class BarrierOmissionTest {
   @Test
   void votersPrepareNoBarrierThatOmitsAVotedCut() {
     Simulation simulation =
-        new Simulation(SimulationSettings.create(1, 4, 4, 4)).setIdleCores(_ -> true);
+        new Simulation(SimulationSettings.create(1, 4, 4, 4)).setAcceptanceVotes(_ -> true);
     List<ScriptedLiar> voters =
         simulation.getReplicas(1).stream()
             .map(replica -> new ScriptedLiar(simulation, replica))

@@ -112,7 +112,7 @@ class PeerMessageFuzzTest {
    */
   private void runScenario(long seed) {
     createNetwork(seed);
-    simulation.setIdleCores(replica -> replica.getClusterId() == 2);
+    simulation.setAcceptanceVotes(replica -> replica.getClusterId() == 2);
     for (int clusterId = 0; clusterId < 3; clusterId++) {
       ScriptedLiar liar = new ScriptedLiar(simulation, simulation.getReplicas(clusterId).get(1));
       liar.setMessageRule(

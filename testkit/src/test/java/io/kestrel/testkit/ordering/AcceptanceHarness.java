@@ -97,6 +97,7 @@ final class AcceptanceHarness {
             replica.log,
             directory,
             roles,
+            /* requestsVotes= */ false,
             environment);
     List.of(gate, collector, voter).forEach(chains::addListener);
     gate.start();

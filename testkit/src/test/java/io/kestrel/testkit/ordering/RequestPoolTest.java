@@ -584,6 +584,7 @@ class RequestPoolTest {
                 coverage,
                 new ClusterCoverage(
                     harness.chains, directory, coverage::areAllBanksComplete, environment),
+                () -> 0,
                 settings,
                 scheduler),
             coverage,

@@ -182,7 +182,8 @@ class AcceptanceVoteTest {
   }
 
   private void createSimulation(int... voterCounts) {
-    simulation = new Simulation(SimulationSettings.create(1, voterCounts)).setIdleCores(_ -> true);
+    simulation =
+        new Simulation(SimulationSettings.create(1, voterCounts)).setAcceptanceVotes(_ -> true);
     simulation
         .getReplicas()
         .forEach(replica -> replica.setHooks(createStallingHooks(replica.getClusterId())));

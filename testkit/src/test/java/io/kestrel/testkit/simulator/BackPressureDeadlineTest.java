@@ -37,7 +37,7 @@ class BackPressureDeadlineTest {
   private ExchangeScenario scenario;
   private Simulation simulation;
   private int heavyBankId;
-  private boolean hasIdleCores;
+  private boolean usesAcceptanceVotes;
   private MaxLatency heavyLatency = new MaxLatency();
   private MaxLatency otherLatency = new MaxLatency();
 
@@ -60,10 +60,10 @@ class BackPressureDeadlineTest {
     assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
   }
 
-  /** Idle cores enable the acceptance votes, which must stay off a full link. */
+  /** Acceptance votes must stay off a full link. */
   @Test
-  void overloadDelaysOnlyItsSourceWithIdleCores() {
-    hasIdleCores = true;
+  void overloadDelaysOnlyItsSourceWithAcceptanceVotes() {
+    usesAcceptanceVotes = true;
     overloadDelaysOnlyItsSource(SINGAPORE);
   }
 
@@ -135,7 +135,7 @@ class BackPressureDeadlineTest {
   /** The seed also selects the region of the heavy bank. */
   private void startNetwork(long seed) {
     scenario = new ExchangeScenario(SimulationSettings.create(seed, 4, 4, 4));
-    simulation = scenario.simulation.setIdleCores(_ -> hasIdleCores);
+    simulation = scenario.simulation.setAcceptanceVotes(_ -> usesAcceptanceVotes);
     heavyBankId = SimulatedBanks.getFirstBankId((int) (seed % REGION_COUNT));
   }
 

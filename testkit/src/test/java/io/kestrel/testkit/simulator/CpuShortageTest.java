@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every machine of three regions is short of CPU. */
 class CpuShortageTest {
@@ -63,9 +62,6 @@ class CpuShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "About one seed in three refuses a few transfers",
-      withExceptions = AssertionError.class)
   void costlyTasksMoveNoCoordinatorAndRefuseNoTransfer() {
     for (long seed = 1; seed <= 20; seed++) {
       startNetwork(seed, replica -> replica.setTaskDuration(Duration.ofMillis(4)));

@@ -25,7 +25,7 @@ final class DeadlineScenario {
   DeadlineScenario(long seed, Duration idlePeriod, Duration warmUp) {
     simulation =
         new Simulation(SimulationSettings.create(seed, 4, 4, 4, 4, 4))
-            .setIdleCores(_ -> seed % 4 < 2)
+            .setAcceptanceVotes(_ -> seed % 4 < 2)
             .start();
     simulation.runFor(idlePeriod);
     submitTransfers(FRANKFURT, warmUp.plusMillis(37 * seed));

@@ -13,15 +13,12 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The highest latency of the healthy regions while a machine or a region fails under load. */
 @Execution(ExecutionMode.CONCURRENT)
 class FailoverDeadlineTest {
   /** A sync is two disk operations of up to this many milliseconds each. */
   private static final int SLOW_DISK_FACTOR = 100;
-
-  private static final long PARTLY_SENT_BATCH_SEED = 5;
 
   private Simulation simulation;
   private DeadlineScenario scenario;
@@ -102,20 +99,8 @@ class FailoverDeadlineTest {
         .isLessThan(1_300);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Two regions wait for the repair of a paused region's last batch.",
-      withExceptions = AssertionError.class)
-  void partlySentBatchOfAFlappingRegionDelaysNoOtherRegion() {
-    degradedOrFlappingCoordinatorLosesTheRoleAndDoesNotRegainIt(PARTLY_SENT_BATCH_SEED);
-  }
-
-  static LongStream listSeedsWithoutAPartlySentBatch() {
-    return listSeeds().filter(seed -> seed != PARTLY_SENT_BATCH_SEED);
-  }
-
   @ParameterizedTest
-  @MethodSource("listSeedsWithoutAPartlySentBatch")
+  @MethodSource("listSeeds")
   void degradedOrFlappingCoordinatorLosesTheRoleAndDoesNotRegainIt(long seed) {
     startNetwork(seed);
     scenario.submitTransfers(SINGAPORE, Duration.ofMillis(400));

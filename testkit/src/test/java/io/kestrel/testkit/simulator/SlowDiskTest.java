@@ -61,6 +61,21 @@ class SlowDiskTest {
         .isLessThan(Duration.ofSeconds(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 2_000})
+  void quorumWithASlowDiskRefusesNoWrite(int syncMillis) {
+    simulation = new Simulation(SimulationSettings.create(1, 4)).start();
+    simulation.getBanks().startTraffic(5);
+    simulation.getReplicas().getLast().setSyncDuration(Duration.ofMillis(syncMillis));
+    simulation.runFor(Duration.ofSeconds(8));
+
+    simulation.findLeader(0).kill();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(simulation.getLog().getCounts()).doesNotContainKey("outcome_refused");
+    assertThat(simulation.getLog().getCount("outcome_saved")).isGreaterThan(250);
+  }
+
   @Test
   void hungLeaderIsReplacedInTheUsualTimeOnceTheDisksAreFastAgain() {
     simulation = new Simulation(SimulationSettings.create(1, 4)).start();

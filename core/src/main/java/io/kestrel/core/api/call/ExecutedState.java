@@ -5,6 +5,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.WriteAvailability;
+import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;
@@ -14,6 +15,7 @@ import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class ExecutedState {
   private final ChainStore chains;
   private final CutExecutor executor;
   private final WriteAvailability availability;
+  private final BatchPacer pacer;
   private boolean draining;
 
   public ExecutedState(
@@ -33,7 +36,9 @@ public final class ExecutedState {
       EntryStore store,
       ChainStore chains,
       CutExecutor executor,
-      WriteAvailability availability) {
+      WriteAvailability availability,
+      BatchPacer pacer) {
+    this.pacer = pacer;
     this.ledger = ledger;
     this.store = store;
     this.chains = chains;
@@ -43,10 +48,6 @@ public final class ExecutedState {
 
   public int getClusterId() {
     return chains.getOwnClusterId();
-  }
-
-  public boolean isCoordinatingOtherClusters() {
-    return chains.isCoordinatingOtherClusters();
   }
 
   public long getSize() {
@@ -139,6 +140,7 @@ public final class ExecutedState {
             .setEpoch(getEpoch())
             .setMoveCount(ledger.getMoveCount())
             .setDraining(draining)
+            .setBatchIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(pacer.getIntervalNanos()))
             .setLedgerSize(getSize())
             .setExecutedTimeMillis(getExecutedTimeMillis(getClusterId()))
             .setNetworkEpoch(ledger.getTopology().networkEpoch());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.consensus.message.Proposal;
-import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
@@ -13,26 +12,22 @@ import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts the message delays of an agreement, on links so slow that nothing else matters. */
-class IdleCoresTest {
+class AgreementDelayTest {
   private static final long DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
   private long proposalCount;
-  private long spreadCount;
 
-  /** Without idle cores: proposal, attestation, prepare vote, certificate, commit vote. */
-  @ParameterizedTest
-  @CsvSource({"false, 5", "true, 3"})
-  void idleCoresSaveTheAttestationAndThePrepareCertificate(boolean idle, int expectedDelayCount) {
-    assertDelayCount(startSimulation(idle), expectedDelayCount);
+  /** The delays are: proposal, attestation, prepare vote, certificate, commit vote. */
+  @Test
+  void agreementTakesFiveMessageDelays() {
+    assertDelayCount(startSimulation(), 5);
   }
 
   @Test
   void sharedVerificationSavesTheAttestation() {
-    assertDelayCount(startSimulation(false).setCheckCostFactor(100_000), 4);
+    assertDelayCount(startSimulation().setCheckCostFactor(100_000), 4);
   }
 
   private void assertDelayCount(Simulation simulation, int expectedDelayCount) {
@@ -48,25 +43,8 @@ class IdleCoresTest {
     assertThat(200 / proposalCount).isEqualTo(expectedDelayCount);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void smallBundlesAreSpreadOnlyWithIdleCores(boolean idle) {
-    Simulation simulation = startSimulation(idle);
-
-    spreadCount = 0;
-    for (int step = 0; step < 50; step++) {
-      for (int count = 0; count < 20; count++) {
-        var _ = simulation.getBanks().submitNew(count % SimulatedBanks.BANKS_PER_REGION);
-      }
-      simulation.runFor(Duration.ofNanos(DELAY_NANOS));
-    }
-
-    assertThat(spreadCount > 0).isEqualTo(idle);
-  }
-
-  private Simulation startSimulation(boolean idle) {
-    Simulation simulation =
-        new Simulation(SimulationSettings.create(1, 10)).setIdleCores(_ -> idle);
+  private Simulation startSimulation() {
+    Simulation simulation = new Simulation(SimulationSettings.create(1, 10));
     simulation.getReplicas().forEach(replica -> replica.setHooks(createDelayingHooks()));
     simulation.start().getBanks().awaitReceipts(List.of(0), Duration.ofSeconds(20));
     return simulation;
@@ -88,10 +66,6 @@ class IdleCoresTest {
                       && proposal.round().height() > proposedHeight) {
                     proposedHeight = proposal.round().height();
                     proposalCount++;
-                  }
-                  if (topic == Topic.REQUESTS
-                      && ByteReader.decode(message, RequestBundle::decode).spread()) {
-                    spreadCount++;
                   }
                   environment
                       .scheduler()

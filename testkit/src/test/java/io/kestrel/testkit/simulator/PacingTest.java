@@ -1,0 +1,59 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The batch rate of three regions whose voters report CPU pressure. */
+class PacingTest {
+  private static final long SATURATED_PERCENT = 1_000;
+
+  private final Simulation simulation =
+      new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
+
+  @Test
+  void batchRateFallsToItsMinimumUnderPressureAndRecovers() {
+    simulation.getBanks().startTraffic(900);
+    assertThat(measureBatchesPerSecond(2)).isBetween(40L, 52L);
+
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(SATURATED_PERCENT));
+    assertThat(measureBatchesPerSecond(0)).isBetween(9L, 11L);
+    assertThat(measureBatchesPerSecond(2)).isBetween(9L, 11L);
+
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(0));
+    assertThat(measureBatchesPerSecond(2)).isBetween(40L, 52L);
+    assertThat(simulation.getLog().getCounts())
+        .doesNotContainKeys("term_changed", "view_changed", "outcome_refused");
+  }
+
+  @Test
+  void neitherLyingLeadersNorASlowRegionLowerAnotherRegionsRate() {
+    simulation.getBanks().startTraffic(900);
+    simulation.getReplicas(1).forEach(replica -> replica.setCpuPressurePercent(SATURATED_PERCENT));
+    for (int clusterId = 0; clusterId < 3; clusterId++) {
+      simulation.findLeader(clusterId).setCpuPressurePercent(Long.MAX_VALUE);
+    }
+
+    assertThat(measureBatchesPerSecond(0)).isGreaterThanOrEqualTo(40);
+    assertThat(measureBatchesPerSecond(2)).isGreaterThanOrEqualTo(40);
+  }
+
+  /** First lets the interval settle. */
+  private long measureBatchesPerSecond(int clusterId) {
+    simulation.runFor(Duration.ofSeconds(6));
+    long startHeight = getHeight(clusterId);
+    simulation.runFor(Duration.ofSeconds(1));
+    return getHeight(clusterId) - startHeight;
+  }
+
+  private long getHeight(int clusterId) {
+    return simulation
+        .getReplicas(clusterId)
+        .getFirst()
+        .getReplica()
+        .getStatus()
+        .ordering()
+        .height();
+  }
+}
