@@ -72,7 +72,7 @@ A vote would then wait for every voter instead of f, and the leader would propos
 ## Sharing the signatures
 
 Both objections fall if the attestations come *before* the proposal. The sender of a bundle names f + 1 verifiers, they attest to every voter, and the leader proposes what is attested. The vote's own rule is unchanged:
-shared verification only fills each voter's results sooner. [Exchange](../docs/exchange.md#shared-verification) has the steps, and [capacity](capacity.md#results) the runs.
+shared verification only fills each voter's results sooner. [Capacity](capacity.md#results) has the runs. It was [deleted](#one-way-to-check) in 0.4.0.
 
 | option | why not |
 | --- | --- |

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * An encoded proposal from which some requests have been removed.
  *
- * @param messageHash the hash of the whole proposal, which exposes a collision of digests
+ * @param payloadHash that of the payload, which ends the proposal; it exposes a collision of digests
  * @param remainder the proposal's bytes without the removed requests
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record CompactProposal(Hash messageHash, byte[] remainder, List<Reference> references)
+public record CompactProposal(Hash payloadHash, int payloadSizeBytes, byte[] remainder, List<Reference> references)
     implements Encodable {
   /** A removed request, which follows the next {@code gapBytes} of the remainder. */
   record Reference(long gapBytes, long digest) implements Encodable {
@@ -35,7 +35,7 @@ public record CompactProposal(Hash messageHash, byte[] remainder, List<Reference
   }
 
   /** Removes {@code requests}: views, in ascending order, of the payload that ends the message. */
-  public static CompactProposal create(byte[] message, Hash messageHash, List<Request> requests) {
+  public static CompactProposal create(byte[] message, Hash payloadHash, List<Request> requests) {
     ByteWriter remainder = new ByteWriter();
     List<Reference> references = new ArrayList<>(requests.size());
     int offset = 0;
@@ -46,16 +46,13 @@ public record CompactProposal(Hash messageHash, byte[] remainder, List<Reference
       offset = start + request.getSizeBytes();
     }
     remainder.writeRaw(message, offset, message.length - offset);
-    return new CompactProposal(messageHash, remainder.toByteArray(), references);
-  }
-
-  public static Hash computeMessageHash(byte[] message) {
-    return Hash.compute(Domain.PROPOSAL_MESSAGE, message);
+    return new CompactProposal(payloadHash, requests.isEmpty() ? 0 : requests.getFirst().getBuffer().length, remainder.toByteArray(), references);
   }
 
   public static CompactProposal decode(ByteReader reader) {
     return new CompactProposal(
         Hash.decode(reader),
+        reader.readNonNegativeInt("payloadSizeBytes"),
         reader.readBytes(Network.MAX_MESSAGE_BYTES),
         reader.readList(Payload.MAX_REQUEST_COUNT, Reference::decode));
   }
@@ -84,11 +81,11 @@ public record CompactProposal(Hash messageHash, byte[] remainder, List<Reference
       offset += gapBytes;
     }
     byte[] message = writer.writeRaw(remainder, offset, remainder.length - offset).takeBytes();
-    return computeMessageHash(message).equals(messageHash) ? message : null;
+    return payloadSizeBytes <= sizeBytes && Hash.compute(Domain.BATCH_PAYLOAD, message, sizeBytes - payloadSizeBytes, payloadSizeBytes).equals(payloadHash) ? message : null;
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.write(messageHash).writeBytes(remainder).writeList(references);
+    writer.write(payloadHash).writeInt(payloadSizeBytes).writeBytes(remainder).writeList(references);
   }
 }

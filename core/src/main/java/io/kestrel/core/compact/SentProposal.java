@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's latest proposal, and its compact encoding for each receiver. */
 final class SentProposal {
   private final byte[] message;
-  private final Hash messageHash;
+  private final Hash payloadHash;
   private final List<Request> requests;
   private final @Nullable CachedBundle[] bundles;
   private final Map<BitSet, byte[]> encodingsByHeldIndexes = new HashMap<>();
@@ -27,7 +27,7 @@ final class SentProposal {
 
   SentProposal(byte[] message, Proposal proposal, RequestCache cache) {
     this.message = message;
-    this.messageHash = CompactProposal.computeMessageHash(message);
+    this.payloadHash = proposal.batch().getHeader().payloadHash();
     this.requests =
         proposal.batch().decodePayload().requests().stream().map(MarkedRequest::request).toList();
     this.bundles = new @Nullable CachedBundle[requests.size()];
@@ -56,7 +56,7 @@ final class SentProposal {
         heldIndexes,
         _ ->
             CompactProposal.create(
-                    message, messageHash, heldIndexes.stream().mapToObj(requests::get).toList())
+                    message, payloadHash, heldIndexes.stream().mapToObj(requests::get).toList())
                 .toBytes());
   }
 

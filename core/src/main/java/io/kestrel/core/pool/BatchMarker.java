@@ -35,12 +35,12 @@ public final class BatchMarker {
    */
   public BitSet markKeys(PendingRequest pending, BitSet marks) {
     Request request = pending.request;
-    recentIds.prefetchKeys(pending.keys);
+    recentIds.prefetchKeys(pending.getKeys());
     int offset = 0;
     Set<TransferKey> indexedLinkKeys = pending.listIndexedLinkKeys();
     for (int index = 0; index < request.getTransferCount(); index++) {
       for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++, offset++) {
-        if (pending.isRecorded(offset, recentIds) || !batchKeys.add(pending.keys.get(offset))) {
+        if (pending.isRecorded(offset, recentIds) || !batchKeys.add(pending.getKeys().get(offset))) {
           marks.set(MarkedRequest.getMarkIndex(index, keyIndex));
         }
       }

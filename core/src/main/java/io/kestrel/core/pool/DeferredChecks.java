@@ -15,15 +15,12 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The small requests that clients gave this replica, and that it forwarded to the leader unchecked.
+ * The requests that clients gave this replica, and that it forwarded to the leader unchecked.
  * The leader and its checkers check them anyway. This replica does so only if it needs the result:
  * for its vote, to find the position of a duplicate, or because the leader has left the request
  * out. See journal/bank-signature-checks.md.
  */
 final class DeferredChecks {
-  /** A larger request costs little per transfer to check, and is often a file that is repeated. */
-  private static final int MAX_TRANSFER_COUNT = 64;
-
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
   /** How long checks come first again after the leader was slow, or ignored an unchecked bundle. */
@@ -54,8 +51,7 @@ final class DeferredChecks {
   /** Returns false if {@code pending} must be checked before it is forwarded. */
   boolean tryDefer(PendingRequest pending) {
     boolean deferred =
-        pending.submittedKeyCount <= MAX_TRANSFER_COUNT
-            && !mayBeResent(pending.request.getHeader())
+        !mayBeResent(pending.request.getHeader())
             && scheduler.getMonotonicNanos() >= suspensionEndNanos
             && uselessCheckBudget.getDelayNanos() == 0;
     if (deferred) {

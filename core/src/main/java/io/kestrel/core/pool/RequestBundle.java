@@ -15,19 +15,14 @@ import java.util.List;
  *
  * @param checked whether the sender has found the requests valid and new
  * @param spread whether every voter receives the bundle, ahead of a proposal that names its digests
- * @param verifiers the voters that verify the signatures for all; empty if each receiver does
  */
 public record RequestBundle(
-    List<Request> requests, boolean checked, boolean spread, List<PublicKey> verifiers)
+    List<Request> requests, boolean checked, boolean spread)
     implements Encodable {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   public RequestBundle(List<Request> requests, boolean checked) {
     this(requests, checked, /* spread= */ false);
-  }
-
-  public RequestBundle(List<Request> requests, boolean checked, boolean spread) {
-    this(requests, checked, spread, List.of());
   }
 
   public static RequestBundle decode(ByteReader reader) {
@@ -35,13 +30,11 @@ public record RequestBundle(
     return new RequestBundle(
         reader.readList(Payload.MAX_REQUEST_COUNT, Request::decode),
         reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readList(Configuration.MAX_VOTER_COUNT, PublicKey::decode));
+        reader.readBoolean());
   }
 
   @Override
   public void encode(ByteWriter writer) {
     writer.writeByte(VERSION).writeList(requests).writeBoolean(checked).writeBoolean(spread);
-    writer.writeList(verifiers);
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import java.util.LinkedHashMap;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
@@ -14,7 +15,6 @@ import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RelayBudgets;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.core.verification.RequestChecker;
-import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.MarkedRequest;
@@ -59,7 +59,6 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final RequestChecker<PendingRequest> checker;
-  private final SharedVerification<PendingRequest> sharedVerification;
   private final DeferredChecks deferredChecks;
   private final RecentTransferIds recentIds;
   private final RelayBudgets relayBudgets;
@@ -72,7 +71,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   public RequestPool(
       PublicKey identityKey,
-      SharedVerification<PendingRequest> sharedVerification,
+      RequestChecker<PendingRequest> checker,
       ChainStore chains,
       CutExecutor executor,
       AdmissionPolicy admission,
@@ -90,8 +89,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.router = router;
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
-    this.sharedVerification = sharedVerification;
-    this.checker = sharedVerification.getChecker();
+    this.checker = checker;
     this.recentIds = new RecentTransferIds(environment.random().nextLong());
     this.deferredChecks = new DeferredChecks(checker, scheduler);
     this.relayBudgets = new RelayBudgets(scheduler);
@@ -132,14 +130,15 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     PendingRequest pending = table.find(request);
     if (pending == null) {
       pending = Objects.requireNonNull(addRequest(request, identityKey, Origin.CLIENT));
-      boolean sharing = router.isSharingVerification() && router.findLeader() != null;
-      boolean deferred = (sharing || router.isFollowing()) && deferredChecks.tryDefer(pending);
+      boolean deferred = router.isFollowing() && deferredChecks.tryDefer(pending);
       if (deferred) {
         router.forwardUnchecked(pending);
       }
-      if (!deferred || (!sharing && router.isCheckingAhead())) {
+      if (!deferred || router.isCheckingAhead()) {
         checker.startCheck(pending, /* fromLeader= */ false);
       }
+    } else {
+      pending.hasLateListener = true;
     }
     pending.relay = null;
     pending.advanceOrigin(Origin.CLIENT);
@@ -153,8 +152,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onMessage(PublicKey sender, byte[] message) {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
     boolean prefetching = bundle.spread() && router.isFollowing();
-    boolean shared = !bundle.verifiers().isEmpty() && chains.findOwnChain() != null;
-    if (prefetching && !shared && !router.isCheckingAhead()) {
+    if (prefetching && !router.isCheckingAhead()) {
       return;
     }
     RelayBudgets.Relay relay = new RelayBudgets.Relay(sender, bundle.checked());
@@ -165,7 +163,6 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     FairQuota.PeerOwner peer = new FairQuota.PeerOwner(sender);
     PublicKey leader = router.findLeader();
     boolean fromLeader = sender.equals(leader);
-    List<@Nullable PendingRequest> entries = new ArrayList<>(bundle.requests().size());
     for (Request request : bundle.requests()) {
       PendingRequest pending = null;
       if (capacity.admitsFromPeer(peer, request) && !checker.isBacklogged(sender, request)) {
@@ -174,16 +171,12 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       } else {
         diagnostics.countEvent("peer_request_dropped");
       }
-      entries.add(pending);
       if (pending != null && (fromLeader || (bundle.spread() && !prefetching))) {
         pending.setInformedLeader(leader);
       }
-      if (pending != null && !shared) {
+      if (pending != null) {
         deferredChecks.startCheck(pending, fromLeader);
       }
-    }
-    if (shared) {
-      sharedVerification.addBundle(sender, message, bundle.verifiers(), entries);
     }
   }
 
@@ -200,10 +193,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return pending;
   }
 
-  public boolean hasStartedCheck(Request request) {
-    PendingRequest pending = table.find(request);
-    return pending != null && pending.getState() != RequestCheck.State.DEFERRED;
-  }
+
 
   private @Nullable PendingRequest findOrAddFromPeer(
       Request request, PublicKey peer, Origin origin, RelayBudgets.@Nullable Relay relay) {
@@ -345,7 +335,6 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       if (payload.nextConfiguration() != null) {
         // A removed voter's clients resend ordered requests, which only a check here answers.
         deferredChecks.suspendDeferral();
-        table.getAll().forEach(checker::revokeAttestations);
       }
       recentIds.addCertified(chain.getHeight(), payload);
       throttle.addCertified(chain.getHeight(), payload);
@@ -360,7 +349,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         // The client needs the positions of the duplicates.
         if (certified != null
             && !(marked.duplicates().isEmpty() && marked.partialMarks().isEmpty())) {
-          deferredChecks.startCheck(certified, /* forLeader= */ false);
+          checker.startCertifiedLookup(certified, marked);
         }
       }
     }
@@ -486,7 +475,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     while (!pending.listeners.isEmpty()) {
       SubmissionListener listener = pending.listeners.removeLast();
       if (valid) {
-        listener.onAccepted(findCurrentPositions(pending));
+        listener.onAccepted(findExecutedKeys(pending));
       } else if (returnMismatch != null) {
         listener.onRefused(Refusal.create(RefusalCode.INVALID_RETURN, "%s", returnMismatch));
       } else {
@@ -501,22 +490,24 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     }
   }
 
-  /** Adds to the look-up's result the IDs that have executed since. */
-  private long[] findCurrentPositions(PendingRequest pending) {
-    long[] positions = Arrays.copyOf(pending.getPositions(), pending.submittedKeyCount);
-    recentIds.prefetchKeys(pending.keys);
-    for (int index = 0; index < positions.length; index++) {
-      if (positions[index] == TransferIdIndex.ABSENT) {
-        positions[index] = recentIds.findPosition(pending.keys.get(index));
+  /** Returns the executed keys of a checked request, with their positions. */
+  private Map<TransferKey, Long> findExecutedKeys(PendingRequest pending) {
+    Map<TransferKey, Long> positionsByKey = new LinkedHashMap<>();
+    List<TransferKey> keys = pending.getKeys();
+    for (int index = 0; index < Math.min(keys.size(), pending.submittedKeyCount); index++) {
+      long position = pending.getPositions()[index];
+      if (position == TransferIdIndex.ABSENT && pending.hasLateListener) {
+        position = recentIds.findPosition(keys.get(index));
+      }
+      if (position >= 0) {
+        positionsByKey.put(keys.get(index), position);
       }
     }
-    return positions;
+    return positionsByKey;
   }
 
   private boolean isObsolete(PendingRequest pending, long nowNanos) {
-    // Without its attestations, each checker would have to verify a delayed request itself.
-    boolean retained = !pending.isPrefetched() || router.isSharingVerification();
-    long maxAgeNanos = isProposable(pending) && retained ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
+    long maxAgeNanos = isProposable(pending) && !pending.isPrefetched() ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
     return pending.isComplete()
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)

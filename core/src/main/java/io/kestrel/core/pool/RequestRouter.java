@@ -7,7 +7,6 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.verification.CheckCost;
 import io.kestrel.core.verification.CheckerSelection;
-import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -21,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Moves requests around the cluster. The replica that receives them spreads a large bundle to every
  * voter, so that the leader sends no payload. It forwards a small one to the leader, which relays
  * it to its checkers. Either way they have checked a request before it is proposed. A request that
- * the leader leaves out is broadcast, and then every voter can see the omission. At a high rate, a
- * spread bundle names the voters that verify it; see {@link SharedVerification}.
+ * the leader leaves out is broadcast, and then every voter can see the omission.
  */
 public final class RequestRouter {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
@@ -39,21 +37,18 @@ public final class RequestRouter {
   private final int clusterId;
   private final LeaderLocator leaderLocator;
   private final CheckerSelection checkers;
-  private final SharedVerification<PendingRequest> sharedVerification;
   private final Network network;
   private final Scheduler scheduler;
   private final LongSupplier pacedIntervalNanos;
   private final LongSupplier relayIntervalNanos;
   private final BundleQueue relayQueue;
   private final BundleQueue uncheckedQueue;
-  private final BundleQueue checkedQueue;
 
   /** {@code pacedIntervalNanos} gives the current time between batches. */
   public RequestRouter(
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       CheckerSelection checkers,
-      SharedVerification<PendingRequest> sharedVerification,
       LongSupplier pacedIntervalNanos,
       ReplicaSettings settings,
       Network network,
@@ -63,7 +58,6 @@ public final class RequestRouter {
     this.clusterId = settings.clusterId();
     this.leaderLocator = leaderLocator;
     this.checkers = checkers;
-    this.sharedVerification = sharedVerification;
     this.network = network;
     this.scheduler = scheduler;
     relayIntervalNanos = () -> pacedIntervalNanos.getAsLong() / 3;
@@ -73,11 +67,6 @@ public final class RequestRouter {
             scheduler,
             relayIntervalNanos,
             requests -> sendFirstTime(requests, /* checked= */ false));
-    checkedQueue =
-        new BundleQueue(
-            scheduler,
-            relayIntervalNanos,
-            requests -> sendFirstTime(requests, /* checked= */ true));
   }
 
   @Nullable PublicKey findLeader() {
@@ -105,17 +94,14 @@ public final class RequestRouter {
       return;
     }
     sendBundles(repeated, /* checked= */ true, /* spread= */ false, List.of(leader));
-    if (checkers.isSharing()) {
-      forwarded.forEach(checkedQueue::addRequest);
-    } else if (!forwarded.isEmpty()) {
+    if (!forwarded.isEmpty()) {
       sendFirstTime(forwarded, /* checked= */ true);
     }
   }
 
   /** Returns the usual time from a request's arrival at the leader to the end of its checks. */
   long getCheckDelayNanos() {
-    // Attestations reach all voters when they reach the leader.
-    return checkers.isSharing() ? 0 : 2 * relayIntervalNanos.getAsLong();
+    return 2 * relayIntervalNanos.getAsLong();
   }
 
   /**
@@ -140,10 +126,6 @@ public final class RequestRouter {
     return checkers.isCheckingAhead(scheduler.getMonotonicNanos());
   }
 
-  boolean isSharingVerification() {
-    return checkers.isSharing();
-  }
-
   void forwardUnchecked(PendingRequest pending) {
     pending.setInformedLeader(leaderLocator.findLeader());
     uncheckedQueue.addRequest(pending);
@@ -161,28 +143,15 @@ public final class RequestRouter {
     sendBundles(requests, /* checked= */ true, /* spread= */ false, directory.getVoters(clusterId));
   }
 
-  /**
-   * Called before a proposal. A relay that divides the verification must precede it; any other is
-   * useless if the proposal carries all its requests.
-   */
+  /** Called before a proposal, which makes a relay useless if it carries all its requests. */
   void finishRelay(boolean allProposed) {
-    if (checkers.isSharing()) {
-      relayQueue.sendBundle();
-    } else if (allProposed) {
+    if (allProposed) {
       relayQueue.clear();
     }
   }
 
   private void sendRelay(List<PendingRequest> requests) {
-    if (isShared(requests, /* checked= */ true)) {
-      sendFirstTime(requests, /* checked= */ true);
-    } else {
-      sendBundles(
-          requests,
-          /* checked= */ true,
-          /* spread= */ false,
-          checkers.selectRelayReceivers(scheduler.getMonotonicNanos()));
-    }
+    sendBundles(requests, /* checked= */ true, /* spread= */ false, checkers.selectRelayReceivers(scheduler.getMonotonicNanos()));
   }
 
   private void sendFirstTime(List<PendingRequest> requests, boolean checked) {
@@ -190,10 +159,7 @@ public final class RequestRouter {
     if (leader == null) {
       return;
     }
-    boolean spread =
-        isShared(requests, checked)
-            || requests.stream().mapToInt(pending -> pending.request.getSizeBytes()).sum()
-                >= MIN_SPREAD_BYTES;
+    boolean spread = requests.stream().mapToInt(pending -> pending.request.getSizeBytes()).sum() >= MIN_SPREAD_BYTES;
     List<PublicKey> receivers = new ArrayList<>();
     if (spread) {
       receivers.addAll(directory.getVoters(clusterId));
@@ -202,16 +168,6 @@ public final class RequestRouter {
     // The leader comes last, so that its proposal does not overtake the bundle.
     receivers.add(leader);
     sendBundles(requests, checked, spread, receivers);
-  }
-
-  /** A leader defers its own clients' checks only to share them, and nothing else starts them. */
-  private boolean isShared(List<PendingRequest> requests, boolean checked) {
-    return (!checked && !isFollowing())
-        || (checkers.isSharing()
-            && checkers.isWorthAttesting(
-                requests.stream()
-                    .mapToLong(pending -> CheckCost.estimateMicros(pending.request))
-                    .sum()));
   }
 
   private void sendBundles(
@@ -224,28 +180,14 @@ public final class RequestRouter {
         sizeBytes += requests.get(end++).request.getSizeBytes();
       }
       List<PendingRequest> part = requests.subList(start, end);
-      List<PublicKey> verifiers =
-          spread && isShared(part, checked)
-              ? sharedVerification.selectVerifiers(checked)
-              : List.of();
       RequestBundle bundle =
           new RequestBundle(
-              part.stream().map(pending -> pending.request).toList(), checked, spread, verifiers);
-      byte[] message =
-          new ByteWriter(sizeBytes + (verifiers.size() + 1) * PublicKey.SIZE)
-              .write(bundle)
-              .toByteArray();
+              part.stream().map(pending -> pending.request).toList(), checked, spread);
+      byte[] message = bundle.toBytes();
       for (PublicKey receiver : receivers) {
         if (!receiver.equals(directory.getIdentityKey())) {
           network.send(receiver, Topic.REQUESTS, message);
         }
-      }
-      if (!verifiers.isEmpty()) {
-        sharedVerification.addBundle(
-            directory.getIdentityKey(),
-            message,
-            verifiers,
-            new ArrayList<@Nullable PendingRequest>(part));
       }
       start = end;
     }

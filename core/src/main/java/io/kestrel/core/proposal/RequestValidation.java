@@ -52,16 +52,6 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
     return abstaining;
   }
 
-  @Override
-  public long estimateUnstartedMicros() {
-    long micros = 0;
-    for (MarkedRequest request : marked) {
-      micros +=
-          pool.hasStartedCheck(request.request()) ? 0 : CheckCost.estimateMicros(request.request());
-    }
-    return micros;
-  }
-
   /** Has the pool check every request that it does not hold. */
   private boolean areSignaturesValid() {
     if (lastUnchecked != null && lastUnchecked.isPooled() && !lastUnchecked.isComplete()) {

@@ -40,7 +40,6 @@ import io.kestrel.core.verification.CheckerSelection;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestChecker;
-import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -53,7 +52,6 @@ final class Ordering {
   final RequestPool requests;
   final ControlRecordPool controlRecords;
   final RequestAttestations attestations;
-  final SharedVerification<PendingRequest> sharedVerification;
   final LocalAgreement agreement;
   final BatchPacer pacer;
   final ReadBarriers readBarriers;
@@ -68,6 +66,7 @@ final class Ordering {
   private final Environment environment;
   private final ReplicatedState state;
   private final ClusterCoverage clusterCoverage;
+  private final RequestChecker<PendingRequest> checker;
   private final CheckerSelection checkers;
   private final AcceptanceGate acceptanceGate;
   private final AcceptanceCollector acceptanceCollector;
@@ -110,12 +109,7 @@ final class Ordering {
     pacer = new BatchPacer(settings, directory);
     checkers = new CheckerSelection(chains, directory, settings, environment.workers());
     attestations = new RequestAttestations(checkers, clusterCoverage, directory, environment);
-    sharedVerification =
-        new SharedVerification<>(
-            new RequestChecker<>(signing, idIndex, storage.entries(), environment),
-            chains,
-            directory,
-            environment);
+    checker = new RequestChecker<>(signing, idIndex, storage.entries(), environment);
     requests = createRequestPool(coverage);
     controlRecords =
         new ControlRecordPool(
@@ -148,7 +142,7 @@ final class Ordering {
     acceptanceVoter = createAcceptanceVoter(exchange);
     readBarriers.setChangeListener(agreement::scheduleStep);
     readiness.setChangeListener(agreement::scheduleStep);
-    sharedVerification.getChecker().addListener(agreement::onRequestsChecked);
+    checker.addListener(agreement::onRequestsChecked);
     coordinatorMonitor =
         new CoordinatorMonitor(
             signing,
@@ -167,7 +161,6 @@ final class Ordering {
 
   void addListeners() {
     state.chains.addListener(requests);
-    state.chains.addListener(checkers);
     state.chains.addListener(controlRecords);
     state.chains.addListener(epochChanges);
     state.chains.addListener(acceptanceGate);
@@ -197,14 +190,13 @@ final class Ordering {
             state.directory,
             this::findLeader,
             checkers,
-            sharedVerification,
             pacer::getIntervalNanos,
             settings,
             environment.network(),
             environment.scheduler());
     return new RequestPool(
         state.directory.getIdentityKey(),
-        sharedVerification,
+        checker,
         state.chains,
         state.executor,
         new AdmissionPolicy(settings.clusterId(), state.ledger, environment.scheduler()),

@@ -355,8 +355,6 @@ public final class Replica {
         Topic.CONTROL_RECORDS, Senders.KNOWN_PEERS, ordering.controlRecords::onMessage);
     dispatcher.addRoute(Topic.CHECKPOINTS, Senders.OWN_CLUSTER, api::onMessage);
     dispatcher.addRoute(Topic.ATTESTATIONS, Senders.OWN_CLUSTER, ordering.attestations::onMessage);
-    dispatcher.addRoute(
-        Topic.BUNDLE_ATTESTATIONS, Senders.OWN_CLUSTER, ordering.sharedVerification::onMessage);
     dispatcher.addRoute(Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     dispatcher.addRoute(Topic.READINESS, Senders.OWN_CLUSTER, readiness::onMessage);
     dispatcher.addRoute(

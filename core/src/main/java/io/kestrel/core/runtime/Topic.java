@@ -11,7 +11,6 @@ public enum Topic {
   /** Snapshot chunks and history, which must not queue in front of ordering. */
   BULK_SYNC(true),
   ATTESTATIONS(false),
-  BUNDLE_ATTESTATIONS(false),
   STATE_REPORTS(false),
   READINESS(false),
   /** The handshakes of datagram sessions, which the transport itself consumes. */

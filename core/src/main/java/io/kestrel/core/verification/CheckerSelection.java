@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The next one is a spare, which checks only if they are late. The choice affects speed alone, and
  * replicas may disagree on it. See journal/bank-signature-checks.md.
  */
-public final class CheckerSelection implements ChainListener {
+public final class CheckerSelection {
   /** A large cluster has more than f checkers, because the slowest of many is often late. */
   private static final int FAULTS_PER_EXTRA_CHECKER = 5;
 
@@ -35,20 +35,10 @@ public final class CheckerSelection implements ChainListener {
   /** Receiving one attestation costs about this much. */
   private static final int ATTESTATION_MICROS = 40;
 
-  // Voters share the signatures from when checking all would take the first number of cores, until
-  // it would take the second.
-  private static final double SHARING_START_CORES = 0.7;
-  private static final double SHARING_END_CORES = 0.55;
-
-  private static final long LOAD_PERIOD_MICROS = 500_000;
-
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final Workers workers;
   private final boolean everyVoterChecks;
-  private final DecayingSum recentCheckMicros =
-      new DecayingSum(TimeUnit.MICROSECONDS.toNanos(LOAD_PERIOD_MICROS));
-  private boolean sharing;
   private @Nullable PublicKey lastAttester;
   private long spareRelayEndNanos;
   private long dutyEndNanos = Long.MIN_VALUE;
@@ -102,11 +92,6 @@ public final class CheckerSelection implements ChainListener {
     return nowNanos < dutyEndNanos;
   }
 
-  /** Returns whether the cluster's rate calls for {@link SharedVerification}. */
-  public boolean isSharing() {
-    return sharing;
-  }
-
   /**
    * Returns whether {@code checkMicros} of checks cost more than f + 1 attestations. Those add a
    * message delay. A large network has fewer batches, so a voter can check a larger one itself for
@@ -120,18 +105,6 @@ public final class CheckerSelection implements ChainListener {
         && scaledMicros
             >= directory.scaleInterval(
                 (long) ATTESTATION_MICROS * chain.getConfiguration().getWeakQuorumSize());
-  }
-
-  @Override
-  public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
-    if (chain.getClusterId() == chains.getOwnClusterId()) {
-      recentCheckMicros.addAmount(
-          CheckCost.estimateMicros(payload.requests()) * workers.getCheckCostFactor(),
-          TimeUnit.MILLISECONDS.toNanos(batch.getHeader().timestampMillis()));
-      sharing =
-          recentCheckMicros.getSum() / LOAD_PERIOD_MICROS
-              > (sharing ? SHARING_END_CORES : SHARING_START_CORES);
-    }
   }
 
   /** Returns whom this replica, as the leader, sends requests ahead of their proposal. */
@@ -154,8 +127,7 @@ public final class CheckerSelection implements ChainListener {
     spareRelayEndNanos = nowNanos + SPARE_RELAY_NANOS;
   }
 
-  /** With f = 1, two checkers and the leader are a quorum that waits for no attestation. */
   private static int countActiveCheckers(int faultTolerance) {
-    return Math.max(2, faultTolerance + faultTolerance / FAULTS_PER_EXTRA_CHECKER);
+    return faultTolerance + faultTolerance / FAULTS_PER_EXTRA_CHECKER;
   }
 }

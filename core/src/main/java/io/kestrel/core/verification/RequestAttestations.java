@@ -69,9 +69,6 @@ public final class RequestAttestations {
 
     /** Returns whether {@link #resume} has met a gap in the ID index. */
     boolean isAbstaining();
-
-    /** Returns the cost of the requests whose checks {@link #resume} would have to start. */
-    long estimateUnstartedMicros();
   }
 
   public RequestAttestations(
@@ -108,7 +105,7 @@ public final class RequestAttestations {
   /**
    * Returns a resumable check of the requests of a fresh proposal, which replaces the last one.
    *
-   * @param ownCheck makes this replica's own check
+   * @param ownCheck makes this replica's own check, unless attestations make that unnecessary
    */
   public BooleanSupplier createCheck(
       Hash headerHash,
@@ -156,22 +153,11 @@ public final class RequestAttestations {
       return attestingCheck;
     }
     boolean isSpare = directory.getIdentityKey().equals(checkers.spare());
-    // After shared verification a voter has almost all results, and need not wait for a message.
-    boolean redundant =
-        selection.isSharing()
-            && ownCheck.estimateUnstartedMicros() <= checkMicros / configuration.voters().size();
-    if (redundant && isSpare) {
-      return attestingCheck;
-    }
     startWait(checkers.active().size() >= configuration.getFaultTolerance(), checkMicros, isSpare);
     return () -> {
       if (!isAttested(headerHash, configuration, leader)) {
-        if (!waiting) {
-          return isSpare ? attestingCheck.getAsBoolean() : resumeOwnCheck(ownCheck, headerHash);
-        }
-        if (!redundant || !resumeOwnCheck(ownCheck, headerHash)) {
-          return false;
-        }
+        return !waiting
+            && (isSpare ? attestingCheck.getAsBoolean() : resumeOwnCheck(ownCheck, headerHash));
       }
       timeoutCount = waiting ? 0 : timeoutCount;
       cancelWait();

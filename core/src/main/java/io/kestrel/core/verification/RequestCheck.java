@@ -1,5 +1,6 @@
 package io.kestrel.core.verification;
 
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -14,32 +15,16 @@ import org.jspecify.annotations.Nullable;
  * changes.
  */
 public abstract class RequestCheck {
-  /**
-   * A check takes one of these paths. {@link RequestChecker} makes every transition.
-   *
-   * <pre>
-   * DEFERRED ─▶ QUEUED ───────────────────────────────▶ VERIFYING ─▶ VALID or INVALID
-   *     └─────▶ AWAITING_ATTESTATIONS ─▶ UNATTESTED ────────┘
-   *                      └───────────────────┴────────▶ ATTESTED ──▶ VALID
-   * </pre>
-   *
-   * <p>RESOLVING precedes VALID if the look-up needs its second stage.
-   */
+  /** A check passes these in order, and skips some. {@link RequestChecker} makes every transition. */
   public enum State {
     /** Nothing on this replica needs the result yet. */
     DEFERRED,
     /** Waits for a worker. */
     QUEUED,
-    /** Other voters are verifying the signature. */
-    AWAITING_ATTESTATIONS,
-    /** The attestations are late, negative or of an ended epoch, so it waits for a worker too. */
-    UNATTESTED,
     /** A worker is verifying the signature and looking up the IDs. */
     VERIFYING,
     /** Follows {@link #VERIFYING} for a validly signed request with returns. */
     CHECKING_RETURNS,
-    /** f + 1 voters have verified the signature, and a worker is looking up the IDs. */
-    ATTESTED,
     /** The signature is valid, and the look-up waits for blocks of ID runs. */
     RESOLVING,
     VALID,
@@ -47,12 +32,6 @@ public abstract class RequestCheck {
   }
 
   public final Request request;
-
-  /**
-   * The keys to look up: the {@link #submittedKeyCount} of the transfers, then their first UETR
-   * links.
-   */
-  public final List<TransferKey> keys;
 
   public final int submittedKeyCount;
   final PublicKey bankKey;
@@ -62,11 +41,11 @@ public abstract class RequestCheck {
 
   State state = State.DEFERRED;
 
-  /** Whether this replica has itself found the signature valid. */
-  boolean verifiedLocally;
+  /** The marks of a request that was certified before its check, which then covers only those. */
+  @Nullable MarkedRequest certifiedMarks;
 
-  /** The links that the look-up needed besides {@link #keys}. Their positions come last. */
-  List<TransferKey> laterLinkKeys = List.of();
+  /** A worker lists them, so a request that is not checked here costs nothing per transfer. */
+  List<TransferKey> keys = List.of();
 
   long @Nullable [] positions;
 
@@ -81,9 +60,7 @@ public abstract class RequestCheck {
     this.request = request;
     this.bankKey = bankKey;
     this.sender = sender;
-    this.keys = RequestKeys.listKeys(request);
-    this.submittedKeyCount = keys.size();
-    RequestKeys.addUetrLinkKeys(request, keys);
+    this.submittedKeyCount = request.getKeyCount();
   }
 
   /** Returns false once nothing will read the result, so that a queued check can be skipped. */
@@ -109,8 +86,7 @@ public abstract class RequestCheck {
     Set<TransferKey> linkKeys = new HashSet<>();
     for (int index = submittedKeyCount; index < getPositions().length; index++) {
       if (getPositions()[index] >= 0) {
-        linkKeys.add(
-            index < keys.size() ? keys.get(index) : laterLinkKeys.get(index - keys.size()));
+        linkKeys.add(keys.get(index));
       }
     }
     return linkKeys;
@@ -129,7 +105,13 @@ public abstract class RequestCheck {
     return request.getHeader().bankId();
   }
 
-  final boolean acceptsAttestations() {
-    return state == State.AWAITING_ATTESTATIONS || state == State.UNATTESTED;
+  /** Returns whether the look-up began after the request's certification. */
+  public final boolean isCertifiedLookup() {
+    return certifiedMarks != null;
+  }
+
+  /** Returns the {@link #submittedKeyCount} keys of a complete check, then the UETR links that it needed. */
+  public final List<TransferKey> getKeys() {
+    return keys;
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.core.verification;
 
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
@@ -29,14 +30,11 @@ public final class RequestChecker<T extends RequestCheck> {
   /** About 0.7 ms of work: enough to pay for the hand-off, and small enough to spread a burst. */
   private static final int MAX_GROUP_SIZE = 16;
 
+  /** Spreads large requests over the workers. */
+  private static final int MAX_GROUP_MICROS = 1_000;
+
   /** Keeps the workers busy. Further requests wait where their order can still change. */
   private static final int MAX_RUNNING_GROUP_COUNT = 12;
-
-  /**
-   * When verifiers are overloaded, every voter has unattested requests. With more of the workers,
-   * those would displace the checks that the other voters wait for.
-   */
-  private static final int MAX_UNATTESTED_GROUP_COUNT = 2;
 
   /**
    * The workers may also hold as many requests as they have checked in a period this long. They
@@ -56,10 +54,8 @@ public final class RequestChecker<T extends RequestCheck> {
   private final Workers workers;
   private final List<Consumer<List<T>>> listeners = new ArrayList<>();
   private final CheckQueue<T> queue = new CheckQueue<>();
-  private final Deque<T> unattestedQueue = new ArrayDeque<>();
   private int runningGroupCount;
   private int runningRequestCount;
-  private int unattestedGroupCount;
 
   /** The requests checked, each with a weight that decays in {@link #THROUGHPUT_PERIOD_NANOS}. */
   private final DecayingSum recentRequestCount = new DecayingSum(THROUGHPUT_PERIOD_NANOS);
@@ -69,7 +65,7 @@ public final class RequestChecker<T extends RequestCheck> {
   private record Result(BitSet validIndexes, List<Lookup> lookups) {}
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Lookup(long[] positions, List<TransferKey> laterLinkKeys) {}
+  private record Lookup(long[] positions, List<TransferKey> keys) {}
 
   public RequestChecker(
       SigningContext signing, TransferIdIndex index, EntryStore store, Environment environment) {
@@ -92,7 +88,7 @@ public final class RequestChecker<T extends RequestCheck> {
   }
 
   public int getQueueSize() {
-    return queue.getSize() + unattestedQueue.size();
+    return queue.getSize();
   }
 
   /** Queues {@code check} if it is deferred. */
@@ -105,46 +101,12 @@ public final class RequestChecker<T extends RequestCheck> {
     }
   }
 
-  /**
-   * Verifies the signature of {@code check} here if it has relied on attestations. More than f
-   * voters of an ended epoch may be compromised.
-   */
-  public void revokeAttestations(T check) {
-    boolean isAccepted = check.state == State.VALID || check.state == State.RESOLVING;
-    if (check.state == State.ATTESTED || (isAccepted && !check.verifiedLocally)) {
-      queueUnattested(check);
-    }
-  }
-
-  void awaitAttestations(T check) {
+  /** Finds the marked keys of a certified request, unless its check has started. */
+  public void startCertifiedLookup(T check, MarkedRequest marked) {
     if (check.state == State.DEFERRED) {
-      check.state = State.AWAITING_ATTESTATIONS;
+      check.certifiedMarks = marked;
+      startCheck(check, /* fromLeader= */ false);
     }
-  }
-
-  /** Returns whether {@code check} was still waiting for attestations. */
-  boolean stopAwaitingAttestations(T check) {
-    boolean waiting = check.state == State.AWAITING_ATTESTATIONS && check.isResultNeeded();
-    if (waiting) {
-      queueUnattested(check);
-    }
-    return waiting;
-  }
-
-  /** Looks up the IDs of those {@code attested} whose signatures no worker is verifying yet. */
-  void acceptAttestations(List<T> attested) {
-    List<T> group = attested.stream().filter(RequestCheck::acceptsAttestations).toList();
-    group.forEach(check -> check.state = State.ATTESTED);
-    workers.submit(
-        Workers.Pool.VERIFICATION,
-        () -> new Result(new BitSet(0), findPositions(group)),
-        result -> applyResult(group, State.ATTESTED, result));
-  }
-
-  private void queueUnattested(T check) {
-    check.state = State.UNATTESTED;
-    unattestedQueue.add(check);
-    scheduleSubmission();
   }
 
   private void scheduleSubmission() {
@@ -155,7 +117,6 @@ public final class RequestChecker<T extends RequestCheck> {
           () -> {
             submitScheduled = false;
             submitGroups(1);
-            submitUnattestedGroups();
           });
     }
   }
@@ -164,7 +125,7 @@ public final class RequestChecker<T extends RequestCheck> {
     while (queue.getSize() >= minQueueSize
         && (runningGroupCount < MAX_RUNNING_GROUP_COUNT
             || runningRequestCount < recentRequestCount.getSum())) {
-      List<T> group = takeGroup(queue::pollRequest, State.QUEUED);
+      List<T> group = takeGroup();
       if (!group.isEmpty()) {
         runningGroupCount++;
         runningRequestCount += group.size();
@@ -180,34 +141,19 @@ public final class RequestChecker<T extends RequestCheck> {
     }
   }
 
-  private void submitUnattestedGroups() {
-    while (!unattestedQueue.isEmpty() && unattestedGroupCount < MAX_UNATTESTED_GROUP_COUNT) {
-      List<T> group = takeGroup(unattestedQueue::poll, State.UNATTESTED);
-      if (!group.isEmpty()) {
-        unattestedGroupCount++;
-        verifyGroup(
-            group,
-            () -> {
-              unattestedGroupCount--;
-              submitUnattestedGroups();
-            });
-      }
-    }
-  }
-
-  /** Skips the checks that have left {@code queuedState}, or whose result is no longer needed. */
-  private List<T> takeGroup(Supplier<@Nullable T> source, State queuedState) {
+  /** Skips the checks whose result is no longer needed. */
+  private List<T> takeGroup() {
     List<T> group = new ArrayList<>();
-    while (group.size() < MAX_GROUP_SIZE) {
-      T check = source.get();
+    int costMicros = 0;
+    while (group.size() < MAX_GROUP_SIZE && costMicros < MAX_GROUP_MICROS) {
+      T check = queue.pollRequest();
       if (check == null) {
         break;
       }
-      if (check.state == queuedState && check.isResultNeeded()) {
-        check.state = State.VERIFYING;
+      check.state = check.isResultNeeded() ? State.VERIFYING : State.DEFERRED;
+      if (check.state == State.VERIFYING) {
         group.add(check);
-      } else if (check.state == queuedState) {
-        check.state = State.DEFERRED;
+        costMicros += CheckCost.estimateMicros(check.request);
       }
     }
     return group;
@@ -226,7 +172,7 @@ public final class RequestChecker<T extends RequestCheck> {
 
   /** Takes a validly signed request out of its group if it has returns, and completes it later. */
   private void checkReturns(T check) {
-    if (!ReturnChecker.hasReturns(check.request)) {
+    if (check.isCertifiedLookup() || !ReturnChecker.hasReturns(check.request)) {
       return;
     }
     check.state = State.CHECKING_RETURNS;
@@ -248,49 +194,49 @@ public final class RequestChecker<T extends RequestCheck> {
     BitSet validIndexes = new BitSet(group.size());
     for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
       T check = group.get(checkIndex);
-      validIndexes.set(checkIndex, check.request.isSignedBy(signing, check.bankKey));
+      validIndexes.set(checkIndex, check.isCertifiedLookup() || check.request.isSignedBy(signing, check.bankKey));
     }
     return validIndexes;
   }
 
   private List<Lookup> findPositions(List<T> group) {
-    List<TransferKey> keys = new ArrayList<>(group.size());
-    group.forEach(check -> keys.addAll(check.keys));
-    long[] positions = index.findPositions(keys);
+    List<List<TransferKey>> keyLists = new ArrayList<>(group.size());
+    List<TransferKey> allKeys = new ArrayList<>();
+    for (T check : group) {
+      MarkedRequest marked = check.certifiedMarks;
+      keyLists.add(marked == null ? RequestKeys.listLookupKeys(check.request) : RequestKeys.listMarkedKeys(marked));
+      allKeys.addAll(keyLists.getLast());
+    }
+    long[] positions = index.findPositions(allKeys);
     List<Lookup> lookups = new ArrayList<>(group.size());
     int offset = 0;
     for (T check : group) {
-      int endOffset = offset + check.keys.size();
-      lookups.add(findLaterLinks(check, Arrays.copyOfRange(positions, offset, endOffset)));
-      offset = endOffset;
+      List<TransferKey> keys = keyLists.get(lookups.size());
+      Lookup lookup = new Lookup(Arrays.copyOfRange(positions, offset, offset + keys.size()), keys);
+      offset += keys.size();
+      lookups.add(keys.size() > check.submittedKeyCount ? addLaterLinks(check, lookup) : lookup);
     }
     return lookups;
   }
 
-  private Lookup findLaterLinks(T check, long[] positions) {
-    List<TransferKey> laterKeys =
-        RequestKeys.listLaterLinkKeys(
-            check.request, check.keys, check.submittedKeyCount, positions);
+  private Lookup addLaterLinks(T check, Lookup lookup) {
+    List<TransferKey> laterKeys = RequestKeys.listLaterLinkKeys(check.request, lookup.keys(), lookup.positions());
     return laterKeys.isEmpty()
-        ? new Lookup(positions, List.of())
+        ? lookup
         : new Lookup(
-            LongStream.concat(
-                    Arrays.stream(positions), Arrays.stream(index.findPositions(laterKeys)))
-                .toArray(),
-            laterKeys);
+            LongStream.concat(Arrays.stream(lookup.positions()), Arrays.stream(index.findPositions(laterKeys))).toArray(),
+            Stream.concat(lookup.keys().stream(), laterKeys.stream()).toList());
   }
 
-  /** A check that has left {@code runningState} has lost its attestations, and is queued again. */
+  /** A check that has left {@code runningState} has returns, which are checked first. */
   private void applyResult(List<T> group, State runningState, Result result) {
     List<T> completed = new ArrayList<>(group.size());
     for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
       T check = group.get(checkIndex);
       if (check.state == runningState) {
         check.positions = result.lookups().get(checkIndex).positions();
-        check.laterLinkKeys = result.lookups().get(checkIndex).laterLinkKeys();
-        check.verifiedLocally = result.validIndexes().get(checkIndex);
-        check.state =
-            check.verifiedLocally || runningState == State.ATTESTED ? State.VALID : State.INVALID;
+        check.keys = result.lookups().get(checkIndex).keys();
+        check.state = result.validIndexes().get(checkIndex) ? State.VALID : State.INVALID;
         if (check.state == State.VALID
             && check.lookupComplete
             && TransferIdIndex.hasUnresolved(check.positions)) {
@@ -304,23 +250,16 @@ public final class RequestChecker<T extends RequestCheck> {
     listeners.forEach(listener -> listener.accept(completed));
   }
 
-  @SuppressWarnings("ReferenceEquality") // The array identifies the look-up.
   private void resolvePositions(T check) {
-    long[] positions = check.getPositions();
-    // A check that loses its attestations starts again, with other positions.
-    BooleanSupplier isCurrent =
-        () -> check.state == State.RESOLVING && check.positions == positions;
     check.state = State.RESOLVING;
     index.resolvePositions(
-        Stream.concat(check.keys.stream(), check.laterLinkKeys.stream()).toList(),
-        positions,
-        () -> isCurrent.getAsBoolean() && check.isResultNeeded(),
+        check.keys,
+        check.getPositions(),
+        check::isResultNeeded,
         () -> {
-          if (isCurrent.getAsBoolean()) {
-            check.state = State.VALID;
-            finishLookup(check);
-            listeners.forEach(listener -> listener.accept(List.of(check)));
-          }
+          check.state = State.VALID;
+          finishLookup(check);
+          listeners.forEach(listener -> listener.accept(List.of(check)));
         });
   }
 

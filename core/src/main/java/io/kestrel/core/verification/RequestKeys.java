@@ -18,7 +18,7 @@ public final class RequestKeys {
 
   /** Returns the keys of each transfer in turn. */
   public static List<TransferKey> listKeys(Request request) {
-    List<TransferKey> keys = new ArrayList<>(request.getTransferCount());
+    List<TransferKey> keys = new ArrayList<>(request.getKeyCount());
     for (int index = 0; index < request.getTransferCount(); index++) {
       for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
         keys.add(request.getTransferKey(index, keyIndex));
@@ -27,13 +27,28 @@ public final class RequestKeys {
     return keys;
   }
 
-  /** Adds to {@code keys} the first link key of each transfer that has a UETR. */
-  static void addUetrLinkKeys(Request request, List<TransferKey> keys) {
+  /** Returns the keys, and then the first link key of each transfer that has a UETR. */
+  static List<TransferKey> listLookupKeys(Request request) {
+    List<TransferKey> keys = listKeys(request);
     for (int index = 0; index < request.getTransferCount(); index++) {
       if (request.hasUetr(index)) {
         keys.add(UetrLinks.deriveLinkKey(request.getTransferKey(index, 1), 0));
       }
     }
+    return keys;
+  }
+
+  static List<TransferKey> listMarkedKeys(MarkedRequest marked) {
+    Request request = marked.request();
+    List<TransferKey> keys = new ArrayList<>();
+    for (int index = 0; index < request.getTransferCount(); index++) {
+      for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
+        if (marked.isKeyRecorded(index, keyIndex)) {
+          keys.add(request.getTransferKey(index, keyIndex));
+        }
+      }
+    }
+    return keys;
   }
 
   /**
@@ -42,10 +57,10 @@ public final class RequestKeys {
    * @param positions those of {@code keys}, which end with the first links
    */
   static List<TransferKey> listLaterLinkKeys(
-      Request request, List<TransferKey> keys, int submittedKeyCount, long[] positions) {
+      Request request, List<TransferKey> keys, long[] positions) {
     List<TransferKey> laterKeys = new ArrayList<>();
     int offset = 0;
-    int linkOffset = submittedKeyCount;
+    int linkOffset = request.getKeyCount();
     for (int index = 0; linkOffset < keys.size(); offset += request.getKeyCount(index++)) {
       if (!request.hasUetr(index)) {
         continue;

@@ -29,8 +29,10 @@ public final class Request implements Encodable, Comparable<Request> {
   private final int end;
   private final RequestHeader header;
   private final int[] transferOffsets;
+  private final int keyCount;
 
-  private Request(byte[] buffer, int start, int end, RequestHeader header, int[] transferOffsets) {
+  private Request(byte[] buffer, int start, int end, RequestHeader header, int[] transferOffsets, int keyCount) {
+    this.keyCount = keyCount;
     this.buffer = buffer;
     this.start = start;
     this.end = end;
@@ -74,16 +76,18 @@ public final class Request implements Encodable, Comparable<Request> {
     int start = reader.getOffset();
     RequestHeader header = RequestHeader.decode(reader);
     int[] transferOffsets = new int[header.transferCount()];
+    int keyCount = transferOffsets.length;
     for (int index = 0; index < transferOffsets.length; index++) {
       transferOffsets[index] = reader.getOffset();
       TransferLayout.skipValidated(reader);
       if (!TransferLayout.isPlain(reader.getBuffer(), transferOffsets[index])) {
         header.validateExtendedTransfer(
             TransferLayout.getKind(reader.getBuffer(), transferOffsets[index]));
+        keyCount += TransferLayout.getKeyCount(reader.getBuffer(), transferOffsets[index]) - 1;
       }
     }
     reader.skip(Signature.SIZE);
-    return new Request(reader.getBuffer(), start, reader.getOffset(), header, transferOffsets);
+    return new Request(reader.getBuffer(), start, reader.getOffset(), header, transferOffsets, keyCount);
   }
 
   /** Returns an equal request that retains no other bytes of this one's buffer. */
@@ -93,7 +97,7 @@ public final class Request implements Encodable, Comparable<Request> {
     }
     int[] offsets = new int[transferOffsets.length];
     Arrays.setAll(offsets, index -> transferOffsets[index] - start);
-    return new Request(Arrays.copyOfRange(buffer, start, end), 0, end - start, header, offsets);
+    return new Request(Arrays.copyOfRange(buffer, start, end), 0, end - start, header, offsets, keyCount);
   }
 
   public RequestHeader getHeader() {
@@ -150,9 +154,14 @@ public final class Request implements Encodable, Comparable<Request> {
     return TransferLayout.getLegCount(buffer, transferOffsets[0]);
   }
 
+  /** Returns the number of keys of all transfers. */
+  public int getKeyCount() {
+    return keyCount;
+  }
+
   /** Returns the number of keys of the transfer at {@code index}: 1 or 2. */
   public int getKeyCount(int index) {
-    return TransferLayout.getKeyCount(buffer, transferOffsets[index]);
+    return keyCount == transferOffsets.length ? 1 : TransferLayout.getKeyCount(buffer, transferOffsets[index]);
   }
 
   public TransferKey getTransferKey(int index, int keyIndex) {
@@ -161,7 +170,7 @@ public final class Request implements Encodable, Comparable<Request> {
 
   /** Returns {@link Transfer#hasUetr} of the transfer at {@code index}. */
   public boolean hasUetr(int index) {
-    return TransferLayout.hasUetr(buffer, transferOffsets[index]);
+    return keyCount > transferOffsets.length && TransferLayout.hasUetr(buffer, transferOffsets[index]);
   }
 
   /** Returns key 0 of the transfer at {@code index}, which is its ID. */

@@ -58,7 +58,6 @@ final class WithholdingNetwork extends LyingNetwork {
       case null, default ->
           topic == Topic.CHECKPOINTS
               || topic == Topic.ATTESTATIONS
-              || topic == Topic.BUNDLE_ATTESTATIONS
               || exchange instanceof ExchangeMessage.BatchDelivery
               || exchange instanceof ExchangeMessage.Subscribe;
     };

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.byzantine;
 
+import io.kestrel.protocol.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.AgreementEngines;
@@ -181,7 +182,7 @@ class PeerMessageFuzzTest {
     CompactProposal proposal =
         CompactProposal.create(
             bundle,
-            CompactProposal.computeMessageHash(bundle),
+            Hash.ZERO,
             ByteReader.decode(bundle, RequestBundle::decode).requests());
     addMutatedCopies(Topic.COMPACT_PROPOSALS, proposal.toBytes())
         .forEach(message -> liar.send(peer, Topic.COMPACT_PROPOSALS, message));

@@ -334,9 +334,6 @@ long getAcceptedHeight(int clusterId, CutId term) {
   }
 
   private static List<Mutation> listRequestMutations() {
-    Detector bundleDetector =
-        Detector.create(
-            "byzantine.FalseBundleAttestationTest", "forgedRequestIsNotRecordedAndDeposesNobody");
     return List.of(
         new Mutation(
             "bank signature not verified",
@@ -345,20 +342,6 @@ long getAcceptedHeight(int clusterId, CutId term) {
             "true",
             createProposalDetector("FORGED_BANK_SIGNATURE"),
             "P7: .* which no bank signed"),
-        new Mutation(
-            "too few bundle attestations",
-            "core.verification.SharedVerification",
-            "cardinality() < configuration.getWeakQuorumSize()",
-            "cardinality() < configuration.getFaultTolerance()",
-            bundleDetector,
-            "view changes"),
-        new Mutation(
-            "exclusions of a bundle attestation ignored",
-            "core.verification.SharedVerification",
-            "excludedIndexes.or(exclusions);",
-            "",
-            bundleDetector,
-            "view changes"),
         new Mutation(
             "too few attestations",
             "core.verification.RequestAttestations",
@@ -376,7 +359,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "duplicate check skips the same batch",
             "core.pool.BatchMarker",
-            "|| !batchKeys.add(pending.keys.get(offset))",
+            "|| !batchKeys.add(pending.getKeys().get(offset))",
             "",
             createProposalDetector("REQUEST_TWICE_IN_BATCH"),
             "P4: "),

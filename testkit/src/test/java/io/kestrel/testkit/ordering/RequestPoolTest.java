@@ -1,5 +1,6 @@
 package io.kestrel.testkit.ordering;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.PeerDirectory;
@@ -20,11 +21,9 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.verification.BundleAttestation;
 import io.kestrel.core.verification.CheckerSelection;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestChecker;
-import io.kestrel.core.verification.SharedVerification;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
@@ -88,7 +87,6 @@ class RequestPoolTest {
   private final ManualWorkers workers = new ManualWorkers();
   private final PublicKey peer = getVoterKey(1);
   private final List<RequestBundle> sentBundles = new ArrayList<>();
-  private SharedVerification<PendingRequest> verification;
   private final RequestPool pool = createPool();
   private @Nullable PublicKey leader;
   private boolean isIndexComplete = true;
@@ -306,7 +304,7 @@ class RequestPoolTest {
 
     assertThat(sentBundles).containsExactly(new RequestBundle(List.of(first, second), false));
     assertThat(firstAnswer.positions).isNull();
-    assertThat(secondAnswer.positions).containsExactly(position, TransferIdIndex.ABSENT);
+    assertThat(secondAnswer.positions).containsExactly(position);
   }
 
   @Test
@@ -369,43 +367,6 @@ class RequestPoolTest {
     assertThat(pool.selectRequests(0, Integer.MAX_VALUE, true)).hasSize(20);
   }
 
-  /** Voters 1 and 2 are f + 1. A forged request that they attest shows that it was not verified. */
-  @ParameterizedTest
-  @CsvSource({"1, false, 0", "2, true, 0", "2, false, 1"})
-  void reliesOnlyOnAttestationsOfFPlusOneVoters(
-      int secondVoter, boolean secondExcludes, int expectedCount) {
-    Hash bundleHash = receiveSharedBundle(forgeRequest(BANK, 1), secondVoter);
-    receiveAttestation(1, bundleHash, /* excluded= */ false);
-    receiveAttestation(secondVoter, bundleHash, secondExcludes);
-    finishChecks();
-
-    assertThat(selectRequests()).hasSize(expectedCount);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void attestationsEndWithTheirEpoch(boolean isLookupComplete) {
-    Request valid = createRequest(BANK, 1);
-    for (Request request : List.of(forgeRequest(BANK, 1), valid)) {
-      Hash bundleHash = receiveSharedBundle(request, 2);
-      receiveAttestation(1, bundleHash, /* excluded= */ false);
-      receiveAttestation(2, bundleHash, /* excluded= */ false);
-    }
-    if (isLookupComplete) {
-      finishChecks();
-    }
-
-    certify(
-        new Payload(
-            List.of(), List.of(), List.of(), List.of(), genesis.getConfigurations().getFirst()));
-    workers.runTasks();
-    workers.deliverResults();
-    assertThat(selectRequests()).isEmpty();
-    finishChecks();
-
-    assertThat(selectRequests()).map(MarkedRequest::request).containsExactly(valid);
-  }
-
   @Test
   void requestOfAPeerRetainsNoOtherPartOfItsBundle() {
     Request request = createRequest(BANK, 1);
@@ -418,31 +379,6 @@ class RequestPoolTest {
     assertThat(pooled).isEqualTo(request);
     assertThat(pooled.getTransferKey(0)).isEqualTo(request.getTransferKey(0));
     assertThat(pooled.getBuffer().length).isEqualTo(request.getSizeBytes());
-  }
-
-  @Test
-  void repeatedBundleWithOtherVerifiersCausesNoCheck() {
-    Request request = createRequest(BANK, 1);
-    var _ = receiveSharedBundle(request, 2);
-    var _ = receiveSharedBundle(request, 0);
-    finishChecks();
-
-    assertThat(selectRequests()).isEmpty();
-  }
-
-  private Hash receiveSharedBundle(Request request, int secondVerifier) {
-    byte[] message =
-        new RequestBundle(List.of(request), false, true, List.of(peer, getVoterKey(secondVerifier)))
-            .toBytes();
-    pool.onMessage(peer, message);
-    return BundleAttestation.computeBundleHash(message);
-  }
-
-  private void receiveAttestation(int voter, Hash bundleHash, boolean excluded) {
-    BitSet excludedIndexes = new BitSet();
-    excludedIndexes.set(0, excluded);
-    verification.onMessage(
-        getVoterKey(voter), new BundleAttestation(bundleHash, excludedIndexes).toBytes());
   }
 
   private RefusalCode floodUntilRefused(int bankId, int transfersPerRequest) {
@@ -563,16 +499,10 @@ class RequestPoolTest {
         new PeerDirectory(getVoterKey(0), harness.chains, harness.ledger, scheduler);
     ReplicaSettings settings = ReplicaSettings.createDefault(0, List.of());
     IndexCoverage coverage = new Coverage();
-    verification =
-        new SharedVerification<>(
-            new RequestChecker<>(signing, new LocalIndex(), harness.storage.entries(), environment),
-            harness.chains,
-            directory,
-            environment);
     RequestPool created =
         new RequestPool(
             getVoterKey(0),
-            verification,
+new RequestChecker<>(signing, new LocalIndex(), harness.storage.entries(), environment),
             harness.chains,
             harness.executor,
             new AdmissionPolicy(0, harness.ledger, scheduler),
@@ -592,7 +522,6 @@ class RequestPoolTest {
                 directory,
                 () -> leader,
                 new CheckerSelection(harness.chains, directory, settings, workers),
-                verification,
                 settings::batchIntervalNanos,
                 settings,
                 new RecordingNetwork(),
@@ -662,8 +591,8 @@ class RequestPoolTest {
     }
 
     @Override
-    public void onAccepted(long[] recordedPositions) {
-      positions = recordedPositions;
+    public void onAccepted(Map<TransferKey, Long> positionsByKey) {
+      positions = positionsByKey.values().stream().mapToLong(Long::longValue).toArray();
     }
   }
 

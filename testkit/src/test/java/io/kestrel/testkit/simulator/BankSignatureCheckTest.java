@@ -48,33 +48,6 @@ class BankSignatureCheckTest {
     assertThat(relayReceivers).hasSize(3);
   }
 
-  @Test
-  void atAHighRateEachVoterChecksItsShare() {
-    simulation.setCheckCostFactor(100_000);
-
-    var _ = listCheckingVoters(List.of());
-
-    int requestCount = BURST_COUNT * REQUESTS_PER_BURST;
-    assertThat(schemes)
-        .extracting(CountingScheme::getRequestVerificationCount)
-        .allSatisfy(
-            count -> assertThat(count).isBetween(requestCount / 4L, requestCount * 6L / 10));
-    assertThat(simulation.getLog().getCount("bundle_attestation_timeout")).isZero();
-  }
-
-  @Test
-  void silentVerifierDelaysOneBundleAndIsThenAvoided() {
-    simulation.setCheckCostFactor(100_000);
-
-    var _ = listCheckingVoters(List.of(5));
-
-    assertThat(simulation.getLog().getCount("bundle_attestation_timeout"))
-        .isPositive()
-        .isLessThan(2 * VOTER_COUNT);
-    assertThat(schemes.get(5).getRequestVerificationCount()).isLessThan(2 * REQUESTS_PER_BURST);
-    assertThat(simulation.getLog().getCount("view_changed")).isZero();
-  }
-
   /** Saves the requests, and returns the voters that verified at least half as many signatures. */
   private List<Integer> listCheckingVoters(List<Integer> silentVoters) {
     for (int voter = 0; voter < VOTER_COUNT; voter++) {
@@ -124,7 +97,7 @@ class BankSignatureCheckTest {
                     relayReceivers.add(peer);
                   }
                   if (!dropsAttestations
-                      || (topic != Topic.ATTESTATIONS && topic != Topic.BUNDLE_ATTESTATIONS)) {
+                      || topic != Topic.ATTESTATIONS) {
                     environment.network().send(peer, topic, message);
                   }
                 });

@@ -1,5 +1,6 @@
 package io.kestrel.core.api.submission;
 
+import java.util.Map;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
@@ -79,16 +80,13 @@ public final class Submissions {
     }
 
     @Override
-    public void onAccepted(long[] positions) {
-      int offset = 0;
-      for (int index = 0; index < request.getTransferCount(); index++) {
-        for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
-          long position = positions[offset++];
-          if (position >= 0 && removeWait(request.getTransferKey(index, keyIndex), this)) {
-            queueReceipt(session.earlierReceipts, position);
-          }
-        }
-      }
+    public void onAccepted(Map<TransferKey, Long> positionsByKey) {
+      positionsByKey.forEach(
+          (key, position) -> {
+            if (removeWait(key, this)) {
+              queueReceipt(session.earlierReceipts, position);
+            }
+          });
       session.earlierReceipts.resume();
     }
 
