@@ -25,6 +25,9 @@ final class KeyLookup {
   private final List<IdStore.RemoteRead> remoteReads = new ArrayList<>();
   private final List<RunFile> damagedRuns = new ArrayList<>();
 
+  /** The only keys that {@code positions} can have. */
+  private record Candidates(RangeSet positions, RunFile.Probe probe) {}
+
   KeyLookup(List<TransferKey> keys, int maxReadCount) {
     this.keys = keys;
     this.maxReadCount = maxReadCount;
@@ -33,13 +36,11 @@ final class KeyLookup {
     Arrays.fill(positions, TransferIdIndex.ABSENT);
   }
 
-  IdStore.Lookup searchView(IndexView view, RangeSet excluded) {
+  IdStore.Lookup searchView(IndexView view, List<SummaryFilter> summaries, RangeSet excluded) {
     view.openTable.findKeys(rows, positions);
     view.closedTables.forEach(table -> table.findKeys(rows, positions));
     RunFile.Probe probe = new RunFile.Probe(rows);
-    for (RunFile run : view.localRuns) {
-      probeRun(run, probe, index -> readPosition(run, index));
-    }
+    searchLocalRuns(view, summaries, probe);
     if (!view.remoteRuns.isEmpty()) {
       RangeSet required = view.unindexedPositions.computeDifference(excluded);
       for (RunFile run : view.remoteRuns) {
@@ -60,6 +61,21 @@ final class KeyLookup {
 
   List<RunFile> getDamagedRuns() {
     return damagedRuns;
+  }
+
+  private void searchLocalRuns(IndexView view, List<SummaryFilter> summaries, RunFile.Probe probe) {
+    List<Candidates> candidateLists = new ArrayList<>(summaries.size());
+    for (SummaryFilter summary : summaries) {
+      RangeSet coveredPositions = summary.getCoveredPositions();
+      candidateLists.add(new Candidates(coveredPositions, new RunFile.Probe(rows, summary.listCandidates(rows))));
+    }
+    for (RunFile run : view.localRuns) {
+      RunFile.Probe runProbe = probe;
+      for (Candidates candidates : candidateLists) {
+        runProbe = candidates.positions.containsRange(run.getRange()) ? candidates.probe : runProbe;
+      }
+      probeRun(run, runProbe, index -> readPosition(run, index));
+    }
   }
 
   private void probeRun(RunFile run, RunFile.Probe probe, IntConsumer onMatch) {

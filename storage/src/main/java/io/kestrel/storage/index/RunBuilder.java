@@ -18,6 +18,11 @@ final class RunBuilder implements AutoCloseable {
   /** A few milliseconds of work. */
   private static final int PARTITIONS_PER_STEP = 4;
 
+  private static final int MAX_SUMMARY_COUNT = 4;
+
+  /** Summaries beyond the first may take this much together with it. */
+  private static final long MAX_SUMMARY_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final IndexCatalog catalog;
   private final RunLayout layout;
   private final MerkleNodeSource nodes;
@@ -33,6 +38,9 @@ final class RunBuilder implements AutoCloseable {
   private final List<RunMerge> merges = new ArrayList<>();
 
   private long mergeGeneration;
+
+  /** Those of the newest spans, in ascending order. */
+  private volatile List<SummaryFilter> summaries = List.of();
 
   RunBuilder(IndexCatalog catalog, RunLayout layout, MerkleNodeSource nodes, long hashSeed) {
     this.catalog = catalog;
@@ -86,7 +94,9 @@ final class RunBuilder implements AutoCloseable {
         RunWriter writer =
             catalog.createWriter(
                 new RunManifest.Header(range, root, rowCount, layout.blockLevel()));
-        writeRows(writer, sorter.sortRows(tables));
+        long[] sortedRows = sorter.sortRows(tables);
+        writeRows(writer, sortedRows);
+        addToSummary(range, sortedRows, (int) rowCount, generation);
         catalog.addLocalRun(writer, generation);
       }
       catalog.removeTables(tables);
@@ -94,6 +104,32 @@ final class RunBuilder implements AutoCloseable {
       unusedTable.set(tables.getFirst());
       return true;
     }
+  }
+
+  /** Thread-safe. */
+  List<SummaryFilter> listSummaries() {
+    long generation = catalog.getGeneration();
+    return summaries.stream().filter(summary -> summary.generation == generation).toList();
+  }
+
+  /** Skips a backfilled range whose span has no summary. */
+  private void addToSummary(PositionRange range, long[] rows, int rowCount, long generation) {
+    PositionRange span =
+        RunLayout.getRange(layout.getBaseLevel() + SummaryFilter.RANGE_COUNT_LEVEL, range.start());
+    List<SummaryFilter> current = new ArrayList<>(summaries);
+    current.removeIf(summary -> summary.generation != generation);
+    if (catalog.getView().openTable.getRange().start() < span.end()
+        && (current.isEmpty() || current.getLast().span.end() <= span.start())) {
+      SummaryFilter added = new SummaryFilter(span, generation, hashSeed);
+      if (current.size() >= Math.clamp(MAX_SUMMARY_BYTES / added.getSizeBytes(), 1, MAX_SUMMARY_COUNT)) {
+        current.removeFirst();
+      }
+      current.add(added);
+    }
+    summaries = current;
+    current.stream()
+        .filter(summary -> summary.span.equals(span))
+        .forEach(summary -> summary.addRange(range, rows, rowCount));
   }
 
   /** Continues the smallest merge, and closes the runs that have left the view. */

@@ -1,5 +1,6 @@
 package io.kestrel.storage.index;
 
+import java.util.stream.IntStream;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunFilter;
@@ -40,13 +41,20 @@ final class RunFile implements AutoCloseable {
   /** The arrays that one look-up uses for all runs. */
   static final class Probe {
     private final long[] keys;
+    private final int[] keyIndexes;
     private final long[] keyHashes;
     private final long[] lineOffsets;
     private final long[] lines;
 
     Probe(long[] keys) {
+      this(keys, IntStream.range(0, keys.length / IdRows.WORD_COUNT).toArray());
+    }
+
+    /** Probes only the keys at {@code keyIndexes}. */
+    Probe(long[] keys, int[] keyIndexes) {
       this.keys = keys;
-      keyHashes = new long[Math.min(PROBE_GROUP_SIZE, keys.length / IdRows.WORD_COUNT)];
+      this.keyIndexes = keyIndexes;
+      keyHashes = new long[Math.min(PROBE_GROUP_SIZE, keyIndexes.length)];
       lineOffsets = new long[keyHashes.length];
       lines = new long[keyHashes.length * RunFilter.LINE_WORD_COUNT];
     }
@@ -99,7 +107,7 @@ final class RunFile implements AutoCloseable {
 
   /** Passes the index of each key that this run may have to {@code onMatch}. */
   void probeFilters(Probe probe, IntConsumer onMatch) {
-    int keyCount = header.rowCount() == 0 ? 0 : probe.keys.length / IdRows.WORD_COUNT;
+    int keyCount = header.rowCount() == 0 ? 0 : probe.keyIndexes.length;
     for (int first = 0; first < keyCount; first += PROBE_GROUP_SIZE) {
       int count = Math.min(PROBE_GROUP_SIZE, keyCount - first);
       locateLines(probe, first, count);
@@ -112,7 +120,7 @@ final class RunFile implements AutoCloseable {
                   .formatted(probe.lineOffsets[index], name));
         }
         if (RunFilter.mayContainKey(probe.keyHashes[index], probe.lines, line)) {
-          onMatch.accept(first + index);
+          onMatch.accept(probe.keyIndexes[first + index]);
         }
       }
     }
@@ -183,7 +191,7 @@ final class RunFile implements AutoCloseable {
     int filterBytes = header.getFilterBytes(0);
     int lastFilterBytes = header.getFilterBytes(lastPartition);
     for (int index = 0; index < count; index++) {
-      int keyOffset = (firstKey + index) * IdRows.WORD_COUNT;
+      int keyOffset = probe.keyIndexes[firstKey + index] * IdRows.WORD_COUNT;
       int partition = manifest.findPartition(probe.keys, keyOffset);
       if (!isFilterVerified[partition]) {
         var _ = readFilters(partition, partition + 1);
