@@ -62,7 +62,7 @@ public final class EntryLayout {
   /** Returns the result of the transfer entry at {@code entryOffset}. */
   public static ResultCode getResult(byte[] buffer, int entryOffset) {
     int offset = getTransferOffset(buffer, entryOffset);
-    return ResultCode.getByNumber(buffer[offset + TransferLayout.getSize(buffer, offset)] & 0xff);
+    return getResultAt(buffer, getResultOffset(buffer, offset));
   }
 
   /** Returns {@link TransferLinks#payeeBankId} of a transfer entry. */
@@ -83,9 +83,26 @@ public final class EntryLayout {
    * transferOffset}.
    */
   static boolean isCreditCopy(byte[] buffer, int transferOffset) {
-    int resultOffset = transferOffset + TransferLayout.getSize(buffer, transferOffset);
+    int resultOffset = getResultOffset(buffer, transferOffset);
     return buffer[resultOffset] == ResultCode.OK.getNumber()
-        && buffer[resultOffset + 1] == TransferLinks.UNLINKED;
+        && !isInPayerStatement(buffer, resultOffset);
+  }
+
+  /** Returns where the result follows the transfer at {@code transferOffset} of an entry. */
+  public static int getResultOffset(byte[] buffer, int transferOffset) {
+    return transferOffset + TransferLayout.getSize(buffer, transferOffset);
+  }
+
+  public static ResultCode getResultAt(byte[] buffer, int resultOffset) {
+    return ResultCode.getByNumber(buffer[resultOffset] & 0xff);
+  }
+
+  public static boolean isInPayerStatement(byte[] buffer, int resultOffset) {
+    return buffer[resultOffset + 1] != TransferLinks.UNLINKED;
+  }
+
+  public static boolean isInPayeeStatement(byte[] buffer, int resultOffset) {
+    return buffer[skipVarLong(buffer, resultOffset + 1)] != TransferLinks.UNLINKED;
   }
 
   /** Returns the links of a transfer entry. */

@@ -1,5 +1,6 @@
 package io.kestrel.storage.balances;
 
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
@@ -25,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * lock. That holder may therefore read them without it.
  */
 public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
-  private static final int STEP_BYTES = 1 << 20;
-  private static final int PREFETCH_ENTRY_COUNT = 128;
+  private static final int STEP_BYTES = 256 << 10;
 
   private static final String SAMPLES_FILE_NAME = "samples";
   private static final String IMPORTED_FILE_NAME = "samples.tmp";
@@ -45,8 +45,8 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
 
   private final Directory directory;
   private final EntryStore entries;
-  private final long[] prefetchedIds = new long[2 * PREFETCH_ENTRY_COUNT];
-  private final int[] prefetchedRows = new int[prefetchedIds.length];
+  private final Postings postings = new Postings();
+  private final int[] postingRows = new int[postings.accountIds.length];
   private RowTable accounts = new RowTable(COLUMN_COUNT);
 
   /** Has only the accounts that have had a reservation. */
@@ -148,7 +148,7 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     }
     long minInterval = MIN_SEGMENTS_PER_SAVE * entries.getSegmentEntryCount();
     long end = Math.min(entries.getSize(), (indexedSize / minInterval + 1) * minInterval);
-    List<byte[]> page = entries.readEntries(new PositionRange(indexedSize, end), STEP_BYTES);
+    PackedEntries page = entries.readPackedEntries(new PositionRange(indexedSize, end), STEP_BYTES);
     addEntries(file, page);
     if (!isDamaged && !page.isEmpty() && indexedSize % computeSaveInterval() == 0) {
       saveState(file);
@@ -224,67 +224,40 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
     savedSampleBytes = file.getSampleCount() * SampleFile.FRAME_BYTES;
   }
 
-  private synchronized void addEntries(SampleFile file, List<byte[]> page) {
-    long position = indexedSize;
+  private synchronized void addEntries(SampleFile file, PackedEntries page) {
+    long firstPosition = indexedSize;
     try {
-      for (int index = 0; index < page.size(); index++) {
-        if (index % PREFETCH_ENTRY_COUNT == 0) {
-          prefetchAccounts(
-              page.subList(index, Math.min(page.size(), index + PREFETCH_ENTRY_COUNT)));
+      for (int first = 0; first < page.size(); first += Postings.MAX_ENTRY_COUNT) {
+        int end = Math.min(page.size(), first + Postings.MAX_ENTRY_COUNT);
+        page.visitEntries(first, end, postings.reset(firstPosition + first));
+        // The accounts are looked up together, so that their cache misses overlap.
+        accounts.findRows(postings.accountIds, postings.count, postingRows);
+        for (int index = 0; index < postings.count; index++) {
+          addPosting(file, index);
         }
-        byte[] entry = page.get(index);
-        if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
-          addTransfer(file, position, entry);
-        }
-        position++;
       }
-      indexedSize = position;
+      indexedSize = firstPosition + page.size();
     } catch (SampleFile.DamagedSampleException _) {
       isDamaged = true;
     }
   }
 
-  /** Looks up the accounts of {@code group} together, so that their cache misses overlap. */
-  private void prefetchAccounts(List<byte[]> group) {
-    int count = 0;
-    for (byte[] entry : group) {
-      if (EntryLayout.getKind(entry) == EntryKind.TRANSFER) {
-        int offset = EntryLayout.getTransferOffset(entry);
-        prefetchedIds[count++] = TransferLayout.getPayerAccount(entry, offset);
-        prefetchedIds[count++] = TransferLayout.getPayeeAccount(entry, offset);
-      }
-    }
-    accounts.findRows(prefetchedIds, count, prefetchedRows);
-  }
-
-  private void addTransfer(SampleFile file, long position, byte[] entry)
-      throws SampleFile.DamagedSampleException {
-    TransferLinks links = EntryLayout.decodeLinks(entry);
-    BalanceChanges changes = BalanceChanges.compute(entry);
-    if (links.payerAccountDistance() != TransferLinks.UNLINKED) {
-      addChanges(file, changes.payerAccount(), position, changes);
-    }
-    if (links.payeeAccountDistance() != TransferLinks.UNLINKED) {
-      addChanges(file, changes.payeeAccount(), position, changes);
-    }
-  }
-
-  private void addChanges(SampleFile file, long accountId, long position, BalanceChanges changes)
-      throws SampleFile.DamagedSampleException {
-    int row = findOrAddRow(accounts, accountId);
-    long heldChange = changes.getHeldChange(accountId);
+  private void addPosting(SampleFile file, int index) throws SampleFile.DamagedSampleException {
+    long accountId = postings.accountIds[index];
+    int row = postingRows[index] == RowTable.NO_ROW ? findOrAddRow(accounts, accountId) : postingRows[index];
+    long heldChange = postings.heldChanges[index];
     if (heldChange != 0) {
       int heldRow = findOrAddRow(heldAmounts, accountId);
       heldAmounts.setValue(
           heldRow, HELD_AMOUNT, heldAmounts.getValue(heldRow, HELD_AMOUNT) + heldChange);
     }
-    long balance = accounts.getValue(row, BALANCE) + changes.getBalanceChange(accountId);
+    long balance = accounts.getValue(row, BALANCE) + postings.balanceChanges[index];
     long previous = accounts.getValue(row, SAMPLE_AND_COUNT);
     long next = previous + 1;
     if (next % SAMPLE_INTERVAL == 0) {
       int heldRow = heldAmounts.findRow(accountId);
       long heldAmount = heldRow == RowTable.NO_ROW ? 0 : heldAmounts.getValue(heldRow, HELD_AMOUNT);
-      Sample sample = new Sample(position, balance, heldAmount);
+      Sample sample = new Sample(postings.positions[index], balance, heldAmount);
       next = SAMPLE_INTERVAL * file.appendSample(previous / SAMPLE_INTERVAL, sample);
     }
     accounts.setValue(row, BALANCE, balance);

@@ -43,7 +43,7 @@ final class EntryHasher {
 
   /** Implements {@link SegmentStore#computeTreeHead}. */
   void computeTreeHead(Consumer<TreeHead> callback) {
-    long size = entries.getSize();
+    long size = entries.finishCut();
     unscheduledEntryCount = 0;
     if (pendingCallbackCount == 0 && size - entries.getHashedSize() < minTaskEntryCount) {
       callback.accept(entries.hashEntries(size).getTreeHead());

@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.ledger.EntrySink;
 import io.kestrel.core.store.EntryBlock;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -101,6 +102,13 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   /** Bounds what {@link #encodeRange} writes. Its other fields are shorter than a hash. */
   int getMaxEncodedBytes() {
     return entries.getSize() + (layout.segmentLevel() - layout.blockLevel() + 2) * Hash.SIZE;
+  }
+
+  /** Passes the entry at {@code position} without copying it, and returns its length. */
+  int visitEntry(long position, EntrySink visitor) {
+    int length = entryLengths[(int) (position - start)];
+    visitor.append(entries.getBuffer(), getEntryOffset(position + 1) - length, length);
+    return length;
   }
 
   byte[] copyEntry(long position) {

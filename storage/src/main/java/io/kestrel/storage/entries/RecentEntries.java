@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
@@ -20,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * reached.
  */
 final class RecentEntries {
-  private static final int MAX_SPARE_BLOCK_COUNT = 64;
+  /** What the unwritten blocks may take. Spare blocks and recent cuts use what they leave. */
+  static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+
+  /** A cut's receipts leave within this many further cuts, unless their client is slow. */
+  private static final int RETAINED_CUT_COUNT = 6;
 
   private final SegmentLayout layout;
   private final int retainedBytes;
@@ -35,6 +40,8 @@ final class RecentEntries {
   /** Covers the hashed entries. It is replaced, never changed. */
   private volatile MerkleFrontier frontier = new MerkleFrontier();
 
+  private final Deque<Long> recentCutEnds = new ArrayDeque<>(List.of(0L));
+  private long spareBytes;
   private long size;
   private @Nullable MemoryBlock openBlock;
 
@@ -78,10 +85,9 @@ final class RecentEntries {
 
   private boolean append(byte[] buffer, int offset, int length) {
     if (openBlock == null) {
-      openBlock =
-          spareBlocks.isEmpty()
-              ? new MemoryBlock(layout, size)
-              : spareBlocks.removeLast().reset(size);
+      MemoryBlock spare = spareBlocks.pollLast();
+      spareBytes -= spare == null ? 0 : spare.getSizeBytes();
+      openBlock = spare == null ? new MemoryBlock(layout, size) : spare.reset(size);
       blocksByStart.put(size, openBlock);
     }
     openBlock.append(buffer, offset, length);
@@ -139,14 +145,32 @@ final class RecentEntries {
     writtenSize = block.getEnd();
     unwrittenBytes -= block.getSizeBytes();
     writtenBytes += block.getSizeBytes();
-    while (writtenBytes > retainedBytes) {
+    while (writtenBytes > retainedBytes && (isOverBudget() || !isInRecentCut(blocksByStart.firstKey()))) {
       MemoryBlock evicted = blocksByStart.pollFirstEntry().getValue();
       lastFoundBlock = null;
       writtenBytes -= evicted.getSizeBytes();
-      if (spareBlocks.size() < MAX_SPARE_BLOCK_COUNT && !evicted.isOversized()) {
+      if (!isOverBudget() && !evicted.isOversized()) {
         spareBlocks.add(evicted);
+        spareBytes += evicted.getSizeBytes();
       }
     }
+  }
+
+  /** Notes that the entries so far end a cut, and returns their count. */
+  synchronized long finishCut() {
+    if (recentCutEnds.size() > RETAINED_CUT_COUNT) {
+      recentCutEnds.removeFirst();
+    }
+    recentCutEnds.addLast(size);
+    return size;
+  }
+
+  private boolean isInRecentCut(long position) {
+    return position >= recentCutEnds.getFirst() && position < recentCutEnds.getLast();
+  }
+
+  private boolean isOverBudget() {
+    return writtenBytes + unwrittenBytes + spareBytes > (long) retainedBytes + MAX_UNWRITTEN_BYTES;
   }
 
   synchronized long getSize() {
@@ -172,6 +196,16 @@ final class RecentEntries {
   synchronized byte @Nullable [] findEntry(long position) {
     MemoryBlock block = findBlock(position);
     return block == null ? null : block.copyEntry(position);
+  }
+
+  /** Passes the first entries of {@code range} that one block has, and returns their end. */
+  synchronized long visitBlock(PositionRange range, int maxBytes, EntrySink visitor) {
+    long position = range.start();
+    MemoryBlock block = findBlock(position);
+    for (int sizeBytes = 0; block != null && position < Math.min(range.end(), block.getEnd()) && sizeBytes < maxBytes; ) {
+      sizeBytes += block.visitEntry(position++, visitor);
+    }
+    return position;
   }
 
   synchronized @Nullable Hash findNode(int level, long index) {

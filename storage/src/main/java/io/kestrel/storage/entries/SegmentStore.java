@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentStore implements EntryStore, AutoCloseable {
   /** Above this volume of unwritten entries, an append waits for the disk. */
-  private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+  private static final int MAX_UNWRITTEN_BYTES = RecentEntries.MAX_UNWRITTEN_BYTES;
 
   private final SegmentLayout layout;
   private final RecentEntries recentEntries;
@@ -169,7 +169,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     BulkBuffers buffers = bulkBuffers.get();
     PackedEntries.Builder entries = new PackedEntries.Builder(buffers.packedEntries);
     // Above the written size, a file may hold entries of an earlier execution.
-    long end = Math.min(range.end(), recentEntries.getWrittenSize());
+    long end = Math.min(range.end(), recentEntries.getFirstPosition());
     long position = range.start();
     while (position < end && buffers.packedEntries.getSize() < maxBytes) {
       List<StoredBlock> blocks =
@@ -184,6 +184,10 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
           block.visitEntry(position++, entries);
         }
       }
+    }
+    for (long previous = -1; position != previous; ) {
+      previous = position;
+      position = recentEntries.visitBlock(new PositionRange(position, range.end()), maxBytes - buffers.packedEntries.getSize(), entries);
     }
     for (byte[] entry :
         readEntries(
