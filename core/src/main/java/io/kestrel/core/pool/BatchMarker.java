@@ -13,11 +13,13 @@ import java.util.Set;
 public final class BatchMarker {
   private final RecentTransferIds recentIds;
   private final AdmissionPolicy admission;
-  private final Set<TransferKey> batchKeys = new HashSet<>();
+  private final TransferKeyTable<RequestKeyList> batchKeys;
+  private final Set<TransferKey> batchLinkKeys = new HashSet<>();
   private final Set<Integer> migratingBankIds = new HashSet<>();
 
   BatchMarker(RecentTransferIds recentIds, AdmissionPolicy admission) {
     this.recentIds = recentIds;
+    this.batchKeys = recentIds.createKeyTable();
     this.admission = admission;
   }
 
@@ -35,12 +37,14 @@ public final class BatchMarker {
    */
   public BitSet markKeys(PendingRequest pending, BitSet marks) {
     Request request = pending.request;
-    recentIds.prefetchKeys(pending.getKeys());
+    RequestKeyList keys = new RequestKeyList(request);
+    recentIds.prefetchKeys(keys);
     int offset = 0;
     Set<TransferKey> indexedLinkKeys = pending.listIndexedLinkKeys();
     for (int index = 0; index < request.getTransferCount(); index++) {
       for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++, offset++) {
-        if (pending.isRecorded(offset, recentIds) || !batchKeys.add(pending.getKeys().get(offset))) {
+        int listIndex = RequestKeyList.getListIndex(index, keyIndex);
+        if (pending.isRecorded(offset, recentIds) || !batchKeys.addIfAbsent(keys, listIndex)) {
           marks.set(MarkedRequest.getMarkIndex(index, keyIndex));
         }
       }
@@ -67,7 +71,7 @@ public final class BatchMarker {
       if (!marks.get(mark)
           && !indexedKeys.contains(key)
           && !recentIds.contains(key)
-          && batchKeys.add(key)) {
+          && batchLinkKeys.add(key)) {
         return;
       }
       marks.set(mark);

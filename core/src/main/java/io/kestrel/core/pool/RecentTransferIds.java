@@ -17,6 +17,7 @@ import java.util.List;
  */
 final class RecentTransferIds {
 
+  private final long hashSeed;
   private final TransferKeyTable<BatchKeys> occurrences;
   private final Deque<BatchKeys> unexecuted = new ArrayDeque<>();
   private final Deque<BatchKeys> executed = new ArrayDeque<>();
@@ -49,14 +50,14 @@ final class RecentTransferIds {
       RequestKeys.forEachNewKey(payload, this::addKey);
     }
 
-    private void addKey(TransferKey key, int entryOffset) {
+    private void addKey(int bankId, long idHigh, long idLow, int entryOffset) {
       if (fieldCount == fields.length) {
         fields = Arrays.copyOf(fields, Transfer.MAX_KEY_COUNT * fields.length);
       }
       fields[fieldCount++] =
-          (long) entryOffset << Integer.SIZE | Integer.toUnsignedLong(key.bankId());
-      fields[fieldCount++] = key.idHigh();
-      fields[fieldCount++] = key.idLow();
+          (long) entryOffset << Integer.SIZE | Integer.toUnsignedLong(bankId);
+      fields[fieldCount++] = idHigh;
+      fields[fieldCount++] = idLow;
     }
 
     int getKeyCount() {
@@ -74,17 +75,29 @@ final class RecentTransferIds {
       int offset = keyIndex * FIELDS_PER_KEY;
       return new TransferKey((int) fields[offset], fields[offset + 1], fields[offset + 2]);
     }
+
+    @Override
+    protected long computeKeyHash(long seed, int keyIndex) {
+      int offset = keyIndex * FIELDS_PER_KEY;
+      return TransferKey.computeHash(seed, (int) fields[offset], fields[offset + 1], fields[offset + 2]);
+    }
   }
 
   RecentTransferIds(long hashSeed) {
 
+    this.hashSeed = hashSeed;
     this.occurrences = new TransferKeyTable<>(hashSeed);
   }
 
+  /** Returns an empty table for other keys that banks choose. */
+  TransferKeyTable<RequestKeyList> createKeyTable() {
+    return new TransferKeyTable<>(hashSeed);
+  }
+
   /** Speeds up the queries for {@code keys} that follow. */
-  void prefetchKeys(List<TransferKey> keys) {
+  void prefetchKeys(RequestKeyList keys) {
     mapBatches();
-    occurrences.prefetchSlots(keys::get, keys.size());
+    occurrences.prefetchSlots(keys, keys.request.getTransferCount());
   }
 
   boolean contains(TransferKey key) {

@@ -35,6 +35,12 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
 
     protected abstract TransferKey getKey(int index);
 
+    /** Returns {@link TransferKey#computeHash} of a key. An override saves creating it. */
+    protected long computeKeyHash(long seed, int index) {
+      TransferKey key = getKey(index);
+      return TransferKey.computeHash(seed, key.bankId(), key.idHigh(), key.idLow());
+    }
+
     /** Returns how many of this list's keys are in the table. */
     public final int getRowCount() {
       return rowCount;
@@ -45,6 +51,7 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
   private final List<@Nullable T> listsByNumber = new ArrayList<>();
   private final Deque<Integer> freeListNumbers = new ArrayDeque<>();
   private long[] rows = new long[MIN_SLOT_COUNT];
+  private long sparseRemovalCount;
   private int rowCount;
 
   /** Keeps the compiler from removing the reads of {@link #prefetchHashes}. */
@@ -62,18 +69,34 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
   }
 
   /** Reads the first slot of {@code count} keys, so that their look-ups' cache misses overlap. */
-  public void prefetchSlots(IntFunction<TransferKey> keys, int count) {
+  public void prefetchSlots(KeyList keys, int count) {
     var _ = prefetchHashes(keys, count);
   }
 
   /** Adds the key at {@code index} of {@code list}, also if the table has an equal one. */
   public void addKey(T list, int index) {
-    addRow(list, index, computeHash(list.getKey(index)));
+    addRow(list, index, getHash(list.computeKeyHash(hashSeed, index)));
+  }
+
+  /** Adds the key at {@code index} of {@code list} if it is new, and returns whether it was. */
+  public boolean addIfAbsent(T list, int index) {
+    KeyList keys = list;
+    int hash = getHash(keys.computeKeyHash(hashSeed, index));
+    boolean isAbsent = !containsHash(hash) || findSlot(keys.getKey(index)) == NO_SLOT;
+    if (isAbsent) {
+      addRow(list, index, hash);
+    }
+    return isAbsent;
+  }
+
+  /** Returns false for most keys that the table lacks, and for no other. */
+  public boolean mayContain(int bankId, long idHigh, long idLow) {
+    return containsHash(getHash(TransferKey.computeHash(hashSeed, bankId, idHigh, idLow)));
   }
 
   /** Adds the first {@code count} keys of {@code list}. */
   public void addKeys(T list, int count) {
-    int[] hashes = prefetchHashes(list::getKey, count);
+    int[] hashes = prefetchHashes(list, count);
     for (int index = 0; index < count; index++) {
       addRow(list, index, hashes[index]);
     }
@@ -81,7 +104,7 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
 
   /** Removes the keys that {@link #addKeys} added, all of which must still be present. */
   public void removeKeys(T list) {
-    int[] hashes = prefetchHashes(list::getKey, list.getRowCount());
+    int[] hashes = prefetchHashes(list, list.getRowCount());
     for (int index = 0; index < hashes.length; index++) {
       long row = createRow(list, index, hashes[index]);
       int slot = hashes[index] & (rows.length - 1);
@@ -140,15 +163,18 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
       }
     }
     rows[gap] = EMPTY_ROW;
-    if (--rowCount < rows.length / MAX_SLOTS_PER_ROW && rows.length > MIN_SLOT_COUNT) {
+    // A table that each cut empties and the next requests fill again keeps its size.
+    sparseRemovalCount = --rowCount < rows.length / MAX_SLOTS_PER_ROW ? sparseRemovalCount + 1 : 0;
+    if (sparseRemovalCount > rows.length / 2 && rows.length > MIN_SLOT_COUNT) {
+      sparseRemovalCount = 0;
       resizeTable(rows.length / 2);
     }
   }
 
-  private int[] prefetchHashes(IntFunction<TransferKey> keys, int count) {
+  private int[] prefetchHashes(KeyList keys, int count) {
     int[] hashes = new int[count];
     for (int index = 0; index < count; index++) {
-      hashes[index] = computeHash(keys.apply(index));
+      hashes[index] = getHash(keys.computeKeyHash(hashSeed, index));
     }
     long bits = 0;
     for (int hash : hashes) {
@@ -195,6 +221,15 @@ public final class TransferKeyTable<T extends TransferKeyTable.KeyList> {
       }
     }
     return NO_SLOT;
+  }
+
+  private boolean containsHash(int hash) {
+    for (int slot = hash & (rows.length - 1); rows[slot] != EMPTY_ROW; slot = getSlotAfter(slot)) {
+      if (getHash(rows[slot]) == hash) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void insertRow(long row) {

@@ -1,5 +1,6 @@
 package io.kestrel.core.verification;
 
+import io.kestrel.protocol.transfer.TransferLayout;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
@@ -14,6 +15,12 @@ import java.util.stream.Stream;
 
 /** Enumerates the keys of requests. A transfer has one or two. */
 public final class RequestKeys {
+  /** Receives the fields of a key, and the distance of its entry from the batch's first position. */
+  @FunctionalInterface
+  public interface NewKeyVisitor {
+    void visitKey(int bankId, long idHigh, long idLow, int entryOffset);
+  }
+
   private RequestKeys() {}
 
   /** Returns the keys of each transfer in turn. */
@@ -76,37 +83,50 @@ public final class RequestKeys {
     return laterKeys;
   }
 
-  /**
-   * Visits each key that the batch of {@code payload} records, with the distance of its entry from
-   * the batch's first position.
-   */
-  public static void forEachNewKey(Payload payload, ObjIntConsumer<TransferKey> visitor) {
+  /** Visits each key that the batch of {@code payload} records. */
+  public static void forEachNewKey(Payload payload, NewKeyVisitor visitor) {
     forEachNewKey(payload, _ -> {}, visitor);
   }
 
   /** Does the same, and calls {@code beforeRequest} ahead of each request's keys. */
-  public static void forEachNewKey(
-      Payload payload, Consumer<Request> beforeRequest, ObjIntConsumer<TransferKey> visitor) {
+  public static void forEachNewKey(Payload payload, Consumer<Request> beforeRequest, NewKeyVisitor visitor) {
     int requestOffset = 0;
     for (MarkedRequest marked : payload.requests()) {
-      Request request = marked.request();
-      beforeRequest.accept(request);
-      int entryOffset = requestOffset;
-      for (int index = 0; index < request.getTransferCount(); index++) {
-        for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
-          if (!marked.isKeyRecorded(index, keyIndex)) {
-            visitor.accept(request.getTransferKey(index, keyIndex), entryOffset);
-          }
-        }
-        if (marked.addsUetr(index) && marked.getUetrLinkIndex(index) < UetrLinks.MAX_LINK_COUNT) {
-          visitor.accept(
-              UetrLinks.deriveLinkKey(
-                  request.getTransferKey(index, 1), marked.getUetrLinkIndex(index)),
-              entryOffset);
-        }
-        entryOffset += marked.duplicates().get(index) ? 0 : 1;
-      }
+      beforeRequest.accept(marked.request());
+      visitNewKeys(marked, requestOffset, visitor);
       requestOffset += marked.getEntryCount();
     }
+  }
+
+  private static void visitNewKeys(MarkedRequest marked, int firstOffset, NewKeyVisitor visitor) {
+    Request request = marked.request();
+    int entryOffset = firstOffset;
+    for (int index = 0; index < request.getTransferCount(); index++) {
+      if (marked.duplicates().get(index)) {
+        continue;
+      }
+      if (request.getKeyCount(index) == 1) {
+        int offset = request.getTransferOffset(index);
+        visitor.visitKey(
+            request.getHeader().bankId(),
+            TransferLayout.getIdHigh(request.getBuffer(), offset),
+            TransferLayout.getIdLow(request.getBuffer(), offset),
+            entryOffset++);
+        continue;
+      }
+      for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
+        if (!marked.isKeyRecorded(index, keyIndex)) {
+          visitKey(request.getTransferKey(index, keyIndex), entryOffset, visitor);
+        }
+      }
+      if (marked.addsUetr(index) && marked.getUetrLinkIndex(index) < UetrLinks.MAX_LINK_COUNT) {
+        visitKey(UetrLinks.deriveLinkKey(request.getTransferKey(index, 1), marked.getUetrLinkIndex(index)), entryOffset, visitor);
+      }
+      entryOffset++;
+    }
+  }
+
+  private static void visitKey(TransferKey key, int entryOffset, NewKeyVisitor visitor) {
+    visitor.visitKey(key.bankId(), key.idHigh(), key.idLow(), entryOffset);
   }
 }

@@ -39,6 +39,14 @@ public final class Hash extends FixedBytes implements Comparable<Hash> {
     return new Hash(digest.digest());
   }
 
+  /** Does what {@link #compute} does, and writes the hash to {@code output} at {@code outputOffset}. */
+  public static void computeInto(Domain domain, byte[] bytes, int offset, int length, byte[] output, int outputOffset) {
+    MessageDigest digest = Sha256.getThreadDigest();
+    digest.update(domain.getTag());
+    digest.update(bytes, offset, length);
+    Sha256.finishDigest(digest, output, outputOffset);
+  }
+
   @Override
   public int compareTo(Hash other) {
     return Arrays.compareUnsigned(bytes, other.bytes);

@@ -1,5 +1,6 @@
 package io.kestrel.protocol.crypto;
 
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -15,6 +16,15 @@ public final class Sha256 {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("the Java platform lacks SHA-256", exception);
+    }
+  }
+
+  /** Writes the hash to {@code output} at {@code offset}, and resets {@code digest}. */
+  public static void finishDigest(MessageDigest digest, byte[] output, int offset) {
+    try {
+      digest.digest(output, offset, Hash.SIZE);
+    } catch (DigestException exception) {
+      throw new IllegalArgumentException("offset=" + offset + " leaves no room for a hash", exception);
     }
   }
 

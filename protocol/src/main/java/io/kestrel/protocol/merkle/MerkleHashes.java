@@ -30,7 +30,7 @@ public final class MerkleHashes {
   static void hashLeaf(MessageDigest digest, byte[] buffer, int offset, int length, byte[] output) {
     digest.update(LEAF_PREFIX);
     digest.update(buffer, offset, length);
-    finishDigest(digest, output);
+    Sha256.finishDigest(digest, output, 0);
   }
 
   /** Replaces {@code node} with its parent, whose left child is at {@code leftOffset}. */
@@ -38,7 +38,7 @@ public final class MerkleHashes {
     digest.update(INTERIOR_PREFIX);
     digest.update(left, leftOffset, Hash.SIZE);
     digest.update(node);
-    finishDigest(digest, node);
+    Sha256.finishDigest(digest, node, 0);
   }
 
   /** Returns the first index of the right child of the subtree over {@code [start, end)}. */
@@ -46,11 +46,4 @@ public final class MerkleHashes {
     return start + Long.highestOneBit(end - start - 1);
   }
 
-  private static void finishDigest(MessageDigest digest, byte[] output) {
-    try {
-      digest.digest(output, 0, Hash.SIZE);
-    } catch (DigestException exception) {
-      throw new InvariantViolation("SHA-256 output was rejected: " + exception.getMessage());
-    }
-  }
 }

@@ -184,9 +184,10 @@ public final class Request implements Encodable, Comparable<Request> {
 
   /** Returns whether {@code bankKey} signed the request, and a group's co-signatures are valid. */
   public boolean isSignedBy(SigningContext signing, PublicKey bankKey) {
-    List<Hash> hashes = new ArrayList<>(transferOffsets.length);
-    for (int offset : transferOffsets) {
-      hashes.add(TransferLayout.computeHash(buffer, offset));
+    byte[] hashes = new byte[transferOffsets.length * Hash.SIZE];
+    for (int index = 0; index < transferOffsets.length; index++) {
+      int offset = transferOffsets[index];
+      Hash.computeInto(Domain.TRANSFER, buffer, offset, TransferLayout.getSize(buffer, offset), hashes, index * Hash.SIZE);
     }
     Signature signature =
         Signature.decode(new ByteReader(buffer, getSignatureOffset(), Signature.SIZE));

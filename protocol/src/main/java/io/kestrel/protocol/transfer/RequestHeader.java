@@ -93,7 +93,12 @@ public record RequestHeader(
     for (Hash hash : transferHashes) {
       hashes.write(hash);
     }
-    Hash listHash = Hash.compute(Domain.TRANSFER_LIST, hashes.getBuffer(), 0, hashes.getSize());
+    return createSignedMessage(hashes.takeBytes());
+  }
+
+  /** Does the same for the concatenated hashes. */
+  Encodable createSignedMessage(byte[] transferHashes) {
+    Hash listHash = Hash.compute(Domain.TRANSFER_LIST, transferHashes);
     return writer -> writer.write(this).write(listHash);
   }
 

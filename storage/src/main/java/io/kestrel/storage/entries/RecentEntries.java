@@ -132,6 +132,7 @@ final class RecentEntries {
     if (openBlock != null) {
       unwrittenBytes += openBlock.getSizeBytes();
       openBlock = null;
+      evictBlocks();
     }
   }
 
@@ -145,6 +146,10 @@ final class RecentEntries {
     writtenSize = block.getEnd();
     unwrittenBytes -= block.getSizeBytes();
     writtenBytes += block.getSizeBytes();
+    evictBlocks();
+  }
+
+  private void evictBlocks() {
     while (writtenBytes > retainedBytes && (isOverBudget() || !isInRecentCut(blocksByStart.firstKey()))) {
       MemoryBlock evicted = blocksByStart.pollFirstEntry().getValue();
       lastFoundBlock = null;

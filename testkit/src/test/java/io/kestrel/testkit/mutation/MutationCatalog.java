@@ -359,7 +359,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "duplicate check skips the same batch",
             "core.pool.BatchMarker",
-            "|| !batchKeys.add(pending.getKeys().get(offset))",
+            "|| !batchKeys.addIfAbsent(keys, listIndex)",
             "",
             createProposalDetector("REQUEST_TWICE_IN_BATCH"),
             "P4: "),

@@ -1,5 +1,6 @@
 package io.kestrel.core.api.submission;
 
+import io.kestrel.core.pool.RequestKeyList;
 import java.util.Map;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
@@ -52,26 +53,18 @@ public final class Submissions {
   /** A request that was certified before a suspension or revocation has executed by then. */
   private static final long BARRED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final class Submission extends TransferKeyTable.KeyList implements SubmissionListener {
+  private final class Submission extends RequestKeyList implements SubmissionListener {
     final ClientSession session;
     final long callId;
     final Principal bank;
-    final Request request;
     final long arrivalNanos = scheduler.getMonotonicNanos();
     long lastQueuedPosition = Entry.NO_POSITION;
 
     Submission(ClientSession session, long callId, Principal bank, Request request) {
+      super(request);
       this.session = session;
       this.callId = callId;
       this.bank = bank;
-      this.request = request;
-    }
-
-    @Override
-    protected TransferKey getKey(int markIndex) {
-      return request.getTransferKey(
-          markIndex / MarkedRequest.MARKS_PER_TRANSFER,
-          markIndex % MarkedRequest.MARKS_PER_TRANSFER);
     }
 
     @Override
@@ -177,8 +170,12 @@ public final class Submissions {
     if (waits.getRowCount() > 0) {
       RequestKeys.forEachNewKey(
           payload,
-          request -> waits.prefetchSlots(request::getTransferKey, request.getTransferCount()),
-          (key, entryOffset) -> onTransferRecorded(key, firstPosition + entryOffset));
+          request -> waits.prefetchSlots(new RequestKeyList(request), request.getTransferCount()),
+          (bankId, idHigh, idLow, entryOffset) -> {
+            if (waits.mayContain(bankId, idHigh, idLow)) {
+              onTransferRecorded(new TransferKey(bankId, idHigh, idLow), firstPosition + entryOffset);
+            }
+          });
     }
   }
 
@@ -235,18 +232,18 @@ public final class Submissions {
   private boolean addWaits(Submission submission) {
     Request request = submission.request;
     boolean withinLimit = true;
-    waits.prefetchSlots(request::getTransferKey, request.getTransferCount());
+    waits.prefetchSlots(submission, request.getTransferCount());
     for (int index = 0; index < request.getTransferCount(); index++) {
       for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
-        withinLimit &= addWait(submission, MarkedRequest.getMarkIndex(index, keyIndex));
+        int listIndex = RequestKeyList.getListIndex(index, keyIndex);
+        withinLimit &= waits.addIfAbsent(submission, listIndex) || addFurtherWait(submission, request.getTransferKey(index, keyIndex), listIndex);
       }
     }
     openSubmissions.add(submission);
     return withinLimit;
   }
 
-  private boolean addWait(Submission submission, int markIndex) {
-    TransferKey key = submission.getKey(markIndex);
+  private boolean addFurtherWait(Submission submission, TransferKey key, int listIndex) {
     int otherCount = 0;
     for (int slot = waits.findSlot(key);
         slot != TransferKeyTable.NO_SLOT;
@@ -256,7 +253,7 @@ public final class Submissions {
       }
       otherCount++;
     }
-    waits.addKey(submission, markIndex);
+    waits.addKey(submission, listIndex);
     return otherCount < MAX_WAITS_PER_ID;
   }
 
