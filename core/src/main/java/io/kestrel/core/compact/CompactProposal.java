@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An encoded proposal from which some requests have been removed.
  *
- * @param payloadHash that of the payload, which ends the proposal; it exposes a collision of digests
+ * @param payloadHash that of the payload, which ends the proposal; it exposes a collision of
+ *     digests
  * @param remainder the proposal's bytes without the removed requests
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record CompactProposal(Hash payloadHash, int payloadSizeBytes, byte[] remainder, List<Reference> references)
+public record CompactProposal(
+    Hash payloadHash, int payloadSizeBytes, byte[] remainder, List<Reference> references)
     implements Encodable {
   /** A removed request, which follows the next {@code gapBytes} of the remainder. */
   record Reference(long gapBytes, long digest) implements Encodable {
@@ -46,7 +48,11 @@ public record CompactProposal(Hash payloadHash, int payloadSizeBytes, byte[] rem
       offset = start + request.getSizeBytes();
     }
     remainder.writeRaw(message, offset, message.length - offset);
-    return new CompactProposal(payloadHash, requests.isEmpty() ? 0 : requests.getFirst().getBuffer().length, remainder.toByteArray(), references);
+    return new CompactProposal(
+        payloadHash,
+        requests.isEmpty() ? 0 : requests.getFirst().getBuffer().length,
+        remainder.toByteArray(),
+        references);
   }
 
   public static CompactProposal decode(ByteReader reader) {
@@ -81,11 +87,20 @@ public record CompactProposal(Hash payloadHash, int payloadSizeBytes, byte[] rem
       offset += gapBytes;
     }
     byte[] message = writer.writeRaw(remainder, offset, remainder.length - offset).takeBytes();
-    return payloadSizeBytes <= sizeBytes && Hash.compute(Domain.BATCH_PAYLOAD, message, sizeBytes - payloadSizeBytes, payloadSizeBytes).equals(payloadHash) ? message : null;
+    return payloadSizeBytes <= sizeBytes
+            && Hash.compute(
+                    Domain.BATCH_PAYLOAD, message, sizeBytes - payloadSizeBytes, payloadSizeBytes)
+                .equals(payloadHash)
+        ? message
+        : null;
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.write(payloadHash).writeInt(payloadSizeBytes).writeBytes(remainder).writeList(references);
+    writer
+        .write(payloadHash)
+        .writeInt(payloadSizeBytes)
+        .writeBytes(remainder)
+        .writeList(references);
   }
 }

@@ -15,10 +15,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The requests that clients gave this replica, and that it forwarded to the leader unchecked.
- * The leader and its checkers check them anyway. This replica does so only if it needs the result:
- * for its vote, to find the position of a duplicate, or because the leader has left the request
- * out. See journal/bank-signature-checks.md.
+ * The requests that clients gave this replica, and that it forwarded to the leader unchecked. The
+ * leader and its checkers check them anyway. This replica does so only if it needs the result: for
+ * its vote, to find the position of a duplicate, or because the leader has left the request out.
+ * See journal/bank-signature-checks.md.
  */
 final class DeferredChecks {
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(120);

@@ -47,6 +47,7 @@ public final class PendingRequest extends RequestCheck {
   final long lookupHeight;
 
   final List<SubmissionListener> listeners = new ArrayList<>(0);
+
   /** Whether keys may have executed after the look-up, and before a listener began to wait. */
   boolean hasLateListener;
 
@@ -99,7 +100,8 @@ public final class PendingRequest extends RequestCheck {
 
   /** Returns whether the own chain has recorded the key at {@code index}. Requires a check. */
   boolean isRecorded(int index, RecentTransferIds recentIds) {
-    return getPositions()[index] != TransferIdIndex.ABSENT || recentIds.contains(getKeys().get(index));
+    return getPositions()[index] != TransferIdIndex.ABSENT
+        || recentIds.contains(getKeys().get(index));
   }
 
   boolean isPrefetched() {

@@ -9,7 +9,6 @@ import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 
 /**
  * The IDs in the own chain's batches that an index look-up may have missed: those that have not
@@ -54,8 +53,7 @@ final class RecentTransferIds {
       if (fieldCount == fields.length) {
         fields = Arrays.copyOf(fields, Transfer.MAX_KEY_COUNT * fields.length);
       }
-      fields[fieldCount++] =
-          (long) entryOffset << Integer.SIZE | Integer.toUnsignedLong(bankId);
+      fields[fieldCount++] = (long) entryOffset << Integer.SIZE | Integer.toUnsignedLong(bankId);
       fields[fieldCount++] = idHigh;
       fields[fieldCount++] = idLow;
     }
@@ -79,7 +77,8 @@ final class RecentTransferIds {
     @Override
     protected long computeKeyHash(long seed, int keyIndex) {
       int offset = keyIndex * FIELDS_PER_KEY;
-      return TransferKey.computeHash(seed, (int) fields[offset], fields[offset + 1], fields[offset + 2]);
+      return TransferKey.computeHash(
+          seed, (int) fields[offset], fields[offset + 1], fields[offset + 2]);
     }
   }
 

@@ -5,8 +5,6 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
-import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.transfer.Request;
 import java.util.List;
 
@@ -16,8 +14,7 @@ import java.util.List;
  * @param checked whether the sender has found the requests valid and new
  * @param spread whether every voter receives the bundle, ahead of a proposal that names its digests
  */
-public record RequestBundle(
-    List<Request> requests, boolean checked, boolean spread)
+public record RequestBundle(List<Request> requests, boolean checked, boolean spread)
     implements Encodable {
   public static final int VERSION = 3;
 

@@ -1,6 +1,5 @@
 package io.kestrel.core.pool;
 
-import java.util.LinkedHashMap;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
@@ -27,9 +26,9 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -192,8 +191,6 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     }
     return pending;
   }
-
-
 
   private @Nullable PendingRequest findOrAddFromPeer(
       Request request, PublicKey peer, Origin origin, RelayBudgets.@Nullable Relay relay) {
@@ -507,7 +504,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean isObsolete(PendingRequest pending, long nowNanos) {
-    long maxAgeNanos = isProposable(pending) && !pending.isPrefetched() ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
+    long maxAgeNanos =
+        isProposable(pending) && !pending.isPrefetched() ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
     return pending.isComplete()
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)

@@ -5,9 +5,7 @@ import io.kestrel.core.pool.PendingRequest.Forwarding;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.verification.CheckCost;
 import io.kestrel.core.verification.CheckerSelection;
-import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
@@ -151,7 +149,11 @@ public final class RequestRouter {
   }
 
   private void sendRelay(List<PendingRequest> requests) {
-    sendBundles(requests, /* checked= */ true, /* spread= */ false, checkers.selectRelayReceivers(scheduler.getMonotonicNanos()));
+    sendBundles(
+        requests,
+        /* checked= */ true,
+        /* spread= */ false,
+        checkers.selectRelayReceivers(scheduler.getMonotonicNanos()));
   }
 
   private void sendFirstTime(List<PendingRequest> requests, boolean checked) {
@@ -159,7 +161,9 @@ public final class RequestRouter {
     if (leader == null) {
       return;
     }
-    boolean spread = requests.stream().mapToInt(pending -> pending.request.getSizeBytes()).sum() >= MIN_SPREAD_BYTES;
+    boolean spread =
+        requests.stream().mapToInt(pending -> pending.request.getSizeBytes()).sum()
+            >= MIN_SPREAD_BYTES;
     List<PublicKey> receivers = new ArrayList<>();
     if (spread) {
       receivers.addAll(directory.getVoters(clusterId));

@@ -2,6 +2,7 @@ package io.kestrel.core.pool;
 
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.Map;
+
 /**
  * Receives at most one answer to {@link RequestPool#submit}, possibly inside that call. There may
  * be none if the request is certified without a duplicate, or a snapshot is installed.

@@ -4,7 +4,6 @@ import io.kestrel.core.pool.BatchMarker;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
-import io.kestrel.core.verification.CheckCost;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;

@@ -1,13 +1,10 @@
 package io.kestrel.core.verification;
 
 import io.kestrel.core.chain.Chain;
-import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Workers;
-import io.kestrel.protocol.batch.CertifiedBatch;
-import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * changes.
  */
 public abstract class RequestCheck {
-  /** A check passes these in order, and skips some. {@link RequestChecker} makes every transition. */
+  /**
+   * A check passes these in order, and skips some. {@link RequestChecker} makes every transition.
+   */
   public enum State {
     /** Nothing on this replica needs the result yet. */
     DEFERRED,
@@ -110,7 +112,10 @@ public abstract class RequestCheck {
     return certifiedMarks != null;
   }
 
-  /** Returns the {@link #submittedKeyCount} keys of a complete check, then the UETR links that it needed. */
+  /**
+   * Returns the {@link #submittedKeyCount} keys of a complete check, then the UETR links that it
+   * needed.
+   */
   public final List<TransferKey> getKeys() {
     return keys;
   }

@@ -1,29 +1,24 @@
 package io.kestrel.core.verification;
 
-import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RequestCheck.State;
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Verifies bank signatures and looks up transfer IDs on workers, a group of requests per task. */
 public final class RequestChecker<T extends RequestCheck> {
@@ -194,7 +189,9 @@ public final class RequestChecker<T extends RequestCheck> {
     BitSet validIndexes = new BitSet(group.size());
     for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
       T check = group.get(checkIndex);
-      validIndexes.set(checkIndex, check.isCertifiedLookup() || check.request.isSignedBy(signing, check.bankKey));
+      validIndexes.set(
+          checkIndex,
+          check.isCertifiedLookup() || check.request.isSignedBy(signing, check.bankKey));
     }
     return validIndexes;
   }
@@ -204,7 +201,10 @@ public final class RequestChecker<T extends RequestCheck> {
     List<TransferKey> allKeys = new ArrayList<>();
     for (T check : group) {
       MarkedRequest marked = check.certifiedMarks;
-      keyLists.add(marked == null ? RequestKeys.listLookupKeys(check.request) : RequestKeys.listMarkedKeys(marked));
+      keyLists.add(
+          marked == null
+              ? RequestKeys.listLookupKeys(check.request)
+              : RequestKeys.listMarkedKeys(marked));
       allKeys.addAll(keyLists.getLast());
     }
     long[] positions = index.findPositions(allKeys);
@@ -220,11 +220,15 @@ public final class RequestChecker<T extends RequestCheck> {
   }
 
   private Lookup addLaterLinks(T check, Lookup lookup) {
-    List<TransferKey> laterKeys = RequestKeys.listLaterLinkKeys(check.request, lookup.keys(), lookup.positions());
+    List<TransferKey> laterKeys =
+        RequestKeys.listLaterLinkKeys(check.request, lookup.keys(), lookup.positions());
     return laterKeys.isEmpty()
         ? lookup
         : new Lookup(
-            LongStream.concat(Arrays.stream(lookup.positions()), Arrays.stream(index.findPositions(laterKeys))).toArray(),
+            LongStream.concat(
+                    Arrays.stream(lookup.positions()),
+                    Arrays.stream(index.findPositions(laterKeys)))
+                .toArray(),
             Stream.concat(lookup.keys().stream(), laterKeys.stream()).toList());
   }
 

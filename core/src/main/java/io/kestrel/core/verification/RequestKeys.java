@@ -1,21 +1,22 @@
 package io.kestrel.core.verification;
 
-import io.kestrel.protocol.transfer.TransferLayout;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferLayout;
 import io.kestrel.protocol.transfer.UetrLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /** Enumerates the keys of requests. A transfer has one or two. */
 public final class RequestKeys {
-  /** Receives the fields of a key, and the distance of its entry from the batch's first position. */
+  /**
+   * Receives the fields of a key, and the distance of its entry from the batch's first position.
+   */
   @FunctionalInterface
   public interface NewKeyVisitor {
     void visitKey(int bankId, long idHigh, long idLow, int entryOffset);
@@ -89,7 +90,8 @@ public final class RequestKeys {
   }
 
   /** Does the same, and calls {@code beforeRequest} ahead of each request's keys. */
-  public static void forEachNewKey(Payload payload, Consumer<Request> beforeRequest, NewKeyVisitor visitor) {
+  public static void forEachNewKey(
+      Payload payload, Consumer<Request> beforeRequest, NewKeyVisitor visitor) {
     int requestOffset = 0;
     for (MarkedRequest marked : payload.requests()) {
       beforeRequest.accept(marked.request());
@@ -120,7 +122,11 @@ public final class RequestKeys {
         }
       }
       if (marked.addsUetr(index) && marked.getUetrLinkIndex(index) < UetrLinks.MAX_LINK_COUNT) {
-        visitKey(UetrLinks.deriveLinkKey(request.getTransferKey(index, 1), marked.getUetrLinkIndex(index)), entryOffset, visitor);
+        visitKey(
+            UetrLinks.deriveLinkKey(
+                request.getTransferKey(index, 1), marked.getUetrLinkIndex(index)),
+            entryOffset,
+            visitor);
       }
       entryOffset++;
     }

@@ -39,8 +39,11 @@ public final class Hash extends FixedBytes implements Comparable<Hash> {
     return new Hash(digest.digest());
   }
 
-  /** Does what {@link #compute} does, and writes the hash to {@code output} at {@code outputOffset}. */
-  public static void computeInto(Domain domain, byte[] bytes, int offset, int length, byte[] output, int outputOffset) {
+  /**
+   * Does what {@link #compute} does, and writes the hash to {@code output} at {@code outputOffset}.
+   */
+  public static void computeInto(
+      Domain domain, byte[] bytes, int offset, int length, byte[] output, int outputOffset) {
     MessageDigest digest = Sha256.getThreadDigest();
     digest.update(domain.getTag());
     digest.update(bytes, offset, length);

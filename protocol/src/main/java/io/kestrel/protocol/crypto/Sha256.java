@@ -24,7 +24,8 @@ public final class Sha256 {
     try {
       digest.digest(output, offset, Hash.SIZE);
     } catch (DigestException exception) {
-      throw new IllegalArgumentException("offset=" + offset + " leaves no room for a hash", exception);
+      throw new IllegalArgumentException(
+          "offset=" + offset + " leaves no room for a hash", exception);
     }
   }
 

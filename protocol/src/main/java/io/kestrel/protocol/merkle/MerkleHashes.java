@@ -1,9 +1,7 @@
 package io.kestrel.protocol.merkle;
 
-import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.Sha256;
-import java.security.DigestException;
 import java.security.MessageDigest;
 
 /** The hash functions of RFC 9162, section 2.1.1. */
@@ -45,5 +43,4 @@ public final class MerkleHashes {
   static long findSplitIndex(long start, long end) {
     return start + Long.highestOneBit(end - start - 1);
   }
-
 }

@@ -31,7 +31,13 @@ public final class Request implements Encodable, Comparable<Request> {
   private final int[] transferOffsets;
   private final int keyCount;
 
-  private Request(byte[] buffer, int start, int end, RequestHeader header, int[] transferOffsets, int keyCount) {
+  private Request(
+      byte[] buffer,
+      int start,
+      int end,
+      RequestHeader header,
+      int[] transferOffsets,
+      int keyCount) {
     this.keyCount = keyCount;
     this.buffer = buffer;
     this.start = start;
@@ -87,7 +93,8 @@ public final class Request implements Encodable, Comparable<Request> {
       }
     }
     reader.skip(Signature.SIZE);
-    return new Request(reader.getBuffer(), start, reader.getOffset(), header, transferOffsets, keyCount);
+    return new Request(
+        reader.getBuffer(), start, reader.getOffset(), header, transferOffsets, keyCount);
   }
 
   /** Returns an equal request that retains no other bytes of this one's buffer. */
@@ -97,7 +104,8 @@ public final class Request implements Encodable, Comparable<Request> {
     }
     int[] offsets = new int[transferOffsets.length];
     Arrays.setAll(offsets, index -> transferOffsets[index] - start);
-    return new Request(Arrays.copyOfRange(buffer, start, end), 0, end - start, header, offsets, keyCount);
+    return new Request(
+        Arrays.copyOfRange(buffer, start, end), 0, end - start, header, offsets, keyCount);
   }
 
   public RequestHeader getHeader() {
@@ -161,7 +169,9 @@ public final class Request implements Encodable, Comparable<Request> {
 
   /** Returns the number of keys of the transfer at {@code index}: 1 or 2. */
   public int getKeyCount(int index) {
-    return keyCount == transferOffsets.length ? 1 : TransferLayout.getKeyCount(buffer, transferOffsets[index]);
+    return keyCount == transferOffsets.length
+        ? 1
+        : TransferLayout.getKeyCount(buffer, transferOffsets[index]);
   }
 
   public TransferKey getTransferKey(int index, int keyIndex) {
@@ -170,7 +180,8 @@ public final class Request implements Encodable, Comparable<Request> {
 
   /** Returns {@link Transfer#hasUetr} of the transfer at {@code index}. */
   public boolean hasUetr(int index) {
-    return keyCount > transferOffsets.length && TransferLayout.hasUetr(buffer, transferOffsets[index]);
+    return keyCount > transferOffsets.length
+        && TransferLayout.hasUetr(buffer, transferOffsets[index]);
   }
 
   /** Returns key 0 of the transfer at {@code index}, which is its ID. */
@@ -187,7 +198,13 @@ public final class Request implements Encodable, Comparable<Request> {
     byte[] hashes = new byte[transferOffsets.length * Hash.SIZE];
     for (int index = 0; index < transferOffsets.length; index++) {
       int offset = transferOffsets[index];
-      Hash.computeInto(Domain.TRANSFER, buffer, offset, TransferLayout.getSize(buffer, offset), hashes, index * Hash.SIZE);
+      Hash.computeInto(
+          Domain.TRANSFER,
+          buffer,
+          offset,
+          TransferLayout.getSize(buffer, offset),
+          hashes,
+          index * Hash.SIZE);
     }
     Signature signature =
         Signature.decode(new ByteReader(buffer, getSignatureOffset(), Signature.SIZE));

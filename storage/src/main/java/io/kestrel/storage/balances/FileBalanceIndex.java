@@ -1,21 +1,15 @@
 package io.kestrel.storage.balances;
 
-import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.RowTable;
 import io.kestrel.ledger.TableImage;
-import io.kestrel.protocol.entry.BalanceChanges;
-import io.kestrel.protocol.entry.EntryKind;
-import io.kestrel.protocol.entry.EntryLayout;
-import io.kestrel.protocol.entry.TransferLinks;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MissingNodeException;
-import io.kestrel.protocol.transfer.TransferLayout;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -244,7 +238,10 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
 
   private void addPosting(SampleFile file, int index) throws SampleFile.DamagedSampleException {
     long accountId = postings.accountIds[index];
-    int row = postingRows[index] == RowTable.NO_ROW ? findOrAddRow(accounts, accountId) : postingRows[index];
+    int row =
+        postingRows[index] == RowTable.NO_ROW
+            ? findOrAddRow(accounts, accountId)
+            : postingRows[index];
     long heldChange = postings.heldChanges[index];
     if (heldChange != 0) {
       int heldRow = findOrAddRow(heldAmounts, accountId);

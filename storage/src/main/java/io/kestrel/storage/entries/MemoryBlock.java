@@ -1,7 +1,7 @@
 package io.kestrel.storage.entries;
 
-import io.kestrel.ledger.EntrySink;
 import io.kestrel.core.store.EntryBlock;
+import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;

@@ -150,7 +150,8 @@ final class RecentEntries {
   }
 
   private void evictBlocks() {
-    while (writtenBytes > retainedBytes && (isOverBudget() || !isInRecentCut(blocksByStart.firstKey()))) {
+    while (writtenBytes > retainedBytes
+        && (isOverBudget() || !isInRecentCut(blocksByStart.firstKey()))) {
       MemoryBlock evicted = blocksByStart.pollFirstEntry().getValue();
       lastFoundBlock = null;
       writtenBytes -= evicted.getSizeBytes();
@@ -207,7 +208,10 @@ final class RecentEntries {
   synchronized long visitBlock(PositionRange range, int maxBytes, EntrySink visitor) {
     long position = range.start();
     MemoryBlock block = findBlock(position);
-    for (int sizeBytes = 0; block != null && position < Math.min(range.end(), block.getEnd()) && sizeBytes < maxBytes; ) {
+    for (int sizeBytes = 0;
+        block != null
+            && position < Math.min(range.end(), block.getEnd())
+            && sizeBytes < maxBytes; ) {
       sizeBytes += block.visitEntry(position++, visitor);
     }
     return position;

@@ -187,7 +187,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     }
     for (long previous = -1; position != previous; ) {
       previous = position;
-      position = recentEntries.visitBlock(new PositionRange(position, range.end()), maxBytes - buffers.packedEntries.getSize(), entries);
+      position =
+          recentEntries.visitBlock(
+              new PositionRange(position, range.end()),
+              maxBytes - buffers.packedEntries.getSize(),
+              entries);
     }
     for (byte[] entry :
         readEntries(

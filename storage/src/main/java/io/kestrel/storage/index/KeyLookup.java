@@ -67,7 +67,8 @@ final class KeyLookup {
     List<Candidates> candidateLists = new ArrayList<>(summaries.size());
     for (SummaryFilter summary : summaries) {
       RangeSet coveredPositions = summary.getCoveredPositions();
-      candidateLists.add(new Candidates(coveredPositions, new RunFile.Probe(rows, summary.listCandidates(rows))));
+      candidateLists.add(
+          new Candidates(coveredPositions, new RunFile.Probe(rows, summary.listCandidates(rows))));
     }
     for (RunFile run : view.localRuns) {
       RunFile.Probe runProbe = probe;

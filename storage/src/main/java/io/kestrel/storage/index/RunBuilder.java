@@ -121,7 +121,8 @@ final class RunBuilder implements AutoCloseable {
     if (catalog.getView().openTable.getRange().start() < span.end()
         && (current.isEmpty() || current.getLast().span.end() <= span.start())) {
       SummaryFilter added = new SummaryFilter(span, generation, hashSeed);
-      if (current.size() >= Math.clamp(MAX_SUMMARY_BYTES / added.getSizeBytes(), 1, MAX_SUMMARY_COUNT)) {
+      if (current.size()
+          >= Math.clamp(MAX_SUMMARY_BYTES / added.getSizeBytes(), 1, MAX_SUMMARY_COUNT)) {
         current.removeFirst();
       }
       current.add(added);

@@ -1,6 +1,5 @@
 package io.kestrel.storage.index;
 
-import java.util.stream.IntStream;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunFilter;
@@ -15,6 +14,7 @@ import io.kestrel.storage.disk.Frames;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.kestrel.testkit.byzantine;
 
-import io.kestrel.protocol.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.AgreementEngines;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.testkit.fixture.ByteMutator;
 import io.kestrel.testkit.simulator.SimulatedBanks;
@@ -181,9 +181,7 @@ class PeerMessageFuzzTest {
   private void sendMutatedReferences(ScriptedLiar liar, PublicKey peer, byte[] bundle) {
     CompactProposal proposal =
         CompactProposal.create(
-            bundle,
-            Hash.ZERO,
-            ByteReader.decode(bundle, RequestBundle::decode).requests());
+            bundle, Hash.ZERO, ByteReader.decode(bundle, RequestBundle::decode).requests());
     addMutatedCopies(Topic.COMPACT_PROPOSALS, proposal.toBytes())
         .forEach(message -> liar.send(peer, Topic.COMPACT_PROPOSALS, message));
   }

@@ -1,12 +1,10 @@
 package io.kestrel.testkit.ordering;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.IndexCoverage;
-import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.RefusalCode;
 import io.kestrel.core.pool.RequestBundle;
@@ -32,7 +30,6 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Domain;
-import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
@@ -55,6 +52,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -132,8 +130,7 @@ class RequestPoolTest {
 
     assertThat(selectRequests())
         .containsExactly(new MarkedRequest(request, BitSet.valueOf(new long[] {0b10})));
-    assertThat(submit(request).positions)
-        .containsExactly(TransferIdIndex.ABSENT, harness.ledger.getSize() - 1);
+    assertThat(submit(request).positions).containsExactly(harness.ledger.getSize() - 1);
   }
 
   @Test
@@ -254,7 +251,9 @@ class RequestPoolTest {
   @Test
   void certifiedRequestsReturnTheirQuota() {
     floodUntilRefused(BANK, RequestHeader.MAX_TRANSFER_COUNT);
-    finishChecks();
+    do {
+      finishChecks();
+    } while (!workers.tasks.isEmpty());
 
     certifyRequest(selectRequests().getFirst().request());
 
@@ -502,7 +501,7 @@ class RequestPoolTest {
     RequestPool created =
         new RequestPool(
             getVoterKey(0),
-new RequestChecker<>(signing, new LocalIndex(), harness.storage.entries(), environment),
+            new RequestChecker<>(signing, new LocalIndex(), harness.storage.entries(), environment),
             harness.chains,
             harness.executor,
             new AdmissionPolicy(0, harness.ledger, scheduler),

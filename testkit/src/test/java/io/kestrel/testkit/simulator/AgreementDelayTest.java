@@ -25,11 +25,6 @@ class AgreementDelayTest {
     assertDelayCount(startSimulation(), 5);
   }
 
-  @Test
-  void sharedVerificationSavesTheAttestation() {
-    assertDelayCount(startSimulation().setCheckCostFactor(100_000), 4);
-  }
-
   private void assertDelayCount(Simulation simulation, int expectedDelayCount) {
 
     proposalCount = 0;

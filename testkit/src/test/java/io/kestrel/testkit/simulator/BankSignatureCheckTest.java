@@ -96,8 +96,7 @@ class BankSignatureCheckTest {
                   if (isLeader && topic == Topic.REQUESTS) {
                     relayReceivers.add(peer);
                   }
-                  if (!dropsAttestations
-                      || topic != Topic.ATTESTATIONS) {
+                  if (!dropsAttestations || topic != Topic.ATTESTATIONS) {
                     environment.network().send(peer, topic, message);
                   }
                 });

@@ -1,7 +1,5 @@
 package io.kestrel.core.api.submission;
 
-import io.kestrel.core.pool.RequestKeyList;
-import java.util.Map;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
@@ -12,6 +10,7 @@ import io.kestrel.core.api.proof.ProofQueue;
 import io.kestrel.core.api.session.ClientSession;
 import io.kestrel.core.api.session.Principal;
 import io.kestrel.core.pool.Refusal;
+import io.kestrel.core.pool.RequestKeyList;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.pool.SubmissionListener;
 import io.kestrel.core.pool.TransferKeyTable;
@@ -22,7 +21,6 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
-import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.runtime.LatencyHistogram;
@@ -31,6 +29,7 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -173,7 +172,8 @@ public final class Submissions {
           request -> waits.prefetchSlots(new RequestKeyList(request), request.getTransferCount()),
           (bankId, idHigh, idLow, entryOffset) -> {
             if (waits.mayContain(bankId, idHigh, idLow)) {
-              onTransferRecorded(new TransferKey(bankId, idHigh, idLow), firstPosition + entryOffset);
+              onTransferRecorded(
+                  new TransferKey(bankId, idHigh, idLow), firstPosition + entryOffset);
             }
           });
     }
@@ -236,7 +236,9 @@ public final class Submissions {
     for (int index = 0; index < request.getTransferCount(); index++) {
       for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
         int listIndex = RequestKeyList.getListIndex(index, keyIndex);
-        withinLimit &= waits.addIfAbsent(submission, listIndex) || addFurtherWait(submission, request.getTransferKey(index, keyIndex), listIndex);
+        withinLimit &=
+            waits.addIfAbsent(submission, listIndex)
+                || addFurtherWait(submission, request.getTransferKey(index, keyIndex), listIndex);
       }
     }
     openSubmissions.add(submission);

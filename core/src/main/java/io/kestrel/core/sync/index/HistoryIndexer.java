@@ -280,7 +280,8 @@ public final class HistoryIndexer implements IndexCoverage {
         height <= lastHeight && keys.size() <= SkippedIds.MAX_KEY_COUNT;
         height++) {
       RequestKeys.forEachNewKey(
-          chains.loadPayload(chain.getLink(height)), (bankId, idHigh, idLow, _) -> keys.add(new TransferKey(bankId, idHigh, idLow)));
+          chains.loadPayload(chain.getLink(height)),
+          (bankId, idHigh, idLow, _) -> keys.add(new TransferKey(bankId, idHigh, idLow)));
     }
     return keys;
   }
