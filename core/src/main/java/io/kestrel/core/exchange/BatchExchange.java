@@ -48,6 +48,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   private final RoundTripTable roundTrips;
   private final ExchangeTiming timing;
   private final BatchPublisher publisher;
+  private final StalledChainForwarder forwarder;
   private final VerificationPolicy policy;
   private final NavigableMap<Integer, ChainFollower> followers = new TreeMap<>();
   private boolean cutAppended;
@@ -73,6 +74,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     this.roundTrips = new RoundTripTable(directory, environment.scheduler());
     this.timing = new ExchangeTiming(chains, lag, directory, environment.scheduler());
     this.publisher = new BatchPublisher(chains, log, directory, warmUp, timing, environment);
+    this.forwarder = new StalledChainForwarder(chains, directory, publisher);
     this.policy = new VerificationPolicy(chains);
   }
 
@@ -186,6 +188,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       }
     }
     getFollower(chain.getClusterId()).recordArrival();
+    if (batch.getHeader().isCut() && chain.getClusterId() == chains.getOwnClusterId()) {
+      forwarder.onCutAppended(chain, timing.getPolicy());
+    }
     if (payload.nextConfiguration() != null) {
       // A removed voter may still have subscribers, so it must not miss the next batch.
       environment.scheduler().schedule(0, this::updateFollowers);

@@ -17,6 +17,7 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -154,7 +155,7 @@ final class BatchPublisher implements ChainListener {
         () -> readMessages(batches, ExchangeMessage.Delivery.FETCH),
         messages -> {
           fetchCountByPeer.computeIfPresent(peer, (_, count) -> count == 1 ? null : count - 1);
-          messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message));
+          sendMessages(peer, messages);
           network.send(peer, Topic.EXCHANGE, end);
         });
   }
@@ -219,7 +220,7 @@ final class BatchPublisher implements ChainListener {
         () -> readMessages(batches, ExchangeMessage.Delivery.SUBSCRIPTION),
         messages -> {
           lease.reading = false;
-          messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message));
+          sendMessages(peer, messages);
         });
   }
 
@@ -242,7 +243,10 @@ final class BatchPublisher implements ChainListener {
                 standbys.add(peer);
                 if (ownLeader != null && !leader.equals(ownLeader)) {
                   lease.pushUntil(nowNanos + timing.getPolicy().getRouteSetupNanos());
-                  sendParentBatch(peer, ownChain);
+                  // Followers that exchange votes can certify a batch that their leader never
+                  // sends.
+                  long parentHeight = ownChain.getHeight() - 1;
+                  pushBatches(List.of(peer), ownChain.getClusterId(), parentHeight, parentHeight);
                 }
               }
             });
@@ -253,14 +257,21 @@ final class BatchPublisher implements ChainListener {
     }
   }
 
-  /** Followers that exchange votes can certify a last batch that their leader never sends. */
-  private void sendParentBatch(PublicKey peer, Chain chain) {
-    LoggedBatch parent = chains.findLoggedBatch(chain.getClusterId(), chain.getHeight() - 1);
-    if (parent != null) {
+  /** Sends the batches from {@code firstHeight} to {@code lastHeight} without a request. */
+  void pushBatches(List<PublicKey> peers, int clusterId, long firstHeight, long lastHeight) {
+    List<LoggedBatch> batches =
+        selectBatches(new ExchangeMessage.Fetch(clusterId, firstHeight, lastHeight, new BitSet()));
+    if (!batches.isEmpty() && !peers.isEmpty()) {
       workers.submit(
           Workers.Pool.READS,
-          () -> readMessages(List.of(parent), ExchangeMessage.Delivery.SUBSCRIPTION),
-          messages -> messages.forEach(message -> network.send(peer, Topic.EXCHANGE, message)));
+          () -> readMessages(batches, ExchangeMessage.Delivery.SUBSCRIPTION),
+          messages -> peers.forEach(peer -> sendMessages(peer, messages)));
+    }
+  }
+
+  private void sendMessages(PublicKey peer, List<byte[]> messages) {
+    for (byte[] message : messages) {
+      network.send(peer, Topic.EXCHANGE, message);
     }
   }
 

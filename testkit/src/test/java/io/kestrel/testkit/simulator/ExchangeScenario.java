@@ -9,8 +9,6 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.server.ServerHooks;
-import io.kestrel.storage.index.RunLayout;
-import io.kestrel.testkit.disk.SimulatedStorage;
 import io.kestrel.testkit.emulation.EmulatedNetwork;
 import io.kestrel.testkit.emulation.LinkConditions;
 import io.kestrel.testkit.workload.PacketConditions;
@@ -67,14 +65,8 @@ final class ExchangeScenario {
   }
 
   ExchangeScenario(SimulationSettings settings, @Nullable PacketConditions conditions) {
-    this(settings, conditions, SimulatedStorage.SETTINGS.runLayout());
-  }
-
-  ExchangeScenario(
-      SimulationSettings settings, @Nullable PacketConditions conditions, RunLayout runLayout) {
     simulation =
         new Simulation(settings.withSnapshotInterval(new SnapshotInterval(1_000_000, 86_400_000)));
-    simulation.setRunLayout(runLayout);
     simulation.getReplicas().forEach(this::observeReplica);
     if (conditions != null) {
       simulation.getLinks().setPacketConditions(conditions);

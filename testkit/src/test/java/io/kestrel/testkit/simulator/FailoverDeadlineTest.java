@@ -99,6 +99,25 @@ class FailoverDeadlineTest {
         .isLessThan(1_300);
   }
 
+  @Test
+  void lastBatchesThatReachOnlyTheCoordinatorCostNoRoundTrip() {
+    startNetwork(1);
+    scenario.submitTransfers(SINGAPORE + 1, Duration.ofMillis(400));
+    List<String> regions = simulation.getRegions();
+    List<String> distantRegions = regions.subList(SINGAPORE + 1, REGION_COUNT);
+    simulation
+        .getLinks()
+        .cutLinks(
+            (from, to) ->
+                from.region().equals(regions.get(SINGAPORE))
+                    && distantRegions.contains(to.region()));
+    scenario.submitTransfers(SINGAPORE + 1, Duration.ofMillis(20));
+    simulation.getReplicas(SINGAPORE).forEach(replica -> replica.setPaused(true));
+
+    assertThat(scenario.measureMaxLatencyMillis(SINGAPORE + 1, Duration.ofSeconds(1)))
+        .isLessThan(450);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void degradedOrFlappingCoordinatorLosesTheRoleAndDoesNotRegainIt(long seed) {

@@ -2,7 +2,6 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.storage.index.RunLayout;
 import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
 import java.util.Arrays;
@@ -41,9 +40,7 @@ class ThinLinkTest {
     ExchangeScenario scenario =
         new ExchangeScenario(
             SimulationSettings.create(seed, 4, 4, 4).withBatchInterval(Duration.ofMillis(20)),
-            conditions,
-            // The simulator's small ranges would give this load thousands of ID runs.
-            RunLayout.DEFAULT);
+            conditions);
     LinkModel links = scenario.simulation.getLinks();
     scenario.transfersPerSubmission = TRANSFERS_PER_REQUEST;
     scenario.submitTransfers(Duration.ofSeconds(1));
