@@ -202,7 +202,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A joiner serves the ledger to a retired region](bugs/joiner-serves-retired-region.md)
 - [A large file stayed pending on a slow link](bugs/slow-link-file-stays-pending.md)
 - [A liar beside two backfilling voters delays other regions](bugs/withheld-attestations-delay-regions.md)
-- [A liar can get a correct peer penalized (open)](bugs/liar-gets-correct-peer-penalized.md)
+- [A liar could get a correct peer penalized](bugs/liar-gets-correct-peer-penalized.md)
 - [A log can hold a genuine batch that no peer can prove](bugs/unprovable-logged-batch.md)
 - [A long statement timed out on a link that could carry it](bugs/slow-link-statement-times-out.md)
 - [A look-up of many IDs never completed on a slow link](bugs/slow-link-lookup-never-completes.md)

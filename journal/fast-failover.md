@@ -47,11 +47,13 @@ The run with a degraded coordinator is void: an earlier event had already moved 
 
 [One timeout policy](timeout-policy.md) later replaced the rule about f + 1 slow leaders.
 
-## Open: a paused region's last batch reaches only some regions
+## A paused region's last batch reaches only some regions
 
-`FailoverDeadlineTest.degradedOrFlappingCoordinatorLosesTheRoleAndDoesNotRegainIt` fails with seed 5: 601 ms against a limit of 450. The other 19 seeds pass.
+`FailoverDeadlineTest.degradedOrFlappingCoordinatorLosesTheRoleAndDoesNotRegainIt` failed with seed 5: 601 ms against a limit of 450. The other 19 seeds pass.
 Frankfurt pauses at 19.520 s. Its batch 993 reaches Singapore, the coordinator, and Sydney, but not Lagos or São Paulo; why those two copies are missing was not traced.
 The next cut imports it. Lagos has that cut at 19.731 s, subscribes to a backup at 19.777 s, and has the batch at 20.021 s. São Paulo has it at 20.080 s.
 
 Wrong guesses: the timeout estimator (the term changes once, at 6.1 s), the end of the load (608 ms if it continues), and a commit by headers (the last command is submitted at 18.72 s).
-An immediate request would save Lagos about 46 of its 543 ms. Meeting the limit probably needs the coordinator to push such a batch unrequested, which was not built.
+An immediate request would save Lagos about 46 of its 543 ms. **Fix.** A live cluster answers each cut with a batch. Once a chain has skipped two cuts and 40 ms, the coordinator's senders push its last 20 ms of batches, up to 256 KiB, to the subscribers of the cuts.
+The coordinator cannot know who lacks them, so every stall costs one more copy, and a link that was recently full gets none. Seed 5 passes unchanged.
+`lastBatchesThatReachOnlyTheCoordinatorCostNoRoundTrip` makes the case on purpose; it had 553 ms without the fix.

@@ -124,3 +124,5 @@ A second model-run review read these later changes. It judged the first two **we
 | `FailoverDeadlineTest` | Seed 5 of the flapping coordinator is expected to fail. | [An open bug](fast-failover.md). |
 | `DeferredVerificationTest` | A forged fetch follows four outages, the original one included. | With one, the mutant without the check of the parent's hash survived. |
 | `claimIsNeverAnOutcome` | It uses a `conflict` claim. | It had asserted [a bug](bugs/interrupted-claim-burns-payment.md). |
+
+Both weakened tests were then restored. `ThinLinkTest` has the simulator's ranges again, since `IndexView` now updates its runs incrementally. Seed 5 of `FailoverDeadlineTest` passes after [a fix](fast-failover.md).

@@ -1,4 +1,4 @@
-# A liar can get a correct peer penalized (open)
+# A liar could get a correct peer penalized
 
 **Found by** a model-run [review of the protocol code](../review.md).
 
@@ -7,7 +7,8 @@ The same effect of a [late vote](late-leader-vote-unverified.md) is fixed.
 
 **Cause.** A replica does not verify the certificate of a fetched batch that a child or a cut has proved.
 
-**Fix.** None. `VerificationBudgetTest` shows that 15 such batches in a row stay within the sender's budget.
+**Fix.** A replica drops each certificate that it has not verified, and logs and serves the batch without one. A receiver keeps such a batch until a hash proves it, and penalizes nobody.
+An answer to a fetch continues up to a batch that has a certificate. A log of an earlier release keeps its unverified certificates until it is pruned.
 
 | option | why not |
 | --- | --- |
@@ -15,4 +16,4 @@ The same effect of a [late vote](late-leader-vote-unverified.md) is fixed.
 | Verify before serving, and end the answer there. | Any peer could cause those checks, and a batch whose only copies are damaged could not be fetched. |
 | Penalize nobody for an invalid certificate. | A liar could stay a replica's source for ever. |
 
-**Tests.** `DeferredVerificationTest.servesNoDamagedCertificateOfAFetchedBatch`, expected to fail.
+**Tests.** `DeferredVerificationTest.servesNoDamagedCertificateOfAFetchedBatch`.

@@ -3,6 +3,7 @@ package io.kestrel.core.chain;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,10 +27,14 @@ public final class Chain {
   /** The links after the archived ones. The last link is always among them. */
   private final List<ChainLink> links = new ArrayList<>();
 
+  /** The newest tip that has a certificate, or else the first base. */
+  private ChainTip certifiedTip;
+
   private long returnEndNanos = Long.MIN_VALUE;
 
   Chain(ChainLink base) {
     this.clusterId = base.getHeader().clusterId();
+    certifiedTip = base.getTip();
     links.add(base);
   }
 
@@ -43,6 +48,16 @@ public final class Chain {
 
   public long getHeight() {
     return links.getLast().getHeader().height();
+  }
+
+  /** Returns the height above which only other chains prove the batches. */
+  public long getCertifiedHeight() {
+    return Math.max(getBaseHeight(), certifiedTip.header().height());
+  }
+
+  /** Returns the leader in the view of the newest certificate. */
+  public PublicKey getExpectedLeader() {
+    return certifiedTip.getExpectedLeader();
   }
 
   public ChainLink getLastLink() {
@@ -114,6 +129,7 @@ public final class Chain {
     if (link.getArrivalNanos() - getLastLink().getArrivalNanos() > ABSENCE_NANOS) {
       returnEndNanos = link.getArrivalNanos() + RETURN_NANOS;
     }
+    certifiedTip = link.getTip().certificate() == null ? certifiedTip : link.getTip();
     links.add(link);
   }
 

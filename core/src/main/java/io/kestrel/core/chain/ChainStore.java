@@ -12,7 +12,6 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,10 +34,6 @@ public final class ChainStore {
   private static final long MAX_CACHED_BYTES = 48 << 20;
 
   private static final long RESTORED_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
-
-  /** In the log, stands for the certificate of a proposal that a snapshot has proved. */
-  private static final Certificate NO_CERTIFICATE =
-      new Certificate(Integer.MAX_VALUE, new SignatureSet(List.of()));
 
   private final NavigableMap<Integer, Chain> chains = new TreeMap<>();
 
@@ -112,22 +107,24 @@ public final class ChainStore {
   }
 
   /**
-   * Returns the highest height of each chain that this replica can serve, retired ones included.
+   * Returns the highest height of each chain that this replica can prove, retired ones included.
    */
   public ChainHeights getServedHeights() {
     NavigableMap<Integer, Long> heights = new TreeMap<>();
     coveredBatches.forEach((clusterId, batches) -> heights.put(clusterId, batches.lastKey()));
-    chains.forEach((clusterId, chain) -> heights.put(clusterId, chain.getHeight()));
+    chains.forEach((clusterId, chain) -> heights.put(clusterId, chain.getCertifiedHeight()));
     return ChainHeights.create(heights);
   }
 
-  /** Returns the batch at {@code height} if the log holds it with a certificate, or null. */
+  /** Returns the batch at {@code height} if this replica can serve it, or null. */
   public @Nullable LoggedBatch findLoggedBatch(int clusterId, long height) {
     Chain chain = chains.get(clusterId);
     if (chain != null && height > chain.getBaseHeight() && height <= chain.getHeight()) {
       ChainLink link = chain.getLink(height);
       Certificate certificate = link.getTip().certificate();
-      return certificate == null ? null : new LoggedBatch(certificate, link.getLocation());
+      return isServable(clusterId, certificate)
+          ? new LoggedBatch(certificate, link.getLocation())
+          : null;
     }
     return coveredBatches.getOrDefault(clusterId, Collections.emptyNavigableMap()).get(height);
   }
@@ -171,7 +168,7 @@ public final class ChainStore {
     if (chain != null && chain.isExtendedBy(header) && header.nextConfigurationHash() == null) {
       Batch proposal = log.findProposal(header.computeHash());
       if (proposal != null) {
-        append(new CertifiedBatch(NO_CERTIFICATE, proposal));
+        append(CertifiedBatch.create(null, proposal));
       }
     }
   }
@@ -192,10 +189,12 @@ public final class ChainStore {
     if (chain != null && chain.isExtendedBy(certified.getHeader())) {
       appendLink(chain, certified, location, /* restored= */ true);
     } else if ((chain == null || certified.getHeader().height() <= chain.getBaseHeight())
-        && findCertificate(certified) != null) {
+        && isServable(certified.getHeader().clusterId(), certified.findCertificate())) {
       coveredBatches
           .computeIfAbsent(certified.getHeader().clusterId(), _ -> new TreeMap<>())
-          .put(certified.getHeader().height(), new LoggedBatch(certified.certificate(), location));
+          .put(
+              certified.getHeader().height(),
+              new LoggedBatch(certified.findCertificate(), location));
     }
   }
 
@@ -293,9 +292,8 @@ public final class ChainStore {
   }
 
   private void copyBatch(ChainLink link) {
-    Certificate certificate =
-        Objects.requireNonNullElse(link.getTip().certificate(), NO_CERTIFICATE);
-    link.setLocation(log.appendBatch(new CertifiedBatch(certificate, readBatch(link))));
+    link.setLocation(
+        log.appendBatch(CertifiedBatch.create(link.getTip().certificate(), readBatch(link))));
   }
 
   /** Returns the lowest log address of the covered batches that remain. */
@@ -321,7 +319,7 @@ public final class ChainStore {
     ChainLink link =
         new ChainLink(
             new ChainTip(
-                header, batch.getHeaderHash(), findCertificate(certified), nextConfiguration),
+                header, batch.getHeaderHash(), certified.findCertificate(), nextConfiguration),
             location,
             scheduler.getMonotonicNanos() - (restored ? RESTORED_AGE_NANOS : 0),
             restored,
@@ -339,11 +337,9 @@ public final class ChainStore {
     }
   }
 
-  private @Nullable Certificate findCertificate(CertifiedBatch certified) {
-    return certified.getHeader().clusterId() == ownClusterId
-            && certified.certificate().equals(NO_CERTIFICATE)
-        ? null
-        : certified.certificate();
+  /** A hash proves no batch of the receiver's own chain. */
+  private boolean isServable(int clusterId, @Nullable Certificate certificate) {
+    return certificate != null || clusterId != ownClusterId;
   }
 
   private void recordImportedHashes(BatchHeader header, List<Hash> hashes) {

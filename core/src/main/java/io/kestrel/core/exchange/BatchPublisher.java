@@ -165,7 +165,7 @@ final class BatchPublisher implements ChainListener {
     if (payload.hasLedgerRecords()) {
       timing.recordActivity();
     }
-    if (chain.getTip().certificate() == null) {
+    if (chains.findLoggedBatch(chain.getClusterId(), chain.getHeight()) == null) {
       return;
     }
     Map<PublicKey, Lease> leases = getLeases(chain.getClusterId());
@@ -308,13 +308,16 @@ final class BatchPublisher implements ChainListener {
     return batchCount >= MAX_FETCH_BATCH_COUNT || payloadBytes >= MAX_FETCH_BYTES;
   }
 
+  /** Continues beyond the limits up to a certificate, which proves the batches before it. */
   private List<LoggedBatch> selectBatches(ExchangeMessage.Fetch fetch) {
     List<LoggedBatch> batches = new ArrayList<>();
     int sizeBytes = 0;
+    boolean proved = true;
     for (long height = fetch.firstHeight();
-        height <= fetch.lastHeight() && !isFullAnswer(batches.size(), sizeBytes);
+        (height <= fetch.lastHeight() && !isFullAnswer(batches.size(), sizeBytes)) || !proved;
         height++) {
       if (fetch.heldOffsets().get((int) (height - fetch.firstHeight()))) {
+        proved = true;
         continue;
       }
       LoggedBatch batch = chains.findLoggedBatch(fetch.clusterId(), height);
@@ -322,6 +325,7 @@ final class BatchPublisher implements ChainListener {
         break;
       }
       batches.add(batch);
+      proved = batch.certificate() != null;
       sizeBytes += batch.location().payloadSizeBytes();
     }
     return batches;
@@ -337,7 +341,7 @@ final class BatchPublisher implements ChainListener {
       }
       messages.add(
           ExchangeMessage.BatchDelivery.encodeMessage(
-              delivery, new CertifiedBatch(logged.certificate(), batch)));
+              delivery, CertifiedBatch.create(logged.certificate(), batch)));
     }
     return messages;
   }

@@ -229,12 +229,14 @@ final class ChainFollower {
   /** A relay verifies what it passes on from other clusters, so that its own cluster need not. */
   private void acceptBatch(PublicKey sender, ExchangeMessage.BatchDelivery delivery) {
     boolean local = directory.isLocalPeer(sender);
+    CertifiedBatch batch = delivery.decodeBatch();
     if (delivery.delivery() == ExchangeMessage.Delivery.FETCH && repairer.isFetchingFrom(sender)) {
-      verifier.acceptFetched(sender, delivery.decodeBatch(), !local && !repairer.isCatchingUp());
-    } else if (delivery.delivery() == ExchangeMessage.Delivery.SPREAD && local) {
-      verifier.acceptSpread(sender, delivery.decodeBatch());
+      verifier.acceptFetched(sender, batch, !local && !repairer.isCatchingUp());
+    } else if ((delivery.delivery() == ExchangeMessage.Delivery.SPREAD && local)
+        || (batch.findCertificate() == null && subscriptions.isSubscribedTo(sender))) {
+      verifier.acceptSpread(sender, batch);
     } else {
-      verifier.accept(delivery.decodeBatch());
+      verifier.accept(batch);
     }
   }
 

@@ -353,7 +353,7 @@ final class ChainSubscriptions {
   }
 
   private @Nullable PublicKey selectFollower(Chain chain, int attempt) {
-    PublicKey leader = chain.getTip().getExpectedLeader();
+    PublicKey leader = chain.getExpectedLeader();
     return roles.selectSender(
         directory.getRelays(clusterId).stream().filter(relay -> !relay.equals(leader)).toList(),
         attempt);
@@ -372,7 +372,7 @@ final class ChainSubscriptions {
   private void selectSender(Chain chain, int rank) {
     long nowNanos = scheduler.getMonotonicNanos();
     List<PublicKey> relays = directory.getRelays(clusterId);
-    PublicKey leader = chain.getTip().getExpectedLeader();
+    PublicKey leader = chain.getExpectedLeader();
     senderLeads =
         rank == 0
             && !chainStalled

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends the received batches of one chain in height order, each once it is proved: by its own
  * certificate, by a proved child, or, once the own cluster has imported it, by an appended cut that
- * lists its hash.
+ * lists its hash. It logs only the certificates that it has verified, so a correct replica never
+ * serves an invalid one.
  *
  * <p>A certificate counts only against the configuration at the chain's tip: a batch of a later
  * epoch must be offered again after the batch that starts that epoch, and one of an earlier epoch
@@ -96,10 +97,7 @@ final class ChainVerifier {
 
   /** Returns the height up to which nothing needs fetching, unless a deferred batch is invalid. */
   long getReceivedHeight() {
-    List<Entry> entries = spread.getEntries();
-    return Math.max(
-        chains.getHeight(clusterId),
-        entries.isEmpty() ? 0 : entries.getLast().getHeader().height());
+    return Math.max(chains.getHeight(clusterId), spread.getCertifiedHeight());
   }
 
   /** Returns which of the {@code count} heights above the tip are buffered; bit 0 is the first. */
@@ -118,7 +116,8 @@ final class ChainVerifier {
     Chain chain = chains.getChain(clusterId);
     BatchHeader header = batch.getHeader();
     boolean next = header.height() == chain.getHeight() + 1;
-    if (!next && (header.epoch() > chain.getConfiguration().epoch() || isBufferFull())) {
+    if (batch.findCertificate() == null
+        || (!next && (header.epoch() > chain.getConfiguration().epoch() || isBufferFull()))) {
       return;
     }
     verifyCertificate(batch);
@@ -127,10 +126,10 @@ final class ChainVerifier {
     appendProved();
   }
 
-  /** Like {@link #accept}, for a batch from a local relay, which a worker may verify. */
+  /** Like {@link #accept}, for a batch that a later one may prove, or a worker verify. */
   void acceptSpread(PublicKey sender, CertifiedBatch batch) {
     if (!penaltyEndNanosByPeer.containsKey(sender)
-        && (spread.contains(batch.batch()) || defer(spread, sender, batch))) {
+        && (spread.contains(batch) || defer(spread, sender, batch))) {
       resolveDeferred();
     } else {
       accept(batch);
@@ -139,7 +138,7 @@ final class ChainVerifier {
 
   /**
    * Like {@link #accept}, for a batch in the answer to the open fetch. A correct peer may have
-   * logged it with a certificate that it never verified, so a later batch or a cut may prove it.
+   * logged it without a certificate, so a later batch or a cut may prove it.
    *
    * @param verifiesNow whether to try its certificate first, so that the caller can pass it on
    */
@@ -147,7 +146,7 @@ final class ChainVerifier {
     if (!defer(fetched, sender, batch)) {
       accept(batch);
     } else if (verifiesNow && hasValidCertificate(fetched.getEntries().getLast())) {
-      appendFirst(fetched, fetched.getEntries().size());
+      appendFirst(fetched, fetched.getEntries().size(), /* verified= */ true);
     }
     appendProved();
   }
@@ -168,7 +167,7 @@ final class ChainVerifier {
     penaltyEndNanosByPeer.values().removeIf(endNanos -> endNanos < nowNanos);
     appendProved();
     List<Entry> entries = spread.getEntries();
-    if (!entries.isEmpty() && !isWorkerVerifying) {
+    if (!entries.isEmpty() && entries.getLast().hasCertificate() && !isWorkerVerifying) {
       if (chains.getChain(clusterId).getConfiguration().getQuorumSize()
           < MIN_WORKER_SIGNATURE_COUNT) {
         verifyNewest(spread);
@@ -199,7 +198,7 @@ final class ChainVerifier {
     List<Entry> entries = spread.getEntries();
     int index = entries.indexOf(entry);
     if (error.isEmpty()) {
-      appendFirst(spread, index + 1);
+      appendFirst(spread, index + 1, /* verified= */ true);
     } else {
       reject(entry, error.get());
       entries.subList(index < 0 ? entries.size() : index, entries.size()).clear();
@@ -246,7 +245,7 @@ final class ChainVerifier {
         continue;
       }
       if (expected.equals(entry.getHeaderHash())) {
-        appendFirst(deferred, index);
+        appendFirst(deferred, index, /* verified= */ false);
         index = 0;
       } else {
         reject(entry, "headerHash=%s, expected %s".formatted(entry.getHeaderHash(), expected));
@@ -277,12 +276,17 @@ final class ChainVerifier {
     while (!entries.isEmpty() && !hasValidCertificate(entries.getLast())) {
       entries.removeLast();
     }
-    appendFirst(deferred, entries.size());
+    appendFirst(deferred, entries.size(), /* verified= */ true);
   }
 
-  private void appendFirst(DeferredBatches deferred, int count) {
+  /** Appends {@code count} batches. The last keeps its certificate if that is {@code verified}. */
+  private void appendFirst(DeferredBatches deferred, int count, boolean verified) {
     List<Entry> proved = deferred.getEntries().subList(0, count);
-    proved.forEach(entry -> appendIfChild(entry.certified()));
+    for (int index = 0; index < count; index++) {
+      CertifiedBatch batch = proved.get(index).certified();
+      appendIfChild(
+          verified && index == count - 1 ? batch : CertifiedBatch.create(null, batch.batch()));
+    }
     proved.clear();
   }
 
@@ -293,6 +297,9 @@ final class ChainVerifier {
   }
 
   private boolean hasValidCertificate(Entry entry) {
+    if (!entry.hasCertificate()) {
+      return false;
+    }
     diagnostics.countEvent("certificate_verified");
     Optional<String> error =
         findCertificateError(entry.certified(), chains.getChain(clusterId).getConfiguration());

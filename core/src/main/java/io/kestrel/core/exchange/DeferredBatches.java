@@ -1,7 +1,6 @@
 package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.Chain;
-import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.crypto.Hash;
@@ -20,6 +19,10 @@ final class DeferredBatches {
       return certified.getHeader();
     }
 
+    boolean hasCertificate() {
+      return certified.findCertificate() != null;
+    }
+
     Hash getHeaderHash() {
       return certified.batch().getHeaderHash();
     }
@@ -32,8 +35,24 @@ final class DeferredBatches {
     return entries;
   }
 
-  boolean contains(Batch batch) {
-    return entries.stream().anyMatch(entry -> entry.getHeaderHash().equals(batch.getHeaderHash()));
+  /** Returns whether an entry has both the header and the certificate of {@code batch}. */
+  boolean contains(CertifiedBatch batch) {
+    for (Entry entry : entries) {
+      if (entry.getHeaderHash().equals(batch.batch().getHeaderHash())) {
+        return entry.certified().certificate().equals(batch.certificate());
+      }
+    }
+    return false;
+  }
+
+  /** Returns the height of the newest entry that has a certificate, or 0. */
+  long getCertifiedHeight() {
+    for (Entry entry : entries.reversed()) {
+      if (entry.hasCertificate()) {
+        return entry.getHeader().height();
+      }
+    }
+    return 0;
   }
 
   /** Adds {@code entry} if it is the child of the last one, or of the tip if there is none. */

@@ -28,8 +28,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Replicas of Lagos pass on forged batches and damaged certificates of Sydney's chain. */
 class DeferredVerificationTest {
@@ -197,9 +195,6 @@ class DeferredVerificationTest {
 
   /** Its receiver would penalize the replica, which only logged what a liar had sent. */
   @Test
-  @ExpectedToFail(
-      value = "a fetched batch that a child proves keeps its unverified certificate",
-      withExceptions = AssertionFailedError.class)
   void servesNoDamagedCertificateOfAFetchedBatch() {
     Certificate unsigned = new Certificate(0, new SignatureSet(List.of()));
     rewriteLocalDeliveries(
@@ -234,7 +229,7 @@ class DeferredVerificationTest {
             .toBytes());
     simulation.runFor(Duration.ofMillis(500));
 
-    assertThat(Collections.frequency(served, unsigned)).isEqualTo(0);
+    assertThat(served).hasSizeGreaterThan(100).doesNotContain(unsigned);
   }
 
   private void setPaused(int clusterId, boolean paused) {

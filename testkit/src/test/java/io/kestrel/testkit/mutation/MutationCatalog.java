@@ -319,7 +319,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "jump drops a locked proposal",
             "core.chain.ChainStore",
-            "append(new CertifiedBatch(NO_CERTIFICATE, proposal));",
+            "append(CertifiedBatch.create(null, proposal));",
             "",
             coordinator,
             TOO_FEW_COPIES),

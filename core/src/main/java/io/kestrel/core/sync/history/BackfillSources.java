@@ -1,5 +1,6 @@
 package io.kestrel.core.sync.history;
 
+import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.merge.CutExecutor;
@@ -96,8 +97,7 @@ public final class BackfillSources {
     PublicKey leader = leaderLocator.findLeader();
     List<PublicKey> localPeers = listResponsiveLocalPeers();
     List<PublicKey> remoteVoters = listRemoteVoters();
-    List<PublicKey> leaders =
-        chains.getChains().stream().map(chain -> chain.getTip().getExpectedLeader()).toList();
+    List<PublicKey> leaders = chains.getChains().stream().map(Chain::getExpectedLeader).toList();
     return peers.selectPeer(
         List.of(
             localPeers.stream().filter(peer -> !peer.equals(leader)).toList(),
