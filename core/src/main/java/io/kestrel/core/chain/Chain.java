@@ -21,11 +21,16 @@ public final class Chain {
   /** Covers a connection attempt that began just before the return, and the next one. */
   private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final int RECENT_LINK_COUNT = 16;
+
   private final int clusterId;
   private final LinkArchive archive = new LinkArchive();
 
   /** The links after the archived ones. The last link is always among them. */
   private final List<ChainLink> links = new ArrayList<>();
+
+  /** The newest archived links by height modulo the length, which saves decoding them. */
+  private final @Nullable ChainLink[] recentLinks = new ChainLink[RECENT_LINK_COUNT];
 
   /** The newest tip that has a certificate, or else the first base. */
   private ChainTip certifiedTip;
@@ -50,9 +55,14 @@ public final class Chain {
     return links.getLast().getHeader().height();
   }
 
-  /** Returns the height above which only other chains prove the batches. */
-  public long getCertifiedHeight() {
-    return Math.max(getBaseHeight(), certifiedTip.header().height());
+  /**
+   * Returns the height up to which a peer can prove the batches: by a certificate, or by a hash
+   * that has had time to reach it.
+   */
+  long getProvableHeight(long nowNanos) {
+    return nowNanos - getLastLink().getArrivalNanos() > ABSENCE_NANOS / 2
+        ? getHeight()
+        : Math.max(getBaseHeight(), certifiedTip.header().height());
   }
 
   /** Returns the leader in the view of the newest certificate. */
@@ -94,9 +104,13 @@ public final class Chain {
               .formatted(clusterId, height, getBaseHeight(), getHeight()));
     }
     int index = (int) (height - getBaseHeight());
-    return index < archive.getLinkCount()
-        ? archive.getLink(index)
-        : links.get(index - archive.getLinkCount());
+    if (index >= archive.getLinkCount()) {
+      return links.get(index - archive.getLinkCount());
+    }
+    ChainLink recent = recentLinks[(int) (height % RECENT_LINK_COUNT)];
+    return recent != null && recent.getHeader().height() == height
+        ? recent
+        : archive.getLink(index);
   }
 
   public BatchHeader getHeader(long height) {
@@ -136,7 +150,10 @@ public final class Chain {
   /** Compacts the links below {@code height}, and returns the objects that it has replaced. */
   List<ChainLink> archiveBelow(long height) {
     List<ChainLink> archived = takeUnarchivedBelow(height);
-    archived.forEach(archive::addLink);
+    for (ChainLink link : archived) {
+      archive.addLink(link);
+      recentLinks[(int) (link.getHeader().height() % RECENT_LINK_COUNT)] = link;
+    }
     return archived;
   }
 

@@ -67,10 +67,11 @@ public final class ChainStore {
     return ownClusterId;
   }
 
-  /**
-   * Returns whether this replica's cluster makes the cuts of other clusters. Their transfers then
-   * wait for each of its agreements, while its own transfers have the shortest path.
-   */
+  /** Returns whether this replica's cluster makes the cuts. */
+  public boolean isCoordinating() {
+    Chain chain = findOwnChain();
+    return chain != null && chain.getTip().header().isCut();
+  }
 
   /** Returns the replica's own chain, or null while its cluster is not part of the network. */
   public @Nullable Chain findOwnChain() {
@@ -112,7 +113,9 @@ public final class ChainStore {
   public ChainHeights getServedHeights() {
     NavigableMap<Integer, Long> heights = new TreeMap<>();
     coveredBatches.forEach((clusterId, batches) -> heights.put(clusterId, batches.lastKey()));
-    chains.forEach((clusterId, chain) -> heights.put(clusterId, chain.getCertifiedHeight()));
+    chains.forEach(
+        (clusterId, chain) ->
+            heights.put(clusterId, chain.getProvableHeight(scheduler.getMonotonicNanos())));
     return ChainHeights.create(heights);
   }
 

@@ -202,6 +202,11 @@ public final class PeerDirectory implements ChainListener {
     }
   }
 
+  /** Returns whether this replica's cluster coordinates whenever it is healthy. */
+  public boolean isPreferredCoordinator() {
+    return ledger.getTopology().clusterIds().getFirst() == chains.getOwnClusterId();
+  }
+
   /** Returns whether {@code replica} had just started, or lagged behind, at the last status. */
   public boolean isCold(PublicKey replica) {
     Contact contact = contacts.get(replica);

@@ -11,15 +11,19 @@ import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.WideAreaPayloads;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +53,13 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   private final ExchangeTiming timing;
   private final BatchPublisher publisher;
   private final StalledChainForwarder forwarder;
-  private final VerificationPolicy policy;
+  private final BatchUrgency urgency;
+  private final LocalSpreader spreader;
   private final NavigableMap<Integer, ChainFollower> followers = new TreeMap<>();
-  private boolean cutAppended;
-  private boolean repairScheduled;
+  private boolean proofsChanged;
+  private @Nullable Cancellable repairTimer;
+  private long repairDueNanos = Long.MAX_VALUE;
+  private boolean routesChanged;
 
   public BatchExchange(
       WideAreaPayloads payloads,
@@ -75,7 +82,8 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     this.timing = new ExchangeTiming(chains, lag, directory, environment.scheduler());
     this.publisher = new BatchPublisher(chains, log, directory, warmUp, timing, environment);
     this.forwarder = new StalledChainForwarder(chains, directory, publisher);
-    this.policy = new VerificationPolicy(chains);
+    this.urgency = new BatchUrgency(chains, timing, publisher::hasSubscribers);
+    this.spreader = new LocalSpreader(chains, directory, lag, timing, urgency, environment);
   }
 
   /** Starts after the replay of the log. */
@@ -123,7 +131,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     switch (ByteReader.decode(bytes, ExchangeMessage::decode)) {
       case ExchangeMessage.Status status -> onStatus(sender, status);
       case ExchangeMessage.Subscribe subscribe -> publisher.onSubscribe(sender, subscribe);
-      case ExchangeMessage.Echo echo -> roundTrips.recordEcho(sender, echo.timestamp());
+
       case ExchangeMessage.Fetch fetch -> publisher.onFetch(sender, fetch);
       case ExchangeMessage.Pin pin -> {
         ChainFollower follower = findFollower(pin.clusterId());
@@ -151,9 +159,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
         }
       }
     }
-    if (cutAppended) {
-      resolveDeferredBatches();
-    }
+    resolveDeferredBatches();
   }
 
   public void onPeerConnected(PublicKey peer) {
@@ -165,7 +171,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   public void onPeerDisconnected(PublicKey peer) {
     if (directory.findPeer(peer) != null) {
       followers.values().forEach(follower -> follower.getRepairer().onPeerFailed(peer));
-      scheduleRepair();
+      scheduleRouteUpdate();
     }
   }
 
@@ -178,13 +184,37 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   }
 
   @Override
+  public void requireImports(BatchHeader proposal, PublicKey leader) {
+    ChainHeights imports = proposal.imports();
+    urgency.setProposedImports(imports);
+    for (int index = 0; index < imports.getCount(); index++) {
+      int clusterId = imports.getClusterIdAt(index);
+      if (imports.getHeightAt(index) > chains.getHeight(clusterId)) {
+        recordClaim(leader, clusterId, imports.getHeightAt(index));
+        proofsChanged = true;
+      }
+    }
+    resolveDeferredBatches();
+  }
+
+  @Override
+  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
+    spreader.flushQueue();
+  }
+
+  @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
-    cutAppended |= batch.getHeader().isCut();
+    if (batch.getHeader().isCut()) {
+      proofsChanged = true;
+      timing.recordCut();
+    }
+    spreader.onBatchAppended(batch.getHeader());
     ChainHeights imports = batch.getHeader().imports();
     for (int index = 0; index < imports.getCount(); index++) {
-      ChainFollower follower = findFollower(imports.getClusterIdAt(index));
-      if (follower != null) {
-        follower.recordImport(batch.getHeader(), imports.getHeightAt(index));
+      Chain imported = chains.findChain(imports.getClusterIdAt(index));
+      if (imported != null && imports.getHeightAt(index) > imported.getHeight()) {
+        getFollower(imported.getClusterId())
+            .recordImport(batch.getHeader(), imports.getHeightAt(index));
       }
     }
     getFollower(chain.getClusterId()).recordArrival();
@@ -215,9 +245,12 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       directory.recordCold(sender, warmUp.isCold(sender));
       directory.recordCold(directory.getIdentityKey(), warmUp.isCold(directory.getIdentityKey()));
     }
+    if (status.echoNanos() != ExchangeMessage.Status.NO_ECHO) {
+      roundTrips.recordEcho(sender, status.echoNanos());
+    }
     if (status.cold()) {
       followers.values().forEach(follower -> follower.onPeerCold(sender));
-      scheduleRepair();
+      scheduleRouteUpdate();
     }
   }
 
@@ -228,11 +261,13 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     followers.values().forEach(follower -> follower.getRepairer().forgetUnknownPeers());
   }
 
-  /** Appends the deferred batches that a cut has proved. */
+  /** Appends the deferred batches that a cut has proved, or that a proposal imports. */
   private void resolveDeferredBatches() {
-    cutAppended = false;
-    for (Chain chain : chains.getChains()) {
-      getFollower(chain.getClusterId()).resolveDeferred();
+    if (proofsChanged) {
+      proofsChanged = false;
+      for (Chain chain : chains.getChains()) {
+        getFollower(chain.getClusterId()).resolveDeferred();
+      }
     }
   }
 
@@ -242,27 +277,49 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     publisher.onTick();
   }
 
-  /** While a batch is missing, the followers are also updated between ticks. */
-  private void scheduleRepair() {
-    long delayNanos = timing.scalePeriod(TimingPolicy.DEFAULT.jitterNanos());
-    if (!repairScheduled) {
-      repairScheduled = true;
-      environment
-          .scheduler()
-          .schedule(
-              delayNanos,
-              () -> {
-                repairScheduled = false;
-                updateFollowers();
-              });
+  private void scheduleRouteUpdate() {
+    routesChanged = true;
+    scheduleRepair(Long.MIN_VALUE);
+  }
+
+  /** Updates the followers that lack a batch, at {@code earliestNanos} or after a short delay. */
+  private void scheduleRepair(long earliestNanos) {
+    long nowNanos = environment.scheduler().getMonotonicNanos();
+    long dueNanos =
+        Math.max(earliestNanos, nowNanos + timing.scalePeriod(TimingPolicy.DEFAULT.jitterNanos()));
+    if (dueNanos < repairDueNanos) {
+      if (repairTimer != null) {
+        repairTimer.cancel();
+      }
+      repairDueNanos = dueNanos;
+      repairTimer = environment.scheduler().schedule(dueNanos - nowNanos, this::repairChains);
     }
+  }
+
+  private void repairChains() {
+    repairDueNanos = Long.MAX_VALUE;
+    repairTimer = null;
+    for (Chain chain : chains.getChains()) {
+      ChainFollower follower = getFollower(chain.getClusterId());
+      if (routesChanged || follower.getRepairer().isRepairing()) {
+        follower.updateRoutes();
+      }
+    }
+    routesChanged = false;
   }
 
   private void updateFollowers() {
     followers.keySet().removeIf(clusterId -> chains.findChain(clusterId) == null);
+    Set<PublicKey> relays = new LinkedHashSet<>();
     for (Chain chain : chains.getChains()) {
-      getFollower(chain.getClusterId()).updateRoutes();
+      ChainFollower follower = getFollower(chain.getClusterId());
+      follower.updateRoutes();
+      PublicKey relay = follower.findQueueingRelay();
+      if (relay != null && !relay.equals(directory.getIdentityKey())) {
+        relays.add(relay);
+      }
     }
+    spreader.setRelays(relays);
   }
 
   private @Nullable ChainFollower findFollower(int clusterId) {
@@ -294,11 +351,12 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
             timing,
             lag,
             roundTrips,
+            spreader,
             this::countOpenFetches,
             this::isLinkLimited,
             this::scheduleRepair,
             environment),
         new ChainRoles(clusterId, chains, directory, warmUp, payloads, environment.scheduler()),
-        new ChainVerifier(clusterId, signing, chains, policy, environment));
+        new ChainVerifier(clusterId, signing, chains, urgency, environment));
   }
 }

@@ -4,11 +4,13 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.LoggedBatch;
+import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.exchange.ExchangeMessage.Content;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.batch.Batch;
@@ -53,15 +55,11 @@ final class BatchPublisher implements ChainListener {
   private final Scheduler scheduler;
   private final Workers workers;
 
-  /** The end of each remote subscriber's lease, also for a chain that has been retired. */
-  private final Map<PublicKey, Long> statusLeases = new LinkedHashMap<>();
-
   private final Map<Integer, Map<PublicKey, Lease>> leasesByClusterId = new TreeMap<>();
   private final Map<PublicKey, Integer> fetchCountByPeer = new HashMap<>();
 
   private long tickCount;
   private @Nullable PublicKey ownLeader;
-  private long standbyStatusNanos = Long.MIN_VALUE;
 
   BatchPublisher(
       ChainStore chains,
@@ -86,35 +84,46 @@ final class BatchPublisher implements ChainListener {
   }
 
   void sendStatus(Collection<PublicKey> peers) {
-    if (peers.isEmpty()) {
-      return;
-    }
-
-    byte[] message =
-        new ExchangeMessage.Status(
-                chains.getServedHeights(),
-                scheduler.getWallClockMillis(),
-                warmUp.getUptimeMillis(),
-                warmUp.isCold(directory.getIdentityKey()))
-            .toBytes();
-    for (PublicKey peer : peers) {
-      network.send(peer, Topic.EXCHANGE, message);
-    }
+    byte[] message = encodeStatus(ExchangeMessage.Status.NO_ECHO);
+    peers.forEach(peer -> network.send(peer, Topic.EXCHANGE, message));
   }
 
+  private void sendStatus(PublicKey subscriber, Lease lease) {
+    network.send(
+        subscriber,
+        Topic.EXCHANGE,
+        encodeStatus(lease.takeEchoNanos(scheduler.getMonotonicNanos())));
+  }
+
+  private byte[] encodeStatus(long echoNanos) {
+    return new ExchangeMessage.Status(
+            chains.getServedHeights(),
+            scheduler.getWallClockMillis(),
+            warmUp.getUptimeMillis(),
+            warmUp.isCold(directory.getIdentityKey()),
+            echoNanos)
+        .toBytes();
+  }
+
+  /**
+   * The answer leaves with the next batch if that follows soon, which saves both ends a wake-up.
+   */
   void onSubscribe(PublicKey peer, ExchangeMessage.Subscribe subscribe) {
-    if (!directory.isLocalPeer(peer)) {
-      statusLeases.put(peer, scheduler.getMonotonicNanos() + timing.getPolicy().leaseNanos());
-      network.send(peer, Topic.EXCHANGE, new ExchangeMessage.Echo(subscribe.timestamp()).toBytes());
+    Chain chain = chains.findChain(subscribe.clusterId());
+    if (chain == null) {
+      // The subscriber of a retired chain learns the other heights from it.
+      network.send(peer, Topic.EXCHANGE, encodeStatus(subscribe.timestamp()));
+      return;
     }
-    if (chains.findChain(subscribe.clusterId()) != null) {
-      Lease lease =
-          getLeases(subscribe.clusterId())
-              .computeIfAbsent(peer, _ -> new Lease(directory.isLocalPeer(peer)));
-      lease.renewSubscription(
-          subscribe, chains.getChain(subscribe.clusterId()), scheduler.getMonotonicNanos());
-      sendBacklog(peer, subscribe.clusterId(), lease);
+    long nowNanos = scheduler.getMonotonicNanos();
+    Lease lease =
+        getLeases(subscribe.clusterId())
+            .computeIfAbsent(peer, _ -> new Lease(directory.isLocalPeer(peer)));
+    lease.renewSubscription(subscribe, chain, nowNanos);
+    if (lease.isUnansweredSince(nowNanos) && (timing.isIdle() || !lease.hasSpareCapacity())) {
+      sendStatus(peer, lease);
     }
+    sendBacklog(peer, subscribe.clusterId(), lease);
   }
 
   boolean hasSubscribers(int clusterId) {
@@ -137,7 +146,7 @@ final class BatchPublisher implements ChainListener {
   /** Sends the status to the local peers and to the subscribers. */
   void broadcastStatus() {
     sendStatus(directory.getLocalPeers());
-    sendStatus(statusLeases.keySet());
+    leasesByClusterId.values().forEach(leases -> leases.forEach(this::sendStatus));
   }
 
   void onFetch(PublicKey peer, ExchangeMessage.Fetch fetch) {
@@ -180,6 +189,9 @@ final class BatchPublisher implements ChainListener {
         continue;
       }
       lease.getValue().recordSent(chain.getHeight());
+      if (lease.getValue().isUnansweredSince(nowNanos)) {
+        sendStatus(peer, lease.getValue());
+      }
       if (message == null) {
         message =
             ExchangeMessage.BatchDelivery.encodeMessage(
@@ -235,12 +247,16 @@ final class BatchPublisher implements ChainListener {
   /** The previous leader may have stopped, and the other regions need time to reach the next. */
   private void notifyStandbys(Chain ownChain, long nowNanos) {
     PublicKey leader = ownChain.getTip().getExpectedLeader();
-    List<PublicKey> standbys = new ArrayList<>();
+
     getLeases(ownChain.getClusterId())
         .forEach(
             (peer, lease) -> {
               if (lease.getContent() == Content.STANDBY) {
-                standbys.add(peer);
+                if (!timing.isIdle()
+                    && nowNanos
+                        >= lease.getLastStatusNanos() + getStandbyIntervalNanos(peer, ownChain)) {
+                  sendStatus(peer, lease);
+                }
                 if (ownLeader != null && !leader.equals(ownLeader)) {
                   lease.pushUntil(nowNanos + timing.getPolicy().getRouteSetupNanos());
                   // Followers that exchange votes can certify a batch that their leader never
@@ -251,10 +267,16 @@ final class BatchPublisher implements ChainListener {
               }
             });
     ownLeader = leader;
-    if (nowNanos >= standbyStatusNanos && !timing.isIdle()) {
-      standbyStatusNanos = nowNanos + timing.getPolicy().jitterNanos();
-      sendStatus(standbys);
-    }
+  }
+
+  /** A silent route to or from the coordinator delays every region, and no cut reveals it. */
+  private long getStandbyIntervalNanos(PublicKey subscriber, Chain ownChain) {
+    int coordinatorId = ownChain.getTip().header().merge().acceptedCut().clusterId();
+    Peer peer = directory.findPeer(subscriber);
+    return coordinatorId == ownChain.getClusterId()
+            || (peer != null && peer.clusterId() == coordinatorId)
+        ? TimingPolicy.DEFAULT.jitterNanos() * 3 / 4
+        : directory.scaleInterval(TimingPolicy.DEFAULT.getRemoteJitterNanos() * 3 / 4);
   }
 
   /** Sends the batches from {@code firstHeight} to {@code lastHeight} without a request. */
@@ -283,24 +305,22 @@ final class BatchPublisher implements ChainListener {
   void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
 
+    tickCount++;
     for (Map<PublicKey, Lease> leases : leasesByClusterId.values()) {
       leases
           .values()
           .removeIf(lease -> lease.hasEnded(nowNanos - 2 * directory.getEventLoopLagNanos()));
+      leases.forEach(
+          (peer, lease) -> {
+            if (lease.isUnansweredSince(nowNanos - Scheduler.TICK_NANOS)) {
+              sendStatus(peer, lease);
+            }
+          });
     }
-    statusLeases.values().removeIf(endNanos -> endNanos < nowNanos);
-    tickCount++;
-    if (isStatusDue(LOCAL_STATUS_INTERVAL_NANOS)) {
+    long intervalNanos = timing.isIdle() ? IDLE_STATUS_INTERVAL_NANOS : LOCAL_STATUS_INTERVAL_NANOS;
+    if (tickCount % (intervalNanos / Scheduler.TICK_NANOS) == 0) {
       sendStatus(directory.getLocalPeers());
     }
-    if (isStatusDue(timing.scalePeriod(Scheduler.TICK_NANOS))) {
-      sendStatus(statusLeases.keySet());
-    }
-  }
-
-  private boolean isStatusDue(long activeIntervalNanos) {
-    long intervalNanos = timing.isIdle() ? IDLE_STATUS_INTERVAL_NANOS : activeIntervalNanos;
-    return tickCount % (intervalNanos / Scheduler.TICK_NANOS) == 0;
   }
 
   /** Returns whether an answer to a fetch has reached one of its limits. */

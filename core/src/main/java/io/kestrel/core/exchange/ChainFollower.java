@@ -16,6 +16,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,7 +35,7 @@ final class ChainFollower {
   private final Diagnostics diagnostics;
   private final ChainRoles roles;
   private final ExchangeTiming timing;
-  private final LagTracker lag;
+  private final LocalSpreader spreader;
   private final IntPredicate isLinkLimited;
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
@@ -46,6 +47,7 @@ final class ChainFollower {
   /** The messages that spread batches above a gap, by height. The verifier's buffer bounds them. */
   private final NavigableMap<Long, byte[]> unspreadMessages = new TreeMap<>();
 
+  private int rank = Integer.MAX_VALUE;
   private long spreadHeight;
   private long lastDeliveryNanos = Long.MIN_VALUE;
   private long pinRenewalNanos = Long.MIN_VALUE;
@@ -60,7 +62,7 @@ final class ChainFollower {
     this.diagnostics = environment.diagnostics();
     this.roles = roles;
     this.timing = context.timing();
-    this.lag = context.lag();
+    this.spreader = context.spreader();
     this.isLinkLimited = context.isLinkLimited();
     this.verifier = verifier;
     this.subscriptions =
@@ -72,6 +74,13 @@ final class ChainFollower {
   /** Returns whether this replica brings the chain into its cluster. */
   boolean isRelaying() {
     return !roles.isOwnChain() && subscriptions.receivesBatches();
+  }
+
+  /** Returns the local replica that may queue this chain's batches, or null. */
+  @Nullable PublicKey findQueueingRelay() {
+    return roles.isOwnChain() || chains.getChain(clusterId).getTip().header().isCut()
+        ? null
+        : roles.findRelay();
   }
 
   boolean isLinkLimited() {
@@ -101,6 +110,9 @@ final class ChainFollower {
       if (holder != null) {
         repairer.recordClaim(holder, height);
       }
+      if (importer.isCut()) {
+        repairer.recordOvertakingCut(height);
+      }
     }
   }
 
@@ -111,9 +123,7 @@ final class ChainFollower {
     long nowNanos = scheduler.getMonotonicNanos();
     if (lateImports.recordArrival(height, nowNanos, timing.getPolicy())) {
       diagnostics.countEvent("cut_waited_for_batch");
-      if (!roles.isOwnChain()
-          && roles.computeRank(directory.getIdentityKey()) == 0
-          && !isLinkLimited.test(lateImports.getCoordinatorId())) {
+      if (!roles.isOwnChain() && rank == 0 && !isLinkLimited.test(lateImports.getCoordinatorId())) {
         subscriptions.addCoordinatorBackup(lateImports.getCoordinatorId(), height);
       }
     }
@@ -132,7 +142,7 @@ final class ChainFollower {
       // Above a gap it would cost a certificate check. It comes with a later fetch.
       return;
     }
-    boolean timely = isTimely(height);
+    boolean timely = isTimely(height, local);
     if (!held) {
       try {
         acceptBatch(sender, delivery);
@@ -187,7 +197,7 @@ final class ChainFollower {
     Chain chain = chains.getChain(clusterId);
     earlyBatches.takeVerifiable(chain).forEach(this::retryBatch);
     sendUnspreadMessages();
-    int rank = roles.computeRank(directory.getIdentityKey());
+    rank = roles.computeRank(directory.getIdentityKey());
     Content content = roles.selectContent(rank);
 
     if (repairer.isCatchingUp()) {
@@ -241,11 +251,12 @@ final class ChainFollower {
   }
 
   /** Returns whether a copy that arrives now is the first, or barely later than the first. */
-  private boolean isTimely(long height) {
+  private boolean isTimely(long height, boolean local) {
     Chain chain = chains.getChain(clusterId);
+    long queueNanos = local ? timing.getSpreadDelayNanos(chain.getTip().header()) : 0;
     return !chain.holdsHeight(height)
         || scheduler.getMonotonicNanos() - chain.getLink(height).getArrivalNanos()
-            <= timing.getPolicy().jitterNanos();
+            <= timing.getPolicy().jitterNanos() + queueNanos;
   }
 
   /**
@@ -273,11 +284,11 @@ final class ChainFollower {
   private void sendUnspreadMessages() {
     while (!unspreadMessages.isEmpty()
         && unspreadMessages.firstKey() <= chains.getHeight(clusterId)) {
-      byte[] message = Objects.requireNonNull(unspreadMessages.pollFirstEntry()).getValue();
-      for (PublicKey peer : directory.getLocalPeers()) {
-        if (!lag.isPeerLagging(peer)) {
-          network.send(peer, Topic.EXCHANGE, message);
-        }
+      Map.Entry<Long, byte[]> entry = Objects.requireNonNull(unspreadMessages.pollFirstEntry());
+      Chain chain = chains.getChain(clusterId);
+      if (chain.holdsHeight(entry.getKey())) {
+        spreader.spreadBatch(
+            chain.getHeader(entry.getKey()), entry.getValue(), /* mayQueue= */ rank == 0);
       }
     }
   }

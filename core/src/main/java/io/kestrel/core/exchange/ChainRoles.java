@@ -9,6 +9,7 @@ import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +25,17 @@ import org.jspecify.annotations.Nullable;
  * It so learns of the cut without a local message, and spreads it in the same write as the
  * proposal.
  *
- * <p>A change of coordinator therefore moves two relays, and each move sends batches twice. On a
- * full link that would delay the new coordinator until it is replaced too, so there a relay
- * <em>pins</em> its ranking.
+ * <p>The other chains share few relays, since a relay spreads all its chains in one write. The
+ * preferred coordinator queues no batch, so it uses every voter.
+ *
+ * <p>A change of coordinator moves two relays, and each move sends batches twice. On a full link
+ * that would delay the new coordinator until it is replaced too, so there a relay <em>pins</em> its
+ * ranking.
  */
 final class ChainRoles {
+  /** A relay of this many peers sends about as many copies of the network's batches. */
+  private static final int PEERS_PER_RELAY = 6;
+
   private final int clusterId;
   private final int ownClusterId;
   private final ChainStore chains;
@@ -68,25 +75,45 @@ final class ChainRoles {
 
   /** Returns how many responsive local relays come before {@code replica}; all, if it is none. */
   int computeRank(PublicKey replica) {
-    List<PublicKey> voters = directory.getRelays(ownClusterId);
     if (warmUp.isAwaitingReports()) {
-      return voters.size();
+      return directory.getRelays(ownClusterId).size();
     }
-    int leaderIndex = findRelayingLeaderIndex(voters);
     int rank = 0;
-    // The first pass counts the warm relays, and the second the cold ones.
-    for (int step = 0; step < 2 * voters.size(); step++) {
-      // Counting down from the end keeps the other chains away from the first leader.
-      int index = leaderIndex < 0 ? -1 - clusterId - step : leaderIndex + step;
-      PublicKey voter = voters.get(Math.floorMod(index, voters.size()));
-      if (warmUp.isCold(voter) == (step >= voters.size())) {
-        if (voter.equals(replica)) {
-          break;
-        }
-        rank += directory.isResponsive(voter) ? 1 : 0;
+    for (PublicKey voter : listCandidates()) {
+      if (voter.equals(replica)) {
+        break;
       }
+      rank += directory.isResponsive(voter) ? 1 : 0;
     }
     return rank;
+  }
+
+  /** Returns the local replica of rank 0, or null if no voter responds. */
+  @Nullable PublicKey findRelay() {
+    return listCandidates().stream().filter(directory::isResponsive).findFirst().orElse(null);
+  }
+
+  /** Returns the local voters that may relay the chain, in the order of their ranks. */
+  private List<PublicKey> listCandidates() {
+    List<PublicKey> voters = directory.getRelays(ownClusterId);
+    int leaderIndex = findRelayingLeaderIndex(voters);
+    List<PublicKey> candidates = new ArrayList<>(voters.size());
+    int warmCount = 0;
+    for (int step = 0; step < voters.size(); step++) {
+      int index = leaderIndex < 0 ? getFirstIndex(voters) - step : leaderIndex + step;
+      PublicKey voter = voters.get(Math.floorMod(index, voters.size()));
+      candidates.add(warmUp.isCold(voter) ? step : warmCount++, voter);
+    }
+    return candidates;
+  }
+
+  /** Counting down from the end keeps the other chains away from the first leader. */
+  private int getFirstIndex(List<PublicKey> voters) {
+    int relayCount =
+        directory.isPreferredCoordinator()
+            ? voters.size()
+            : Math.max(1, Math.ceilDiv(voters.size() - 1, PEERS_PER_RELAY));
+    return voters.size() - 1 - clusterId % relayCount;
   }
 
   void recordPin(PublicKey localReplica) {
@@ -142,7 +169,7 @@ final class ChainRoles {
       return -1;
     }
     boolean leaderPins = hasPinned(voters.get(leaderIndex));
-    boolean otherPins = hasPinned(voters.get(Math.floorMod(-1 - clusterId, voters.size())));
+    boolean otherPins = hasPinned(voters.get(getFirstIndex(voters)));
     boolean leaderRelays =
         leaderPins == otherPins ? chains.getChain(clusterId).getTip().header().isCut() : leaderPins;
     return leaderRelays ? leaderIndex : -1;

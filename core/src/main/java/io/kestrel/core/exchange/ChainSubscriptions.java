@@ -69,7 +69,7 @@ final class ChainSubscriptions {
   private long senderDeliveryNanos = Long.MIN_VALUE;
   private long senderSilentNanos = Long.MIN_VALUE;
   private long senderBusyUntilNanos = Long.MIN_VALUE;
-  private boolean streamStarted;
+  private long streamActivityNanos;
   private long candidateStartNanos;
   private long candidateSilentNanos;
   private long backupStartNanos;
@@ -161,7 +161,7 @@ final class ChainSubscriptions {
   void recordCopy(PublicKey peer) {
     if (peer.equals(sender)) {
       senderBusyUntilNanos = scheduler.getMonotonicNanos() + POLICY.leaseNanos();
-      streamStarted = true;
+      streamActivityNanos = scheduler.getMonotonicNanos();
     }
   }
 
@@ -278,24 +278,29 @@ final class ChainSubscriptions {
       selectSender(chain, rank);
       restartBlockedStream();
     }
-    sendSubscriptions(height, POLICY.getRenewalNanos() * (timing.isIdle() ? 2 : 1));
+    sendSubscriptions(
+        height,
+        POLICY.getRenewalNanos()
+            * (timing.isIdle() || !(receivesBatches() || chainBehind) ? 2 : 1));
   }
 
   /** Has the sender repeat everything above the tip, because its stream has large gaps. */
   void restartStream() {
     streamId++;
+    streamActivityNanos = scheduler.getMonotonicNanos();
     renewalNanos = Long.MIN_VALUE;
   }
 
   /** A stream that stops on an idle link has a gap, above which its window is exhausted. */
   private void restartBlockedStream() {
-    if (chainBehind
-        && streamStarted
-        && scheduler.getMonotonicNanos()
-            > Math.max(senderBusyUntilNanos, senderSilentNanos + POLICY.getScoringNanos())
-        && sender != null
-        && roundTrips.isAnsweringPromptly(sender)) {
-      streamStarted = false;
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (!chainBehind
+        || content != Content.BATCHES
+        || sender == null
+        || !roundTrips.isAnsweringPromptly(sender)) {
+      streamActivityNanos = nowNanos;
+    } else if (nowNanos - streamActivityNanos
+        > 2 * roundTrips.getEstimator(sender).getTimeoutNanos()) {
       restartStream();
     }
   }
@@ -386,7 +391,7 @@ final class ChainSubscriptions {
 
       sender = senderLeads ? leader : selectFollower(chain, senderAttempt);
       senderStartNanos = nowNanos;
-      streamStarted = false;
+
       startScoring(chain.getHeight());
     }
   }

@@ -27,9 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the received batches of one chain in height order, each once it is proved: by its own
- * certificate, by a proved child, or, once the own cluster has imported it, by an appended cut that
- * lists its hash. It logs only the certificates that it has verified, so a correct replica never
- * serves an invalid one.
+ * certificate, by a proved child, or by an appended batch that lists its hash. It logs only the
+ * certificates that it has verified, so a correct replica never serves an invalid one.
  *
  * <p>A certificate counts only against the configuration at the chain's tip: a batch of a later
  * epoch must be offered again after the batch that starts that epoch, and one of an earlier epoch
@@ -48,7 +47,7 @@ final class ChainVerifier {
   private final int clusterId;
   private final SigningContext signing;
   private final ChainStore chains;
-  private final VerificationPolicy policy;
+  private final BatchUrgency urgency;
   private final Scheduler scheduler;
   private final Workers workers;
   private final Diagnostics diagnostics;
@@ -63,18 +62,17 @@ final class ChainVerifier {
 
   private final Map<PublicKey, Long> penaltyEndNanosByPeer = new HashMap<>();
   private int bufferedBytes;
-  private boolean isWorkerVerifying;
 
   ChainVerifier(
       int clusterId,
       SigningContext signing,
       ChainStore chains,
-      VerificationPolicy policy,
+      BatchUrgency urgency,
       Environment environment) {
     this.clusterId = clusterId;
     this.signing = signing;
     this.chains = chains;
-    this.policy = policy;
+    this.urgency = urgency;
     this.scheduler = environment.scheduler();
     this.workers = environment.workers();
     this.diagnostics = environment.diagnostics();
@@ -128,6 +126,7 @@ final class ChainVerifier {
 
   /** Like {@link #accept}, for a batch that a later one may prove, or a worker verify. */
   void acceptSpread(PublicKey sender, CertifiedBatch batch) {
+    penaltyEndNanosByPeer.values().removeIf(endNanos -> endNanos < scheduler.getMonotonicNanos());
     if (!penaltyEndNanosByPeer.containsKey(sender)
         && (spread.contains(batch) || defer(spread, sender, batch))) {
       resolveDeferred();
@@ -159,15 +158,17 @@ final class ChainVerifier {
   }
 
   /**
-   * Appends what is proved, and verifies the newest batch from a relay unless a worker is busy with
-   * one.
+   * Appends what is proved, and verifies the newest batch from a relay if something waits for it.
    */
   void resolveDeferred() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    penaltyEndNanosByPeer.values().removeIf(endNanos -> endNanos < nowNanos);
     appendProved();
     List<Entry> entries = spread.getEntries();
-    if (!entries.isEmpty() && entries.getLast().hasCertificate() && !isWorkerVerifying) {
+    if (!entries.isEmpty()
+        && entries.getLast().hasCertificate()
+        && !urgency.isVerifying(clusterId)
+        && urgency.isVerificationDue(
+            entries.getLast().getHeader(),
+            scheduler.getMonotonicNanos() - entries.getFirst().arrivalNanos())) {
       if (chains.getChain(clusterId).getConfiguration().getQuorumSize()
           < MIN_WORKER_SIGNATURE_COUNT) {
         verifyNewest(spread);
@@ -182,7 +183,7 @@ final class ChainVerifier {
   private void verifyOnWorker(Entry entry) {
     Configuration configuration = chains.getChain(clusterId).getConfiguration();
     diagnostics.countEvent("certificate_verified");
-    isWorkerVerifying = true;
+    urgency.startVerification(entry.getHeader());
     workers.submit(
         Workers.Pool.CERTIFICATES,
         () -> findCertificateError(entry.certified(), configuration),
@@ -191,7 +192,7 @@ final class ChainVerifier {
 
   /** Meanwhile the entry may have been proved or dropped, or its chain retired. */
   private void finishVerification(Entry entry, Optional<String> error) {
-    isWorkerVerifying = false;
+    urgency.finishVerification(clusterId);
     if (chains.findChain(clusterId) == null) {
       return;
     }
@@ -211,7 +212,8 @@ final class ChainVerifier {
   private boolean defer(DeferredBatches deferred, PublicKey sender, CertifiedBatch batch) {
     Chain chain = chains.getChain(clusterId);
     int signatureCount = batch.certificate().signatures().signatures().size();
-    return !policy.requiresCertificate(batch.batch())
+    return clusterId != chains.getOwnClusterId()
+        && !DeferredBatches.requiresCertificate(batch.batch())
         && signatureCount <= chain.getConfiguration().voters().size()
         && deferred.addChild(chain, new Entry(batch, sender, scheduler.getMonotonicNanos()));
   }
@@ -262,12 +264,9 @@ final class ChainVerifier {
 
   private @Nullable Hash findProvedHash(long height) {
     CertifiedBatch child = buffered.get(height + 1);
-    if (child != null) {
-      return child.getHeader().parentHash();
-    }
-    return height <= chains.getHeight(clusterId) || policy.acceptsProofByCut(clusterId, height)
+    return child == null
         ? chains.findHeaderHash(clusterId, height)
-        : null;
+        : child.getHeader().parentHash();
   }
 
   /** Appends up to the newest batch with a valid certificate, and drops those after it. */

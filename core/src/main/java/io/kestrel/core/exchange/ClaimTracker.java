@@ -100,18 +100,21 @@ final class ClaimTracker {
     return Collections.min(candidates, PREFERENCE).peer();
   }
 
-  long getClaimedHeight(PublicKey peer) {
+  long getClaimedHeight(@Nullable PublicKey peer) {
     Claim claim = claims.get(peer);
     return claim == null ? 0 : claim.latestHeight;
   }
 
-  boolean hasClaimAbove(long height) {
+  /** Returns since when a height above {@code heldHeight} is claimed, or {@link Long#MAX_VALUE}. */
+  long findOldestClaimNanos(long heldHeight) {
+    long oldestNanos = Long.MAX_VALUE;
     for (Claim claim : claims.values()) {
-      if (claim.latestHeight > height) {
-        return true;
+      if (claim.latestHeight > heldHeight) {
+        claim.advance(heldHeight);
+        oldestNanos = Math.min(oldestNanos, claim.awaitedSinceNanos);
       }
     }
-    return false;
+    return oldestNanos;
   }
 
   void recordSuccess(PublicKey peer, boolean fullAnswer) {

@@ -1,6 +1,7 @@
 package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.Chain;
+import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.crypto.Hash;
@@ -10,10 +11,18 @@ import java.util.List;
 
 /**
  * Unverified batches that follow a chain's tip, each linked to its parent by hash. Whatever proves
- * one of them therefore proves all before it. {@link VerificationPolicy#requiresCertificate} bounds
- * their count and size.
+ * one of them therefore proves all before it. {@link #requiresCertificate} bounds their count and
+ * size.
  */
 final class DeferredBatches {
+  /**
+   * With {@link #MAX_PAYLOAD_BYTES}, this bounds what a replica buffers between two certificates in
+   * a correct peer's log. All replicas must use the same two values.
+   */
+  private static final int CERTIFICATE_INTERVAL = 16;
+
+  private static final int MAX_PAYLOAD_BYTES = 128 << 10;
+
   record Entry(CertifiedBatch certified, PublicKey sender, long arrivalNanos) {
     BatchHeader getHeader() {
       return certified.getHeader();
@@ -29,6 +38,15 @@ final class DeferredBatches {
   }
 
   private final List<Entry> entries = new ArrayList<>();
+
+  /** Returns whether a remote {@code batch} may be appended only with a certificate of its own. */
+  static boolean requiresCertificate(Batch batch) {
+    BatchHeader header = batch.getHeader();
+    return header.isCut()
+        || header.nextConfigurationHash() != null
+        || header.height() % CERTIFICATE_INTERVAL == 0
+        || batch.getPayloadBytes().length > MAX_PAYLOAD_BYTES;
+  }
 
   /** Returns the entries in ascending order of height. */
   List<Entry> getEntries() {

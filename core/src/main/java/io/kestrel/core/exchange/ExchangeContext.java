@@ -5,6 +5,7 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 
 /**
@@ -12,7 +13,7 @@ import java.util.function.ToIntFunction;
  *
  * @param countOpenFetches how many chains have an open fetch from a peer
  * @param isLinkLimited whether a cluster's local relay reports a link without spare capacity
- * @param onBatchMissing has the followers updated again before the next tick
+ * @param scheduleRepair has the followers that lack a batch updated, no sooner than the given time
  */
 record ExchangeContext(
     ChainStore chains,
@@ -20,7 +21,8 @@ record ExchangeContext(
     ExchangeTiming timing,
     LagTracker lag,
     RoundTripTable roundTrips,
+    LocalSpreader spreader,
     ToIntFunction<PublicKey> countOpenFetches,
     IntPredicate isLinkLimited,
-    Runnable onBatchMissing,
+    LongConsumer scheduleRepair,
     Environment environment) {}

@@ -21,7 +21,7 @@ public sealed interface ExchangeMessage extends Encodable {
     FETCH,
     BATCH,
     FETCH_END,
-    ECHO,
+
     PIN,
     GAP
   }
@@ -30,11 +30,9 @@ public sealed interface ExchangeMessage extends Encodable {
   enum Content {
     /** Ends the subscription. */
     NOTHING,
-    /** The sender's status at each tick. */
+    /** Only the status that answers each renewal. */
     HEIGHTS,
-    /**
-     * A status after each batch, and the batches while a change of leader moves the regular route.
-     */
+    /** Frequent statuses, and the batches while a change of leader moves the regular route. */
     STANDBY,
     BATCHES
   }
@@ -52,13 +50,18 @@ public sealed interface ExchangeMessage extends Encodable {
    * The heights that the sender holds, its wall clock, and the age of its process.
    *
    * @param cold whether subscribers should prefer another voter of its cluster
+   * @param echoNanos in the answer to a {@link Subscribe}, its timestamp plus the time for which
+   *     the answer waited; otherwise {@link #NO_ECHO}
    */
-  record Status(ChainHeights heights, long wallClockMillis, long uptimeMillis, boolean cold)
+  record Status(
+      ChainHeights heights, long wallClockMillis, long uptimeMillis, boolean cold, long echoNanos)
       implements ExchangeMessage {
+    static final long NO_ECHO = Long.MIN_VALUE;
+
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(VERSION).writeEnum(Type.STATUS).write(heights).writeLong(wallClockMillis);
-      writer.writeLong(uptimeMillis).writeBoolean(cold);
+      writer.writeLong(uptimeMillis).writeBoolean(cold).writeLong(echoNanos);
     }
   }
 
@@ -91,14 +94,6 @@ public sealed interface ExchangeMessage extends Encodable {
           .writeLong(streamId)
           .writeLong(timestamp)
           .writeBoolean(hasSpareCapacity);
-    }
-  }
-
-  /** Answers a {@link Subscribe} from another cluster with its timestamp. */
-  record Echo(long timestamp) implements ExchangeMessage {
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(VERSION).writeEnum(Type.ECHO).writeLong(timestamp);
     }
   }
 
@@ -220,7 +215,8 @@ public sealed interface ExchangeMessage extends Encodable {
               ChainHeights.decode(reader),
               reader.readNonNegativeLong("wallClockMillis"),
               reader.readNonNegativeLong("uptimeMillis"),
-              reader.readBoolean());
+              reader.readBoolean(),
+              reader.readLong());
       case SUBSCRIBE ->
           new Subscribe(
               reader.readShort(),
@@ -230,7 +226,7 @@ public sealed interface ExchangeMessage extends Encodable {
               reader.readLong(),
               reader.readLong(),
               reader.readBoolean());
-      case ECHO -> new Echo(reader.readLong());
+
       case PIN -> new Pin(reader.readShort());
       case GAP -> new Gap(reader.readShort(), reader.readNonNegativeLong("height"));
       case FETCH ->

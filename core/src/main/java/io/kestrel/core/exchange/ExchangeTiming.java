@@ -25,13 +25,22 @@ final class ExchangeTiming {
   /** The peak lag loses one part in this many with each tick. */
   private static final int LAG_DECAY_COUNT = 64;
 
+  /** A cut usually lists a batch's hash within this many batch intervals of its arrival. */
+  private static final int PROOF_INTERVAL_COUNT = 6;
+
+  private static final long MAX_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final int CUT_SMOOTHING_COUNT = 8;
+
   private final ChainStore chains;
   private final LagTracker lag;
   private final PeerDirectory directory;
   private final Scheduler scheduler;
+  private final long startNanos;
   private long tickDueNanos = Long.MAX_VALUE;
   private TimingPolicy policy = TimingPolicy.DEFAULT;
   private long peakLagNanos;
+  private long lastCutNanos;
+  private long cutIntervalNanos;
   private long activeUntilNanos = Long.MIN_VALUE;
 
   ExchangeTiming(ChainStore chains, LagTracker lag, PeerDirectory directory, Scheduler scheduler) {
@@ -39,6 +48,7 @@ final class ExchangeTiming {
     this.lag = lag;
     this.directory = directory;
     this.scheduler = scheduler;
+    this.startNanos = scheduler.getMonotonicNanos();
   }
 
   TimingPolicy getPolicy() {
@@ -66,11 +76,37 @@ final class ExchangeTiming {
   private boolean importsRecentOwnBatch(BatchHeader header, long maxAgeNanos) {
     Chain own = chains.findOwnChain();
     long height = header.imports().getHeight(chains.getOwnClusterId());
-    // A lagging replica receives old batches of its own chain.
+    // A replica that lags or has just started receives old batches of its own chain.
     return own != null
+        && scheduler.getMonotonicNanos() - startNanos > policy.leaseNanos()
         && own.holdsHeight(height)
         && scheduler.getMonotonicNanos() - own.getLink(height).getArrivalNanos() < maxAgeNanos
         && !lag.isLagging();
+  }
+
+  /** Notes that a cut has arrived. The pauses of a light load do not count as intervals. */
+  void recordCut() {
+    long gapNanos = scheduler.getMonotonicNanos() - lastCutNanos;
+    lastCutNanos += gapNanos;
+    if (gapNanos >= 0 && gapNanos < 2 * MAX_CUT_INTERVAL_NANOS) {
+      cutIntervalNanos +=
+          (Math.min(gapNanos, MAX_CUT_INTERVAL_NANOS) - cutIntervalNanos) / CUT_SMOOTHING_COUNT;
+    }
+  }
+
+  /** Returns the longest time for which a local relay queues the batch with {@code header}. */
+  long getSpreadDelayNanos(BatchHeader header) {
+    return header.isCut()
+            || header.clusterId() == chains.getOwnClusterId()
+            || chains.isCoordinating()
+            || isIdle()
+        ? 0
+        : cutIntervalNanos;
+  }
+
+  /** Returns the longest time for which the batch with {@code header} waits for a proof by hash. */
+  long getProofTimeoutNanos(BatchHeader header) {
+    return Math.min(PROOF_INTERVAL_COUNT * getSpreadDelayNanos(header), policy.getRenewalNanos());
   }
 
   /** Notes a batch with ledger records, of any chain. */

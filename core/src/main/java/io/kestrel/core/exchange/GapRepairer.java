@@ -51,6 +51,9 @@ final class GapRepairer {
   /** The last remote fetch, if it timed out without an answer. */
   private @Nullable OpenFetch timedOutFetch;
 
+  /** The last peer in another region that has delivered a batch. */
+  private @Nullable PublicKey streamSource;
+
   private boolean lastFetchFailed;
   private long routeGapHeight;
 
@@ -106,11 +109,31 @@ final class GapRepairer {
   }
 
   void recordClaim(PublicKey peer, long height) {
-    long heldHeight = chains.getHeight(clusterId);
-    if (height > heldHeight && !peer.equals(directory.getIdentityKey())) {
-      claims.record(peer, height, heldHeight, scheduler.getMonotonicNanos());
-      if (height > verifier.getReceivedHeight()) {
-        context.onBatchMissing().run();
+    recordClaim(peer, height, scheduler.getMonotonicNanos());
+  }
+
+  /**
+   * Notes that a cut has overtaken the batch at {@code height}, which this replica's sender
+   * therefore had some time ago.
+   */
+  void recordOvertakingCut(long height) {
+    PublicKey sender = subscriptions.findSender();
+    if (sender != null && !subscriptions.receivesBatches() && directory.isResponsive(sender)) {
+      recordClaim(
+          sender,
+          height,
+          scheduler.getMonotonicNanos()
+              - getSpreadDelayNanos()
+              - TimingPolicy.DEFAULT.jitterNanos());
+    }
+  }
+
+  private void recordClaim(PublicKey peer, long height, long claimNanos) {
+    if (height > chains.getHeight(clusterId) && !peer.equals(directory.getIdentityKey())) {
+      long receivedHeight = verifier.getReceivedHeight();
+      claims.record(peer, height, Math.min(height - 1, receivedHeight), claimNanos);
+      if (height > receivedHeight) {
+        scheduleRepair(claimNanos);
       }
     }
   }
@@ -136,6 +159,7 @@ final class GapRepairer {
 
   /** Notes a batch from {@code sender}, before it is verified. */
   void recordDelivery(PublicKey sender, long height) {
+    streamSource = directory.isLocalPeer(sender) ? streamSource : sender;
     if (fetch != null && fetch.source.equals(sender)) {
       if (height == fetch.startHeight + 1 && height > verifier.getReceivedHeight()) {
         subscriptions.recordRepair(sender);
@@ -214,18 +238,42 @@ final class GapRepairer {
               verifier.getReceivedHeight(),
               nowNanos,
               idleNanos,
-              peer -> computeGraceNanos(peer, rank, idleNanos),
+              peer -> addSpreadDelay(computeGraceNanos(peer, rank, idleNanos)),
               peer -> isCatchingUp() ? estimateLoad(peer) : 0);
       if (source != null) {
         verifier.verifyDeferred();
         startFetch(source, chain.getHeight(), rank);
       }
     }
-    if (fetch != null || claims.hasClaimAbove(verifier.getReceivedHeight())) {
-      context.onBatchMissing().run();
+    if (fetch != null) {
+      context.scheduleRepair().accept(nowNanos);
+    } else if (isRepairing()) {
+      scheduleRepair(claims.findOldestClaimNanos(verifier.getReceivedHeight()));
     } else {
       lastFetchFailed = false;
     }
+  }
+
+  boolean isRepairing() {
+    return fetch != null
+        || claims.findOldestClaimNanos(verifier.getReceivedHeight()) != Long.MAX_VALUE;
+  }
+
+  private void scheduleRepair(long claimNanos) {
+    context
+        .scheduleRepair()
+        .accept(claimNanos + getSpreadDelayNanos() + timing.getPolicy().jitterNanos());
+  }
+
+  private long addSpreadDelay(long graceNanos) {
+    return graceNanos == Long.MAX_VALUE ? graceNanos : graceNanos + getSpreadDelayNanos();
+  }
+
+  /** Returns how long a batch may wait in the queue of a local relay. */
+  private long getSpreadDelayNanos() {
+    return subscriptions.receivesBatches()
+        ? 0
+        : timing.getSpreadDelayNanos(chains.getChain(clusterId).getTip().header());
   }
 
   /**
@@ -256,13 +304,15 @@ final class GapRepairer {
 
   /** Returns whether this replica is seconds behind its cluster, its sender or a verified batch. */
   boolean isCatchingUp() {
-    PublicKey sender = subscriptions.findSender();
-    // The sender may lie, so its claim counts only while the chain's own timestamp agrees.
+    // A source may lie, so its claim counts only while the chain's own timestamp agrees.
     boolean recent = timing.isRecent(chains.getChain(clusterId).getTip().header());
     long claimedCount =
-        sender == null || recent
+        recent
             ? 0
-            : claims.getClaimedHeight(sender) - chains.getHeight(clusterId);
+            : Math.max(
+                    claims.getClaimedHeight(subscriptions.findSender()),
+                    claims.getClaimedHeight(streamSource))
+                - chains.getHeight(clusterId);
     return lag.isLagging()
         || Math.max(claimedCount, verifier.countMissingBatches()) > lag.getMaxLagBatchCount();
   }

@@ -2,6 +2,7 @@ package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.exchange.ExchangeMessage.Content;
+import io.kestrel.core.exchange.ExchangeMessage.Status;
 import io.kestrel.core.runtime.TimingPolicy;
 
 /**
@@ -34,6 +35,10 @@ final class Lease {
   private boolean spareCapacity;
   private long previousPeriodBatchCount;
   private long pushEndNanos = Long.MIN_VALUE;
+  private long lastStatusNanos = Long.MIN_VALUE;
+
+  /** The subscriber's clock minus this replica's, while the last renewal is unanswered. */
+  private long echoOffsetNanos = Status.NO_ECHO;
 
   /** Whether a worker reads the next batches of the stream from the log. */
   boolean reading;
@@ -67,9 +72,29 @@ final class Lease {
     // A chain can speed up fiftyfold between two renewals, so a current stream has no limit.
     current = local || heldHeight + windowBatchCount >= chain.getHeight();
     content = subscribe.content();
+    echoOffsetNanos = local ? Status.NO_ECHO : subscribe.timestamp() - nowNanos;
     spareCapacity = subscribe.hasSpareCapacity();
     endNanos = nowNanos + TimingPolicy.DEFAULT.leaseNanos();
     recordSent(heldHeight);
+  }
+
+  /** Returns whether a renewal that arrived by {@code nanos} is unanswered. */
+  boolean isUnansweredSince(long nanos) {
+    return echoOffsetNanos != Status.NO_ECHO
+        && endNanos - TimingPolicy.DEFAULT.leaseNanos() <= nanos;
+  }
+
+  /** Returns the {@link Status#echoNanos} of a status that leaves now. */
+  long takeEchoNanos(long nowNanos) {
+    lastStatusNanos = nowNanos;
+    long echoNanos =
+        echoOffsetNanos == Status.NO_ECHO ? Status.NO_ECHO : nowNanos + echoOffsetNanos;
+    echoOffsetNanos = Status.NO_ECHO;
+    return echoNanos;
+  }
+
+  long getLastStatusNanos() {
+    return lastStatusNanos;
   }
 
   Content getContent() {

@@ -5,6 +5,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -47,10 +48,10 @@ final class AcceptanceLags {
     }
   }
 
-  /** An acceptance can arrive before its cut, so every chain's tip is read after any batch. */
-  void recordAcceptances(long nowNanos) {
+  /** An acceptance can arrive before its cut, so every chain's tip is read after a cut. */
+  void recordAcceptances(Chain grown, long nowNanos) {
     Chain own = chains.findOwnChain();
-    for (Chain chain : chains.getChains()) {
+    for (Chain chain : grown.getTip().header().isCut() ? chains.getChains() : List.of(grown)) {
       CutId cut = chain.getTip().header().merge().acceptedCut();
       Chain coordinator = chains.findChain(cut.clusterId());
       if (own == null || coordinator == null || cut.height() < coordinator.getBaseHeight()) {

@@ -165,7 +165,7 @@ public final class CoordinatorMonitor implements ChainListener {
           header.clusterId(),
           new HealthyPeriod(startNanos, nowNanos + estimator.getTimeoutNanos()));
     }
-    lags.recordAcceptances(nowNanos);
+    lags.recordAcceptances(chain, nowNanos);
     MergeFields merge = header.merge();
     if (header.clusterId() == chains.getOwnClusterId()
         && (merge.term() != parent.merge().term()

@@ -5,6 +5,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Topology;
@@ -62,12 +63,20 @@ public final class ImportRules {
 
   /** Raises {@code heights}, which are importable, to include what their headers import. */
   public ChainHeights closeImports(NavigableMap<Integer, Long> heights) {
+    List<BatchHeader> headers = getImportedHeaders(ChainHeights.create(heights));
+    long[] maxHeightByClusterId = new long[heights.isEmpty() ? 0 : heights.lastKey() + 1];
+    for (BatchHeader header : headers) {
+      ChainHeights indirect = header.imports();
+      for (int index = 0; index < indirect.getCount(); index++) {
+        int clusterId = indirect.getClusterIdAt(index);
+        if (clusterId < maxHeightByClusterId.length) {
+          maxHeightByClusterId[clusterId] =
+              Math.max(maxHeightByClusterId[clusterId], indirect.getHeightAt(index));
+        }
+      }
+    }
     NavigableMap<Integer, Long> closed = new TreeMap<>(heights);
-    heights.forEach(
-        (clusterId, height) -> {
-          ChainHeights indirect = chains.getChain(clusterId).getHeader(height).imports();
-          closed.replaceAll((otherId, direct) -> Math.max(direct, indirect.getHeight(otherId)));
-        });
+    closed.replaceAll((clusterId, direct) -> Math.max(direct, maxHeightByClusterId[clusterId]));
     return ChainHeights.create(closed);
   }
 
@@ -83,13 +92,36 @@ public final class ImportRules {
   /** Returns the {@code importHashes} of the child of {@code parent}, given its other fields. */
   public List<Hash> listImportHashes(BatchHeader parent, ChainHeights imports, MergeFields merge) {
     List<Hash> hashes = new ArrayList<>();
-    if (merge.acceptedCut().isBatch(parent.clusterId(), parent.height() + 1)) {
+    if (!areImportsListed(parent, imports, merge)) {
       for (int index = 0; index < imports.getCount(); index++) {
         Chain chain = chains.getChain(imports.getClusterIdAt(index));
         hashes.add(chain.getLink(imports.getHeightAt(index)).getTip().headerHash());
       }
     }
     return hashes;
+  }
+
+  /**
+   * Returns whether the accepted cut lists the hash of each new import, so that a replica can prove
+   * them without their certificates. A cut of an earlier network epoch may be gone with its chain.
+   */
+  private boolean areImportsListed(BatchHeader parent, ChainHeights imports, MergeFields merge) {
+    CutId cutId = merge.acceptedCut();
+    if (cutId.clusterId() == parent.clusterId()
+        || cutId.networkEpoch() != merge.networkEpoch()
+        || parent.merge().networkEpoch() != merge.networkEpoch()
+        || imports.getHeight(cutId.clusterId()) != cutId.height()) {
+      return false;
+    }
+    BatchHeader cut = chains.findCutHeader(cutId);
+    for (int index = 0; cut != null && index < imports.getCount(); index++) {
+      int clusterId = imports.getClusterIdAt(index);
+      if (imports.getHeightAt(index)
+          > Math.max(cut.getCoveredHeight(clusterId), parent.imports().getHeight(clusterId))) {
+        return false;
+      }
+    }
+    return cut != null;
   }
 
   /**

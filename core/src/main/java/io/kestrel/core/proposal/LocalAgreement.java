@@ -26,7 +26,6 @@ import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CertifiedBatch;
-import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.crypto.Hash;
@@ -306,7 +305,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   @Override
   public void validateBatch(Batch batch, Runnable onValid, Consumer<String> onInvalid) {
     PublicKey leader = Objects.requireNonNull(findLeader());
-    recordImportClaims(batch.getHeader(), leader);
+    fetcher.requireImports(batch.getHeader(), leader);
     validation.start(
         validator.createCheck(getOwnChain(), batch, leader),
         startStageTimer(Stage.VALIDATION, onValid),
@@ -317,7 +316,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   public void storeBatch(Batch batch, Runnable onStored) {
     log.storeProposal(batch);
     lastStoredBatch = batch;
-    recordImportClaims(batch.getHeader(), Objects.requireNonNull(findLeader()));
+    fetcher.requireImports(batch.getHeader(), Objects.requireNonNull(findLeader()));
     storage.start(() -> validator.holdsImports(batch.getHeader()), onStored, _ -> {});
   }
 
@@ -395,13 +394,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     validation.cancel();
     validator.cancelCheck();
     storage.cancel();
-  }
-
-  private void recordImportClaims(BatchHeader header, PublicKey leader) {
-    ChainHeights imports = header.imports();
-    for (int index = 0; index < imports.getCount(); index++) {
-      fetcher.recordClaim(leader, imports.getClusterIdAt(index), imports.getHeightAt(index));
-    }
   }
 
   /** Reports that a batch may have become due. */

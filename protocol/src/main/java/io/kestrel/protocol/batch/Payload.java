@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commands encoded commands of operators and replicas, which execution validates
  * @param nextConfiguration present only in the last batch of an epoch
- * @param importHashes in a cut, the hash of the header at each of its imports; otherwise empty
+ * @param importHashes the hash of each imported header; empty if an imported cut lists the new ones
  * @param readinessProofs what allows {@code nextConfiguration} to take effect; voters check them
  * @param startsTermHistory makes snapshots list the ended terms under rules version 1 too. No batch
  *     of release 0.1.0 has it, so all upgraded replicas start that list at the same cut.

@@ -84,7 +84,8 @@ final class ForgingNetwork extends LyingNetwork {
                     forger.forgeHeights(status.heights()),
                     random.nextLong(2 * status.wallClockMillis()),
                     random.nextLong(FAR_FUTURE) >> random.nextInt(Long.SIZE),
-                    random.nextBoolean())
+                    random.nextBoolean(),
+                    status.echoNanos())
                 .toBytes();
           }
           case null, default -> null;

@@ -4,6 +4,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +83,7 @@ public final class CheckpointCertifier {
   private @Nullable CheckpointRound newestRound;
   private @Nullable Certified<Checkpoint> certified;
   private long tick;
+  private long certifiedTick = -1;
 
   /** No open wait has a lower {@code minSize}. */
   private long awaitedSize;
@@ -143,7 +146,7 @@ public final class CheckpointCertifier {
     boolean subscribed = tick < demandUntilTick;
     demandUntilTick = tick + DEMAND_TICKS;
     if (!subscribed) {
-      renewSubscriptions();
+      renewSubscriptions(localPeers.get());
     }
   }
 
@@ -180,7 +183,7 @@ public final class CheckpointCertifier {
     if (++singleSubscriptionCount > MAX_SINGLE_SUBSCRIPTIONS_PER_TICK) {
       expectDemand();
     } else {
-      sendSubscriptions(awaitedSize, /* single= */ true);
+      sendSubscriptions(localPeers.get(), awaitedSize, /* single= */ true);
     }
   }
 
@@ -209,7 +212,7 @@ public final class CheckpointCertifier {
     peers.keySet().retainAll(localPeers.get());
     singleSubscriptionCount = 0;
     if (tick < demandUntilTick) {
-      renewSubscriptions();
+      renewSubscriptions(certifiedTick == tick - 1 ? selectSigners() : localPeers.get());
     }
     subscribeIfAwaited();
   }
@@ -255,6 +258,7 @@ public final class CheckpointCertifier {
       return false;
     }
     certified = result;
+    certifiedTick = tick;
     openRounds.headMap(checkpoint.size(), true).clear();
     diagnostics.countEvent("checkpoint_certified");
     waits.release(checkpoint);
@@ -279,14 +283,30 @@ public final class CheckpointCertifier {
     }
   }
 
-  private void renewSubscriptions() {
-    sendSubscriptions(
-        certified == null ? 0 : certified.statement().size() + 1, /* single= */ false);
+  /**
+   * Returns the voters after this one that make 2f + 1 with it, and so include f + 1 correct ones.
+   * Subscribing to every peer would cost half as many messages again for each cut.
+   */
+  private List<PublicKey> selectSigners() {
+    int ownIndex = newestRound == null ? -1 : newestRound.getOwnIndex();
+    if (newestRound == null || ownIndex < 0) {
+      return localPeers.get();
+    }
+    Configuration configuration = newestRound.getConfiguration();
+    List<Voter> voters = configuration.voters();
+    return IntStream.rangeClosed(ownIndex + 1, ownIndex + 2 * configuration.getFaultTolerance())
+        .mapToObj(index -> voters.get(index % voters.size()).getIdentityKey())
+        .toList();
   }
 
-  private void sendSubscriptions(long minSize, boolean single) {
+  private void renewSubscriptions(List<PublicKey> signers) {
+    sendSubscriptions(
+        signers, certified == null ? 0 : certified.statement().size() + 1, /* single= */ false);
+  }
+
+  private void sendSubscriptions(List<PublicKey> signers, long minSize, boolean single) {
     byte[] message = new CheckpointMessage.Subscription(minSize, single).toBytes();
-    for (PublicKey peer : localPeers.get()) {
+    for (PublicKey peer : signers) {
       sendToPeer.accept(peer, message);
     }
   }

@@ -27,6 +27,7 @@ final class CheckpointRound {
   private final Deque<VoterSignature> unverified = new ArrayDeque<>();
   private final List<VoterSignature> verified = new ArrayList<>();
   private boolean signingAttempted;
+  private int ownIndex = -1;
   private byte @Nullable [] ownShare;
 
   CheckpointRound(Configuration configuration, TreeHead head, StatementSigner signer) {
@@ -40,6 +41,15 @@ final class CheckpointRound {
     return checkpoint;
   }
 
+  Configuration getConfiguration() {
+    return configuration;
+  }
+
+  /** Returns this replica's voter index if it has signed, and else -1. */
+  int getOwnIndex() {
+    return ownIndex;
+  }
+
   /** Signs on first use. Returns the encoded share, or null if this replica cannot sign. */
   byte @Nullable [] findOwnShare() {
     if (!signingAttempted) {
@@ -47,6 +57,7 @@ final class CheckpointRound {
       SignedStatement<Checkpoint> signed = signer.trySign(configuration, checkpoint);
       if (signed != null) {
         verified.add(signed.signature());
+        ownIndex = signed.signature().voterIndex();
         ownShare = new CheckpointMessage.Share(signed).toBytes();
       }
     }
