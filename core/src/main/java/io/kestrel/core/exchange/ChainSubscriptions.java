@@ -299,8 +299,7 @@ final class ChainSubscriptions {
         || sender == null
         || !roundTrips.isAnsweringPromptly(sender)) {
       streamActivityNanos = nowNanos;
-    } else if (nowNanos - streamActivityNanos
-        > 2 * roundTrips.getEstimator(sender).getTimeoutNanos()) {
+    } else if (nowNanos - streamActivityNanos > POLICY.getScoringNanos()) {
       restartStream();
     }
   }
