@@ -206,7 +206,7 @@ final class ChainFollower {
     subscriptions.updateRoutes(chain, rank, content, timing);
     returnRoute.updateRoute(chain, rank);
     repairer.updateFetch(chain, rank);
-    if (rank == 0 && isRelaying() && !timing.isIdle() && subscriptions.isCapacityLimited()) {
+    if (rank == 0 && isRelaying() && subscriptions.isCapacityLimited()) {
       renewPin();
     }
   }

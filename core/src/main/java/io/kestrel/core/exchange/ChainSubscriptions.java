@@ -278,10 +278,11 @@ final class ChainSubscriptions {
       selectSender(chain, rank);
       restartBlockedStream();
     }
+    long intervalNanos = POLICY.getRenewalNanos();
+    long watchingNanos = Math.min(2 * intervalNanos, directory.scaleInterval(intervalNanos));
     sendSubscriptions(
         height,
-        POLICY.getRenewalNanos()
-            * (timing.isIdle() || !(receivesBatches() || chainBehind) ? 2 : 1));
+        timing.isIdle() ? 2 * intervalNanos : receivesBatches() ? intervalNanos : watchingNanos);
   }
 
   /** Has the sender repeat everything above the tip, because its stream has large gaps. */
