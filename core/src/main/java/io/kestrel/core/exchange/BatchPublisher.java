@@ -189,15 +189,16 @@ final class BatchPublisher implements ChainListener {
         continue;
       }
       lease.getValue().recordSent(chain.getHeight());
-      if (lease.getValue().isUnansweredSince(nowNanos)) {
-        sendStatus(peer, lease.getValue());
-      }
+
       if (message == null) {
         message =
             ExchangeMessage.BatchDelivery.encodeMessage(
                 ExchangeMessage.Delivery.SUBSCRIPTION, batch);
       }
       network.send(peer, Topic.EXCHANGE, message);
+      if (lease.getValue().isUnansweredSince(nowNanos)) {
+        sendStatus(peer, lease.getValue());
+      }
     }
   }
 

@@ -359,7 +359,7 @@ final class GapRepairer {
       if (routeGapHeight == verifier.getReceivedHeight() + 1) {
         graceNanos += PARITY_NANOS;
       }
-      if (roundTrips.wasRecentlyCongested(clusterId)) {
+      if (roundTrips.wasRecentlyCongested(clusterId) || roles.isPinned()) {
         // Such a link has little parity, so the transport is probably repeating a lost packet.
         graceNanos += roundTrip.getTimeoutNanos();
       }
