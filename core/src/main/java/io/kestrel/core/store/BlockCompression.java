@@ -8,6 +8,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import java.util.Arrays;
 
 /** Zstandard, for one block of entries at a time. Thread-safe. */
+@SuppressWarnings("restricted") // The launcher enables native access.
 final class BlockCompression {
   private static final int LEVEL = 1;
 
