@@ -1,5 +1,6 @@
 package io.kestrel.testkit.byzantine;
 
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.consensus.message.CertificateMessage;
 import io.kestrel.consensus.message.Proposal;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * The {@code forge} behavior. As leader, the replica proposes invalid batches and tries to certify
  * them. As follower, it attests and votes for every proposal. In every role it claims false heights
  * and times, and adds to its statuses forged certified batches, requests, complaints, certificates
- * and messages of far-future rounds.
+ * and messages of far-future rounds. Each receiver of its bundles gets the bundle, nothing, or a forgery.
  */
 final class ForgingNetwork extends LyingNetwork {
   private static final long FAR_FUTURE = 1L << 40;
@@ -60,6 +61,9 @@ final class ForgingNetwork extends LyingNetwork {
 
   @Override
   List<byte[]> rewriteMessage(PublicKey peer, Topic topic, byte[] message) {
+    if (topic == Topic.REQUESTS) {
+      return rewriteBundle(message);
+    }
     VoterKey key =
         topic == Topic.AGREEMENT || topic == Topic.EXCHANGE ? observer.findVoterKey() : null;
     if (key == null) {
@@ -108,6 +112,18 @@ final class ForgingNetwork extends LyingNetwork {
             && received instanceof VoteMessage vote
             && substitute.collectVote(peer, vote);
     return collected ? List.of() : List.of(message);
+  }
+
+  /** Claims that every voter gets the bundle. A forgery has the digest of the genuine request. */
+  private List<byte[]> rewriteBundle(byte[] message) {
+    RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
+    byte[] spread = new RequestBundle(bundle.requests(), bundle.checked(), true).toBytes();
+    int variant = random.nextInt(3);
+    if (variant == 1) {
+      spread[bundle.requests().getFirst().getTransferOffset(0)] ^= 1;
+    }
+    countAttempt.run();
+    return variant == 0 ? List.of() : List.of(spread);
   }
 
   /** Attests and votes for a proposal without checking it, since a colluder may have forged it. */
