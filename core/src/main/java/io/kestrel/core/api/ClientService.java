@@ -117,9 +117,9 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             (peer, message) -> environment.network().send(peer, Topic.CHECKPOINTS, message),
             environment.diagnostics());
     ReadSteps steps = new ReadSteps(state, certifier, store, environment);
-    StatementReads statements =
-        new StatementReads(state, ledger, store, storage.balanceIndex(), signer, steps);
     this.balanceIndexer = new BalanceIndexer(storage.balanceIndex(), store, environment.workers());
+    StatementReads statements =
+        new StatementReads(state, ledger, store, balanceIndexer, signer, steps);
     this.router =
         new CallRouter(
             state,
@@ -130,7 +130,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new Feeds(ledger, store),
             new EntryReads(ledger, store, steps),
             statements,
-            new StatementScans(ledger, store, storage.balanceIndex(), steps),
+            new StatementScans(ledger, store, balanceIndexer, steps),
             new DayReads(state, ledger, backend.executor(), statements, steps),
             new IdentityReads(state, ledger, statements),
             new SettlementLookups(
@@ -263,7 +263,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   private void onTick() {
     certifier.onTick();
-    balanceIndexer.onTick();
+    balanceIndexer.onTick(scheduler.getMonotonicNanos());
     router.submissions().failExpired(executedTimeMillis);
     router.submissions().failBarred();
     router.feeds().updateSubscriptions();

@@ -1,5 +1,6 @@
 package io.kestrel.storage.index;
 
+import java.util.stream.Stream;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
@@ -116,20 +117,20 @@ final class RunBuilder implements AutoCloseable {
   private void addToSummary(PositionRange range, long[] rows, int rowCount, long generation) {
     PositionRange span =
         RunLayout.getRange(layout.getBaseLevel() + SummaryFilter.RANGE_COUNT_LEVEL, range.start());
-    List<SummaryFilter> current = new ArrayList<>(summaries);
-    current.removeIf(summary -> summary.generation != generation);
     if (catalog.getView().openTable.getRange().start() < span.end()
-        && (current.isEmpty() || current.getLast().span.end() <= span.start())) {
-      SummaryFilter added = new SummaryFilter(span, generation, hashSeed);
-      if (current.size()
-          >= Math.clamp(MAX_SUMMARY_BYTES / added.getSizeBytes(), 1, MAX_SUMMARY_COUNT)) {
-        current.removeFirst();
+        && listSummaries().stream().noneMatch(summary -> summary.span.equals(span))) {
+      SummaryFilter unused = null;
+      long maxCount = MAX_SUMMARY_BYTES / SummaryFilter.computeSizeBytes(span);
+      if (summaries.size() >= Math.clamp(maxCount, 1, MAX_SUMMARY_COUNT)) {
+        unused = summaries.getFirst();
+        summaries = List.copyOf(summaries.subList(1, summaries.size()));
+        catalog.awaitReaders();
       }
-      current.add(added);
+      SummaryFilter added = new SummaryFilter(span, generation, hashSeed, unused);
+      summaries = Stream.concat(summaries.stream(), Stream.of(added)).toList();
     }
-    summaries = current;
-    current.stream()
-        .filter(summary -> summary.span.equals(span))
+    summaries.stream()
+        .filter(summary -> summary.generation == generation && summary.span.equals(span))
         .forEach(summary -> summary.addRange(range, rows, rowCount));
   }
 

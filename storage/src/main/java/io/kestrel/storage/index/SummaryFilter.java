@@ -1,5 +1,9 @@
 package io.kestrel.storage.index;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.LongBuffer;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
@@ -14,36 +18,44 @@ final class SummaryFilter {
   /** A filter spans 2^RANGE_COUNT_LEVEL of the smallest runs. */
   static final int RANGE_COUNT_LEVEL = 6;
 
-  /** With 4 bits set per key, a full filter passes 3% of new keys. */
-  private static final int POSITIONS_PER_WORD = 8;
-
   final PositionRange span;
 
   /** The {@link IndexCatalog#getGeneration} of the ledger whose keys it has. */
   final long generation;
 
   private final long hashSeed;
-  private final long[] words;
+
+  /** Outside the heap, where each young collection would copy it until its promotion. */
+  private final LongBuffer words;
 
   /** Replaced after its keys are added, which publishes them. */
   private volatile RangeSet coveredPositions = new RangeSet();
 
-  SummaryFilter(PositionRange span, long generation, long hashSeed) {
+  /** Takes the memory of {@code unused}, which nothing reads any more, if that is not null. */
+  SummaryFilter(PositionRange span, long generation, long hashSeed, @Nullable SummaryFilter unused) {
     this.span = span;
     this.generation = generation;
     this.hashSeed = hashSeed;
-    words = new long[(int) ((span.end() - span.start()) / POSITIONS_PER_WORD)];
+    words =
+        unused == null
+            ? ByteBuffer.allocateDirect(computeSizeBytes(span)).order(ByteOrder.nativeOrder()).asLongBuffer()
+            : unused.words;
+    for (int word = 0; unused != null && word < words.capacity(); word++) {
+      words.put(word, 0);
+    }
   }
 
-  long getSizeBytes() {
-    return (long) words.length * Long.BYTES;
+  /** With a byte per position and 4 bits set per key, a full filter passes 3% of new keys. */
+  static int computeSizeBytes(PositionRange span) {
+    return (int) (span.end() - span.start());
   }
 
   /** Adds all keys of {@code range}, which are the first {@code rowCount} of {@code rows}. */
   void addRange(PositionRange range, long[] rows, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       long keyHash = IdRows.computeKeyHash(hashSeed, rows, row * IdRows.WORD_COUNT);
-      words[selectWord(keyHash)] |= selectBits(keyHash);
+      int word = selectWord(keyHash);
+      words.put(word, words.get(word) | selectBits(keyHash));
     }
     RangeSet covered = coveredPositions.copy();
     covered.add(range);
@@ -61,7 +73,7 @@ final class SummaryFilter {
     int candidateCount = 0;
     for (int index = 0; index < indexes.length; index++) {
       long keyHash = IdRows.computeKeyHash(hashSeed, keys, index * IdRows.WORD_COUNT);
-      if ((selectBits(keyHash) & ~words[selectWord(keyHash)]) == 0) {
+      if ((selectBits(keyHash) & ~words.get(selectWord(keyHash))) == 0) {
         indexes[candidateCount++] = index;
       }
     }
@@ -69,7 +81,7 @@ final class SummaryFilter {
   }
 
   private int selectWord(long keyHash) {
-    return (int) (keyHash >>> Integer.SIZE) & (words.length - 1);
+    return (int) (keyHash >>> Integer.SIZE) & (words.capacity() - 1);
   }
 
   private static long selectBits(long keyHash) {

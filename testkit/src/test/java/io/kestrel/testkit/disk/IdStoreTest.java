@@ -70,6 +70,18 @@ class IdStoreTest {
     }
   }
 
+  /** The ledger outgrows all summaries, so later ones reuse the memory of earlier ones. */
+  @Test
+  void findsEveryIdWhileSummariesAreReplaced() {
+    ReplicaStorage storage = createLedger(new StorageHarness(1));
+
+    for (long size = ENTRY_COUNT; size < 30_000; size += 2_500) {
+      appendEntries(storage.createEntrySink(), size, size + 2_500);
+      runMaintenance(storage.idIndex());
+      assertLookups(storage.idIndex(), size + 2_500);
+    }
+  }
+
   @Test
   void runsDoNotDependOnHowTheyWereBuilt() {
     StorageHarness harness = new StorageHarness(1);

@@ -12,6 +12,13 @@ final class IndexMutations {
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
+            "summary filter used for runs that it lacks",
+            "storage.index.KeyLookup",
+            "candidates.positions.containsRange(run.getRange())",
+            "true",
+            Detector.create("disk.IdStoreTest", "findsEveryIdWhileSummariesAreReplaced"),
+            "-1L"),
+        new Mutation(
             "snapshot that drops the skipped IDs",
             "core.sync.index.SkippedIds",
             "union.keys.addAll(rangeKeys);",

@@ -1,17 +1,40 @@
 package io.kestrel.core.api.read;
 
+import io.kestrel.core.api.call.Failures;
+import io.kestrel.core.api.call.CallException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
 
-/** Has a worker keep the {@link BalanceIndex} near the ledger's end. Used on the replica thread. */
+/**
+ * Has a worker keep the {@link BalanceIndex} near the ledger's end. It defers that while the ledger
+ * grows fast and no read needs the index. Used on the replica thread.
+ */
 public final class BalanceIndexer {
   /** Well below {@link UndoBudget#MAX_UNDO_COUNT}, so reads can follow links over the lag. */
   private static final int MIN_LAG_ENTRY_COUNT = 2_048;
 
+  /** Below this rate, indexing takes under 3% of a core. */
+  static final int DEFERRAL_ENTRIES_PER_SECOND = 100_000;
+
+  /** About a minute of indexing. */
+  static final long MAX_DEFERRED_ENTRY_COUNT = 1L << 28;
+
+  /** How long after a failed read the index keeps up at any rate. */
+  static final long DEMAND_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final long RATE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final BalanceIndex index;
   private final EntryStore store;
   private final Workers workers;
+  private final AtomicBoolean hasFailedRead = new AtomicBoolean();
+  private long demandEndNanos = Long.MIN_VALUE;
+  private long periodEndNanos = Long.MIN_VALUE;
+  private long periodStartSize = Long.MAX_VALUE;
+  private boolean isDeferring;
   private boolean isUpdating;
 
   /** True during the replay of the log, and while the next entry awaits a backfill. */
@@ -23,7 +46,26 @@ public final class BalanceIndexer {
     this.workers = workers;
   }
 
-  public void onTick() {
+  /** Ends a deferral, and returns the failure of a read that needs {@code size} indexed. Thread-safe. */
+  CallException reportUnindexedRead(long size) {
+    hasFailedRead.set(true);
+    return new CallException(Failures.createUnindexed(index.getIndexedSize(), size));
+  }
+
+  BalanceIndex getIndex() {
+    return index;
+  }
+
+  public void onTick(long nowNanos) {
+    if (hasFailedRead.getAndSet(false)) {
+      demandEndNanos = nowNanos + DEMAND_NANOS;
+    }
+    if (nowNanos >= periodEndNanos) {
+      isDeferring = store.getSize() - periodStartSize > DEFERRAL_ENTRIES_PER_SECOND;
+      periodStartSize = store.getSize();
+      periodEndNanos = nowNanos + RATE_PERIOD_NANOS;
+    }
+    isDeferring &= nowNanos >= demandEndNanos;
     awaitsTick = false;
     startUpdate();
   }
@@ -31,7 +73,7 @@ public final class BalanceIndexer {
   public void startUpdate() {
     if (isUpdating
         || awaitsTick
-        || store.getSize() - index.getIndexedSize() < MIN_LAG_ENTRY_COUNT) {
+        || store.getSize() - index.getIndexedSize() < (isDeferring ? MAX_DEFERRED_ENTRY_COUNT : MIN_LAG_ENTRY_COUNT)) {
       return;
     }
     isUpdating = true;

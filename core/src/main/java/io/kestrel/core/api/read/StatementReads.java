@@ -41,6 +41,7 @@ public final class StatementReads {
   private final ExecutedState state;
   private final Ledger ledger;
   private final EntryStore store;
+  private final BalanceIndexer indexer;
   private final BalanceIndex index;
   private final StatementSigner signer;
   private final ReadSteps steps;
@@ -49,13 +50,14 @@ public final class StatementReads {
       ExecutedState state,
       Ledger ledger,
       EntryStore store,
-      BalanceIndex index,
+      BalanceIndexer indexer,
       StatementSigner signer,
       ReadSteps steps) {
     this.state = state;
     this.ledger = ledger;
     this.store = store;
-    this.index = index;
+    this.indexer = indexer;
+    this.index = indexer.getIndex();
     this.signer = signer;
     this.steps = steps;
   }
@@ -84,7 +86,7 @@ public final class StatementReads {
         size,
         balances -> {
           if (balances.isEmpty()) {
-            throw new CallException(Failures.createUnindexed(index.getIndexedSize(), size));
+            throw indexer.reportUnindexedRead(size);
           }
           replySigned(call, balances.getFirst());
         });

@@ -21,7 +21,7 @@ import java.util.List;
  * Reads an account's entries oldest first. Links point backward, so each step follows them from the
  * next sample of the {@link BalanceIndex}.
  */
-public record StatementScans(Ledger ledger, EntryStore store, BalanceIndex index, ReadSteps steps) {
+public record StatementScans(Ledger ledger, EntryStore store, BalanceIndexer indexer, ReadSteps steps) {
   public void scanStatement(Call call, Permissions permissions) {
     ScanStatement read = call.getFrame().getScanStatement();
     Account account = LedgerLookups.requireAccount(ledger, read.getAccountId());
@@ -59,14 +59,14 @@ public record StatementScans(Ledger ledger, EntryStore store, BalanceIndex index
    * most the account's last position.
    */
   private List<PositionedEntry> readUpToNextSample(Account account, long start) {
-    BalanceIndex.Sample sample = index.findSample(account.number(), start);
+    BalanceIndex.Sample sample = indexer.getIndex().findSample(account.number(), start);
     UndoBudget budget = new UndoBudget(store.getSize(), /* readsDisk= */ true);
     Deque<PositionedEntry> entries = new ArrayDeque<>();
     int sizeBytes = 0;
     long position = sample == null ? account.lastPosition() : sample.position();
     while (position >= start) {
       if (!budget.tryCountEntry(position)) {
-        throw new CallException(Failures.createUnindexed(index.getIndexedSize(), start));
+        throw indexer.reportUnindexedRead(start);
       }
       byte[] bytes = ProofPage.readEntry(store, position);
       entries.addFirst(new PositionedEntry(position, bytes));
