@@ -1,6 +1,5 @@
 package io.kestrel.storage.index;
 
-import java.util.stream.Stream;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
@@ -12,6 +11,7 @@ import io.kestrel.protocol.merkle.MissingNodeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the tables of whole ranges into runs, and merges runs. */

@@ -1,13 +1,13 @@
 package io.kestrel.storage.index;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.LongBuffer;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One Bloom filter in memory over many consecutive runs that this process has written. A new key
@@ -32,13 +32,16 @@ final class SummaryFilter {
   private volatile RangeSet coveredPositions = new RangeSet();
 
   /** Takes the memory of {@code unused}, which nothing reads any more, if that is not null. */
-  SummaryFilter(PositionRange span, long generation, long hashSeed, @Nullable SummaryFilter unused) {
+  SummaryFilter(
+      PositionRange span, long generation, long hashSeed, @Nullable SummaryFilter unused) {
     this.span = span;
     this.generation = generation;
     this.hashSeed = hashSeed;
     words =
         unused == null
-            ? ByteBuffer.allocateDirect(computeSizeBytes(span)).order(ByteOrder.nativeOrder()).asLongBuffer()
+            ? ByteBuffer.allocateDirect(computeSizeBytes(span))
+                .order(ByteOrder.nativeOrder())
+                .asLongBuffer()
             : unused.words;
     for (int word = 0; unused != null && word < words.capacity(); word++) {
       words.put(word, 0);

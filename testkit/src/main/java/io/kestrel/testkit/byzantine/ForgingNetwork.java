@@ -1,6 +1,5 @@
 package io.kestrel.testkit.byzantine;
 
-import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.consensus.message.CertificateMessage;
 import io.kestrel.consensus.message.Proposal;
@@ -17,6 +16,7 @@ import io.kestrel.core.verification.Attestation;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Complaint;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * The {@code forge} behavior. As leader, the replica proposes invalid batches and tries to certify
  * them. As follower, it attests and votes for every proposal. In every role it claims false heights
  * and times, and adds to its statuses forged certified batches, requests, complaints, certificates
- * and messages of far-future rounds. Each receiver of its bundles gets the bundle, nothing, or a forgery.
+ * and messages of far-future rounds. Each receiver of its bundles gets the bundle, nothing, or a
+ * forgery.
  */
 final class ForgingNetwork extends LyingNetwork {
   private static final long FAR_FUTURE = 1L << 40;

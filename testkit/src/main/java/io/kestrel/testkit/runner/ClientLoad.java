@@ -38,7 +38,7 @@ final class ClientLoad implements AutoCloseable {
 
   // A connection has one thread. Each rate takes about half of it.
   private static final double MAX_CONNECTION_REQUESTS_PER_SECOND = 16_000;
-  private static final double MAX_CONNECTION_TRANSFERS_PER_SECOND = 160_000;
+  private static final double MAX_CONNECTION_TRANSFERS_PER_SECOND = 70_000;
   private static final double MAX_CONNECTION_FEED_ENTRIES_PER_SECOND = 40_000;
   private static final double MAX_CONNECTION_READS_PER_SECOND = 4_000;
 

@@ -1,12 +1,12 @@
 package io.kestrel.core.api.read;
 
-import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.call.CallException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeUnit;
+import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Has a worker keep the {@link BalanceIndex} near the ledger's end. It defers that while the ledger
@@ -46,7 +46,10 @@ public final class BalanceIndexer {
     this.workers = workers;
   }
 
-  /** Ends a deferral, and returns the failure of a read that needs {@code size} indexed. Thread-safe. */
+  /**
+   * Ends a deferral, and returns the failure of a read that needs {@code size} indexed.
+   * Thread-safe.
+   */
   CallException reportUnindexedRead(long size) {
     hasFailedRead.set(true);
     return new CallException(Failures.createUnindexed(index.getIndexedSize(), size));
@@ -73,7 +76,8 @@ public final class BalanceIndexer {
   public void startUpdate() {
     if (isUpdating
         || awaitsTick
-        || store.getSize() - index.getIndexedSize() < (isDeferring ? MAX_DEFERRED_ENTRY_COUNT : MIN_LAG_ENTRY_COUNT)) {
+        || store.getSize() - index.getIndexedSize()
+            < (isDeferring ? MAX_DEFERRED_ENTRY_COUNT : MIN_LAG_ENTRY_COUNT)) {
       return;
     }
     isUpdating = true;

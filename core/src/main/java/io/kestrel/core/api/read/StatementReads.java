@@ -3,7 +3,6 @@ package io.kestrel.core.api.read;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
-import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.checkpoint.StatementSigner;
 import io.kestrel.core.api.proof.ProofPage;

@@ -1,8 +1,6 @@
 package io.kestrel.core.api.read;
 
 import io.kestrel.core.api.call.Call;
-import io.kestrel.core.api.call.CallException;
-import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
@@ -21,7 +19,8 @@ import java.util.List;
  * Reads an account's entries oldest first. Links point backward, so each step follows them from the
  * next sample of the {@link BalanceIndex}.
  */
-public record StatementScans(Ledger ledger, EntryStore store, BalanceIndexer indexer, ReadSteps steps) {
+public record StatementScans(
+    Ledger ledger, EntryStore store, BalanceIndexer indexer, ReadSteps steps) {
   public void scanStatement(Call call, Permissions permissions) {
     ScanStatement read = call.getFrame().getScanStatement();
     Account account = LedgerLookups.requireAccount(ledger, read.getAccountId());
