@@ -175,6 +175,10 @@ public final class BankNetwork implements AutoCloseable {
         List.of());
   }
 
+  public NetworkPlan getPlan() {
+ return plan;
+}
+
   public List<LocalReplica> getReplicas() {
     return network.getReplicas();
   }

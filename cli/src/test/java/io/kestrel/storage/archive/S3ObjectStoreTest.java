@@ -26,37 +26,16 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Runs against the server of {@code .ci/serve-s3}. */
-@EnabledIfEnvironmentVariable(named = "KESTREL_S3_ENDPOINT", matches = "http://127\\..*")
+@EnabledIfEnvironmentVariable(named = TestBuckets.ENDPOINT_VARIABLE, matches = TestBuckets.LOOPBACK_ENDPOINT)
 class S3ObjectStoreTest extends ObjectStoreContract {
-  private final String endpoint = System.getenv("KESTREL_S3_ENDPOINT");
+  
   private final String bucket = "test-" + UUID.randomUUID();
 
   private boolean isVersioned = true;
 
   @Override
   ObjectStore createStore() throws IOException {
-    try (S3Client client =
-        S3Client.builder()
-            .endpointOverride(URI.create(endpoint))
-            .region(Region.of("test"))
-            .credentialsProvider(() -> AwsBasicCredentials.create("admin", "secret"))
-            .defaultsMode(DefaultsMode.STANDARD)
-            .forcePathStyle(true)
-            .build()) {
-      client.createBucket(request -> request.bucket(bucket));
-      client.putBucketVersioning(
-          request ->
-              request
-                  .bucket(bucket)
-                  .versioningConfiguration(
-                      versioning -> versioning.status(isVersioned ? "Enabled" : "Suspended")));
-      String policy =
-          Files.readString(Path.of("../docs/archive.md"))
-              .split("```(json)?", 3)[1]
-              .replace("kestrel-lagos", bucket)
-              .replace("\"Effect\"", "\"Principal\": \"*\", \"Effect\"");
-      client.putBucketPolicy(request -> request.bucket(bucket).policy(policy));
-    }
+TestBuckets.createBucket(bucket, isVersioned);
     return openAbsentStore();
   }
 
@@ -64,7 +43,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   ObjectStore openAbsentStore() throws IOException {
     writeCredentials("default", "replica", "secret");
     return new ObjectStores(directory.resolve("credentials"))
-        .openStore(new ArchiveLocation(endpoint + "/" + bucket + "?region=test"));
+        .openStore(TestBuckets.getLocation(bucket));
   }
 
   @Test
@@ -138,7 +117,6 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   private void writeCredentials(String section, String keyId, String secret) throws IOException {
     Files.writeString(
         directory.resolve("credentials"),
-        "[%s]\naws_access_key_id = %s\naws_secret_access_key = %s\n"
-            .formatted(section, keyId, secret));
+        TestBuckets.formatCredentials(section, keyId, secret));
   }
 }
