@@ -60,6 +60,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Storing entries as facts that never change](segment-store.md)
 - [The transfer ID index](id-index.md)
 - [Certified ID runs](id-runs.md)
+- [Archiving old history](archive.md)
 - [Moving a bank](bank-moves.md)
 - [Recovering a lost network](network-recovery.md)
 - [Writing a payload twice](writing-payloads-twice.md)

@@ -1,5 +1,7 @@
 package io.kestrel.storage;
 
+import io.kestrel.ledger.ClusterState;
+import java.util.ArrayList;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.RegionHistory;
@@ -34,6 +36,9 @@ final class WholeEntriesDirectory implements Directory {
   private final ObjectStores stores;
   private volatile RegionHistory history = RegionHistory.INITIAL;
 
+  /** Those of all regions, in order of preference. After a disaster, any one may be left. */
+  private volatile List<Archive> archives = List.of();
+
   WholeEntriesDirectory(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     local = new FileSystemDirectory(dataDirectory.resolve(DirectoryStorage.ENTRIES_DIRECTORY));
@@ -67,21 +72,27 @@ final class WholeEntriesDirectory implements Directory {
     if (start >= current.getRetentionFloor() || !name.equals(formatName(start >>> SEGMENT_LEVEL))) {
       return null;
     }
-    for (Archive archive : current.listReadableArchives()) {
+    return openArchivedSegment(start);
+  }
+
+  private DiskFile openArchivedSegment(long start) {
+    List<String> problems = new ArrayList<>();
+    for (Archive archive : archives) {
       ArchivedRange range = archive.findRange(start);
-      file =
-          range == null
-              ? null
-              : ObjectFile.openSegment(
-                  stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
-      if (file != null) {
-        return file;
+      try {
+        DiskFile file = range == null ? null : ObjectFile.openSegment(stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
+        if (file != null) {
+          // A store that is down would otherwise delay each segment.
+          archives = Stream.concat(Stream.of(archive), archives.stream()).distinct().toList();
+          return file;
+        }
+        problems.add(archive.location() + " lacks it");
+      } catch (ArchiveUnavailableException exception) {
+        problems.add(String.valueOf(exception.getMessage()));
       }
     }
     throw new ArchiveUnavailableException(
-        "the archive lacks the segment with start=%d; wait for its repair, or read another region"
-            .formatted(start),
-        null);
+        "no archive serves the segment with start=%d: %s".formatted(start, String.join("; ", problems)), null);
   }
 
   @Override
@@ -111,9 +122,15 @@ final class WholeEntriesDirectory implements Directory {
     Integer clusterId = DataLabel.read(new FileSystemDirectory(dataDirectory)).clusterId();
     Backup newest = clusterId == null ? null : Backup.find(dataDirectory);
     if (newest != null) {
-      newest.getSnapshot().ledgerState().getClusters().stream()
-          .filter(cluster -> Objects.equals(cluster.getClusterId(), clusterId))
-          .forEach(cluster -> history = cluster.getHistory());
+      List<Archive> all = new ArrayList<>();
+      RegionHistory own = RegionHistory.INITIAL;
+      for (ClusterState cluster : newest.getSnapshot().ledgerState().getClusters()) {
+        boolean isOwn = Objects.equals(cluster.getClusterId(), clusterId);
+        all.addAll(isOwn ? 0 : all.size(), cluster.getHistory().listReadableArchives());
+        own = isOwn ? cluster.getHistory() : own;
+      }
+      archives = all;
+      history = own;
     }
     return history;
   }

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.campaign;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -44,7 +45,8 @@ final class ArchiveFaults {
     switch (kind) {
       case 0 -> store.setDown(true);
       case 1 -> store.setFull(true);
-      case 2, 3, 4 -> restoreStores();
+      case 2 -> archives.setDelay(clusterId, Duration.ofMillis(100L << random.nextInt(8)));
+ case 3, 4 -> restoreStores();
       case 5 -> setNewArchive(clusterId);
       case 6 -> {
         var _ = archives.setArchive(clusterId, random.nextBoolean() ? null : location, 0);
@@ -61,6 +63,7 @@ final class ArchiveFaults {
         (location, clusterId) -> {
           archives.getStore(location).setDown(false);
           archives.getStore(location).setFull(false);
+archives.setDelay(clusterId, Duration.ZERO);
           archives.initializeStore(location, clusterId);
         });
   }

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.time.Duration;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedArchives {
   private final Simulation simulation;
   private final Map<ArchiveLocation, SimulatedObjectStore> stores = new HashMap<>();
+  private final Map<Integer, Duration> delaysByClusterId = new HashMap<>();
 
   SimulatedArchives(Simulation simulation) {
     this.simulation = simulation;
@@ -27,6 +29,15 @@ public final class SimulatedArchives {
 
   public SimulatedObjectStore getStore(ArchiveLocation location) {
     return stores.computeIfAbsent(location, _ -> new SimulatedObjectStore());
+  }
+
+  /** Makes each task of a region's replicas that uses an archive take {@code delay} longer. */
+  public void setDelay(int clusterId, Duration delay) {
+    delaysByClusterId.put(clusterId, delay);
+  }
+
+  Duration getDelay(int clusterId) {
+    return delaysByClusterId.getOrDefault(clusterId, Duration.ZERO);
   }
 
   /** Initializes a new store for a region. */

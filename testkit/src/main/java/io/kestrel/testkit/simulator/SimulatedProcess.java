@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.function.LongSupplier;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -34,6 +35,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private boolean alive = true;
   private boolean paused;
   private long cpuPressurePercent;
+  private LongSupplier archiveDelayNanos = () -> 0;
   private IntSupplier checkCostFactor = () -> 1;
 
   /** Creates a process; {@code onFailure} receives an exception that escapes one of its tasks. */
@@ -76,6 +78,10 @@ public final class SimulatedProcess implements Scheduler, Workers {
   public long sampleCpuPressurePercent() {
     return cpuPressurePercent;
   }
+
+  void setArchiveDelayNanos(LongSupplier delayNanos) {
+ archiveDelayNanos = delayNanos;
+}
 
   void setCheckCostFactor(IntSupplier factor) {
     checkCostFactor = factor;
@@ -144,8 +150,9 @@ public final class SimulatedProcess implements Scheduler, Workers {
           case READS, CLIENT_READS -> MAX_READ_NANOS;
           case MAINTENANCE, ARCHIVE_READS, ARCHIVE_MAINTENANCE -> MAX_MAINTENANCE_NANOS;
         };
+    boolean usesArchive = pool == Pool.ARCHIVE_READS || pool == Pool.ARCHIVE_MAINTENANCE;
     schedule(
-        random.nextLong(maxNanos / 2),
+        random.nextLong(maxNanos / 2) + (usesArchive ? archiveDelayNanos.getAsLong() : 0),
         () -> {
           T result = task.get();
           schedule(random.nextLong(maxNanos / 2), () -> onResult.accept(result));

@@ -95,6 +95,27 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void hungArchiveDelaysAnOldRetryOnlyUntilAnotherRegionAnswers() {
+    TransferReceipt old = startSmallNetwork(4, 4);
+    setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    long startNanos = simulation.getEvents().getNowNanos();
+
+    simulation.getArchives().setDelay(FRANKFURT, Duration.ofDays(1));
+    assertRetryKeepsPosition(old);
+
+    assertThat(Duration.ofNanos(simulation.getEvents().getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+    assertThat(measureTimeToReceipt(FRANKFURT)).isLessThan(Duration.ofSeconds(1));
+    assertServesAllEntries(getLeader(FRANKFURT));
+    SimulatedReplica leaving = listFollowers(FRANKFURT).getFirst();
+    SimulatedReplica joiner = replaceMember(leaving);
+    waitUntilVoting(joiner);
+    waitUntilComplete(joiner);
+    switchOff(leaving);
+    assertThat(getArchiveStatus(FRANKFURT).problem()).contains("not responded");
+  }
+
+  @Test
   void retryWaitsWhileTheOnlyArchiveIsDownAndNewTransfersDoNot() {
     TransferReceipt old = startSmallNetwork(4);
     SimulatedObjectStore store = setNewArchive(FRANKFURT);

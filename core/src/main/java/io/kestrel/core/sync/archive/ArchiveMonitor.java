@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveMonitor {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A check that succeeds leaves one object in the store. */
+  /** Each check may leave an object in the store. */
   private static final long PROTECTION_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(6);
 
+  private static final long PROTECTION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final String NOT_CHECKED = "the store has not responded";
 
   private record Probe(@Nullable String owner, boolean isWriteOnce) {}
@@ -26,6 +27,7 @@ final class ArchiveMonitor {
   private String problem = "";
   private boolean isReachable = true;
   private boolean isProbing;
+  private boolean isWriteOnce;
   private long nextProbeNanos;
   private long protectionExpiryNanos;
 
@@ -73,16 +75,17 @@ final class ArchiveMonitor {
           ArchiveStore store = context.storage().archives().openStore(location);
           String owner = store.readOwner();
           return new Probe(
-              owner, regionName.equals(owner) && (!checksProtection || store.isWriteOnce()));
+              owner, regionName.equals(owner) && checksProtection && store.isWriteOnce());
         },
         outcome -> {
           Probe probe = outcome.value();
           isProbing = false;
           isReachable = probe != null;
-          setProblem(probe == null ? outcome.problem() : describeProblem(probe, regionName));
-          if (checksProtection && problem.isEmpty()) {
-            protectionExpiryNanos = nowNanos + PROTECTION_LIFETIME_NANOS;
+          if (checksProtection && probe != null && regionName.equals(probe.owner())) {
+            isWriteOnce = probe.isWriteOnce();
+            protectionExpiryNanos = nowNanos + (isWriteOnce ? PROTECTION_LIFETIME_NANOS : PROTECTION_RETRY_NANOS);
           }
+          setProblem(probe == null ? outcome.problem() : describeProblem(probe, regionName));
         });
   }
 
@@ -90,7 +93,7 @@ final class ArchiveMonitor {
     return isProbing && context.getNowNanos() > nextProbeNanos;
   }
 
-  private static String describeProblem(Probe probe, String regionName) {
+  private String describeProblem(Probe probe, String regionName) {
     if (probe.owner() == null) {
       return "the store has no owner; mount it, or run `kestrel archive init`";
     }
@@ -98,8 +101,7 @@ final class ArchiveMonitor {
       return "the store has owner=%s, expected %s; each region needs its own store"
           .formatted(probe.owner(), regionName);
     }
-    return probe.isWriteOnce()
-        ? ""
+    return isWriteOnce || settings.allowsMutableStore() ? ""
         : "this replica can replace or delete objects, expected a write-once store";
   }
 
