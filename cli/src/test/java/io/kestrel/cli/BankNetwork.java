@@ -176,8 +176,8 @@ public final class BankNetwork implements AutoCloseable {
   }
 
   public NetworkPlan getPlan() {
- return plan;
-}
+    return plan;
+  }
 
   public List<LocalReplica> getReplicas() {
     return network.getReplicas();

@@ -1,9 +1,8 @@
 package io.kestrel.storage;
 
-import io.kestrel.ledger.ClusterState;
-import java.util.ArrayList;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.Archive;
+import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.storage.archive.ObjectFile;
@@ -15,6 +14,7 @@ import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.entries.SegmentLayout;
 import java.nio.file.Path;
 import java.nio.file.ReadOnlyFileSystemException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -80,7 +80,11 @@ final class WholeEntriesDirectory implements Directory {
     for (Archive archive : archives) {
       ArchivedRange range = archive.findRange(start);
       try {
-        DiskFile file = range == null ? null : ObjectFile.openSegment(stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
+        DiskFile file =
+            range == null
+                ? null
+                : ObjectFile.openSegment(
+                    stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
         if (file != null) {
           // A store that is down would otherwise delay each segment.
           archives = Stream.concat(Stream.of(archive), archives.stream()).distinct().toList();
@@ -92,7 +96,9 @@ final class WholeEntriesDirectory implements Directory {
       }
     }
     throw new ArchiveUnavailableException(
-        "no archive serves the segment with start=%d: %s".formatted(start, String.join("; ", problems)), null);
+        "no archive serves the segment with start=%d: %s"
+            .formatted(start, String.join("; ", problems)),
+        null);
   }
 
   @Override

@@ -69,7 +69,7 @@ public final class ArchiveCommand {
                 isWriteOnce
                     ? "It is write-once."
                     : "Warning: this replica can replace or delete its objects. Make it write-once,"
-                          + " or use --allow-mutable-store."));
+                        + " or use --allow-mutable-store."));
   }
 
   /** A change that a region's operators approve. */
@@ -128,7 +128,7 @@ public final class ArchiveCommand {
     }
   }
 
-  static final class LocationConverter implements ITypeConverter<ArchiveLocation> {
+  public static final class LocationConverter implements ITypeConverter<ArchiveLocation> {
     @Override
     public ArchiveLocation convert(String text) {
       try {

@@ -42,7 +42,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "recover",
     description = "Continue the ledger in a new network after the loss of most regions.",
-    subcommands = {PrepareCommand.class, AdoptCommand.class})
+    subcommands = {ExtractCommand.class, PrepareCommand.class, AdoptCommand.class})
 public final class RecoverCommand {
   private static final String GENESIS_FILE = "genesis.toml";
 

@@ -1,34 +1,42 @@
 package io.kestrel.cli.operator;
 
-import org.junit.jupiter.api.Test;
-import io.kestrel.storage.FileStorage;
-import io.kestrel.protocol.crypto.KeyFiles;
-import io.kestrel.server.local.Polling;
-import java.time.LocalDate;
-import java.util.List;
-import io.kestrel.cli.BankNetwork;
-import io.kestrel.cli.PaymentHistory;
-import io.kestrel.storage.archive.TestBuckets;
-import io.kestrel.protocol.command.Scope;
-import io.kestrel.storage.archive.ObjectStores;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import io.kestrel.protocol.crypto.PrivateKey;
-import io.kestrel.cli.training.EmbeddedNetwork;
-import java.time.Duration;
-import io.kestrel.storage.disk.FileNames;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.kestrel.cli.CommandResult;
-import java.util.Collections;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.ArrayList;
-import io.kestrel.testkit.network.LocalReplica;
-import java.util.UUID;
-import org.junit.jupiter.api.Timeout;
-import io.kestrel.storage.disk.FileSystemDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.BankNetwork;
+import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.PaymentHistory;
+import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.server.local.Polling;
+import io.kestrel.storage.FileStorage;
+import io.kestrel.storage.archive.ObjectStore;
+import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.storage.archive.TestBuckets;
+import io.kestrel.storage.disk.ByteRangeSource;
+import io.kestrel.storage.disk.FileNames;
+import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.entries.SealedSegmentWriter;
+import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.testkit.network.LocalReplica;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/archive.md on real processes, with enough entries for the real ranges. */
 @Timeout(900)
@@ -42,11 +50,15 @@ class ArchiveCommandTest {
 
   @Test
   void archivesToADirectory() throws Exception {
-    archiveAndReadHistory(Files.createDirectory(directory.resolve("archive")).toString(), "--allow-mutable-store=true");
+    archiveAndReadHistory(
+        Files.createDirectory(directory.resolve("archive")).toString(),
+        "--allow-mutable-store=true");
   }
 
   @Test
-  @EnabledIfEnvironmentVariable(named = TestBuckets.ENDPOINT_VARIABLE, matches = TestBuckets.LOOPBACK_ENDPOINT)
+  @EnabledIfEnvironmentVariable(
+      named = TestBuckets.ENDPOINT_VARIABLE,
+      matches = TestBuckets.LOOPBACK_ENDPOINT)
   void archivesToAWriteOnceBucket() throws Exception {
     String bucket = "test-" + UUID.randomUUID();
     TestBuckets.createBucket(bucket, /* isVersioned= */ true);
@@ -55,16 +67,26 @@ class ArchiveCommandTest {
 
   private void archiveAndReadHistory(String location, String storeOption) throws Exception {
     try (BankNetwork network =
-        new BankNetwork(directory, Collections.nCopies(4, BankNetwork.FIRST_REGION), new PaymentHistory(TRANSFER_COUNT, LAST_DATE))) {
+        new BankNetwork(
+            directory,
+            Collections.nCopies(4, BankNetwork.FIRST_REGION),
+            new PaymentHistory(TRANSFER_COUNT, LAST_DATE))) {
       List<String> expectedStatements = readStatements(network);
       enableArchive(network, location, storeOption);
-      assertThat(Polling.waitUntil(() -> network.getReplicas().stream().allMatch(ArchiveCommandTest::hasDroppedHistory), Duration.ofMinutes(5)))
+      assertThat(
+              Polling.waitUntil(
+                  () ->
+                      network.getReplicas().stream()
+                          .allMatch(ArchiveCommandTest::hasDroppedHistory),
+                  Duration.ofMinutes(5)))
           .as(() -> runAsOperator("archive", "status").toString())
           .isTrue();
 
-      assertThat(runAsOperator("archive", "status").output()).contains(location, String.valueOf(DROPPED_COUNT));
+      assertThat(runAsOperator("archive", "status").output())
+          .contains(location, String.valueOf(DROPPED_COUNT));
       assertThat(readStatements(network)).isEqualTo(expectedStatements);
-      assertThat(network.runAsBank(1, "transfer", "get", new UUID(0, 100)).exitCode()).isZero();
+      assertThat(network.runAsBank(1, "transfer", "get", "--id", new UUID(0, 100)).exitCode())
+          .isZero();
       CommandResult returned = network.runAsBank(3, "return", "submit", 102, "--amount=0.01");
       assertThat(returned.exitCode()).as("%s", returned).isZero();
 
@@ -72,30 +94,95 @@ class ArchiveCommandTest {
       Path backup = directory.resolve("backup");
       EmbeddedNetwork.runCommand("backup", "create", backup, "--config", data.getParent());
       assertThat(FileStorage.scanEntries(backup, (_, _) -> {})).isGreaterThan(TRANSFER_COUNT);
-      EmbeddedNetwork.runCommand("audit", "--data-directory", data, "--genesis", network.getGenesisFile());
+      EmbeddedNetwork.runCommand(
+          "audit", "--data-directory", data, "--genesis", network.getGenesisFile());
+      assertRecoverableFromTheArchiveAlone(network, location);
     }
   }
 
-  private void enableArchive(BankNetwork network, String location, String storeOption) throws IOException {
+  private void assertRecoverableFromTheArchiveAlone(BankNetwork network, String location) {
+    network.getReplicas().forEach(LocalReplica::kill);
+    Path credentials =
+        network
+            .getReplicas()
+            .getFirst()
+            .getDataDirectory()
+            .resolveSibling(ObjectStores.CREDENTIALS_FILE_NAME);
+    ObjectStore store = new ObjectStores(credentials).openStore(new ArchiveLocation(location));
+    store.createObject("segment-0.damaged", ByteRangeSource.wrap(new byte[100]));
+    Function<Path, CommandResult> extract =
+        target ->
+            CommandResult.runCommand(
+                "recover",
+                "extract",
+                location,
+                "--genesis",
+                network.getGenesisFile(),
+                "--credentials",
+                credentials,
+                "--output",
+                target);
+    Path extracted = directory.resolve("extracted");
+
+    assertThat(extract.apply(extracted).output()).contains("Wrote 1048502 entries");
+    assertThat(
+            EmbeddedNetwork.runCommand(
+                "recover", "inspect", "--genesis", network.getGenesisFile(), extracted))
+        .contains("1048502 further entries pass the audit");
+
+    ByteArrayOutputStream forged = new ByteArrayOutputStream();
+    SealedSegmentWriter.writeSegment(
+        SegmentLayout.DEFAULT, 0, _ -> Collections.nCopies(128, new byte[1]), forged);
+    store.createObject("segment-0.forged", ByteRangeSource.wrap(forged.toByteArray()));
+    assertThat(extract.apply(directory.resolve("ambiguous")).errorOutput())
+        .contains("segment-0.forged", "hold different entries");
+  }
+
+  private void enableArchive(BankNetwork network, String location, String storeOption)
+      throws IOException {
     List<PrivateKey> keys = network.getPlan().getKeys().getOperatorKeys(new Scope.RegionScope(0));
-    operatorOptions.add("--profile=" + network.writeProfile("operator", BankNetwork.FIRST_REGION, keys.getFirst(), ""));
+    operatorOptions.add(
+        "--profile="
+            + network.writeProfile("operator", BankNetwork.FIRST_REGION, keys.getFirst(), ""));
     KeyFiles.writePrivateKey(directory.resolve("cosigner.key"), keys.getLast());
     for (LocalReplica replica : network.getReplicas()) {
       Files.writeString(
           replica.getDataDirectory().resolveSibling(ObjectStores.CREDENTIALS_FILE_NAME),
           TestBuckets.formatCredentials("default", "replica", "secret"));
     }
-    EmbeddedNetwork.runCommand("archive", "init", location, "--config", network.getReplicas().getFirst().getDataDirectory().getParent());
+    EmbeddedNetwork.runCommand(
+        "archive",
+        "init",
+        location,
+        "--config",
+        network.getReplicas().getFirst().getDataDirectory().getParent());
     CommandResult result =
-        runAsOperator("archive", "set", location, "--retained-entries=150000", storeOption, "--sign-with", directory.resolve("cosigner.key"));
+        runAsOperator(
+            "archive",
+            "set",
+            location,
+            "--retained-entries=150000",
+            storeOption,
+            "--sign-with",
+            directory.resolve("cosigner.key"));
     assertThat(result.exitCode()).as("%s", result).isZero();
   }
 
-  /** Returns the first day's statement of a busy and of a sparse account, without its checkpoint. */
+  /**
+   * Returns the first day's statement of a busy and of a sparse account, without its checkpoint.
+   */
   private static List<String> readStatements(BankNetwork network) {
     List<String> lines = new ArrayList<>();
     for (int bankId : List.of(3, 4)) {
-      CommandResult result = network.runAsBank(bankId, "account", "statement", 100 * bankId, "--date", LAST_DATE.minusDays(1), "--timeout=4m");
+      CommandResult result =
+          network.runAsBank(
+              bankId,
+              "account",
+              "statement",
+              100 * bankId,
+              "--date",
+              LAST_DATE.minusDays(1),
+              "--timeout=4m");
       assertThat(result.exitCode()).as(result.errorOutput()).isZero();
       result.output().lines().filter(line -> !line.contains("erified")).forEach(lines::add);
     }
@@ -103,11 +190,14 @@ class ArchiveCommandTest {
   }
 
   private static boolean hasDroppedHistory(LocalReplica replica) {
-    return new FileSystemDirectory(replica.getDataDirectory().resolve("entries")).listFiles(".segment").getFirst()
+    return new FileSystemDirectory(replica.getDataDirectory().resolve("entries"))
+        .listFiles(".segment")
+        .getFirst()
         .startsWith(FileNames.formatName(DROPPED_COUNT, "-"));
   }
 
   private CommandResult runAsOperator(Object... arguments) {
-    return CommandResult.runCommand(Stream.concat(Stream.of(arguments), operatorOptions.stream()).toArray());
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of(arguments), operatorOptions.stream()).toArray());
   }
 }

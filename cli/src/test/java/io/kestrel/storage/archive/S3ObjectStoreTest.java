@@ -12,30 +12,26 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.entries.SegmentLayout;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
 
 /** Runs against the server of {@code .ci/serve-s3}. */
-@EnabledIfEnvironmentVariable(named = TestBuckets.ENDPOINT_VARIABLE, matches = TestBuckets.LOOPBACK_ENDPOINT)
+@EnabledIfEnvironmentVariable(
+    named = TestBuckets.ENDPOINT_VARIABLE,
+    matches = TestBuckets.LOOPBACK_ENDPOINT)
 class S3ObjectStoreTest extends ObjectStoreContract {
-  
+
   private final String bucket = "test-" + UUID.randomUUID();
 
   private boolean isVersioned = true;
 
   @Override
   ObjectStore createStore() throws IOException {
-TestBuckets.createBucket(bucket, isVersioned);
+    TestBuckets.createBucket(bucket, isVersioned);
     return openAbsentStore();
   }
 
@@ -116,7 +112,6 @@ TestBuckets.createBucket(bucket, isVersioned);
 
   private void writeCredentials(String section, String keyId, String secret) throws IOException {
     Files.writeString(
-        directory.resolve("credentials"),
-        TestBuckets.formatCredentials(section, keyId, secret));
+        directory.resolve("credentials"), TestBuckets.formatCredentials(section, keyId, secret));
   }
 }

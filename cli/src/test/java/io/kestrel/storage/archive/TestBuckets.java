@@ -1,27 +1,13 @@
 package io.kestrel.storage.archive;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.core.store.ArchiveStore;
-import io.kestrel.core.store.ArchiveUnavailableException;
-import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.ArchiveLocation;
-import io.kestrel.protocol.command.ArchivedRange;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.storage.disk.FileSystemDirectory;
-import io.kestrel.storage.entries.SegmentLayout;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.UUID;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -63,6 +49,7 @@ public final class TestBuckets {
   }
 
   public static String formatCredentials(String section, String keyId, String secret) {
-    return "[%s]\naws_access_key_id = %s\naws_secret_access_key = %s\n".formatted(section, keyId, secret);
+    return "[%s]\naws_access_key_id = %s\naws_secret_access_key = %s\n"
+        .formatted(section, keyId, secret);
   }
 }

@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link SealedSegmentWriter} wrote from an untrusted source. Every entry and node that
@@ -44,14 +45,20 @@ public final class SealedSegmentReader implements ArchiveStore.Segment {
     this.index = index;
   }
 
-  /** Reads the index with one call of {@code source}, and verifies its nodes. */
+  /**
+   * Reads the index with one call of {@code source}, and verifies its nodes. Without {@code
+   * expectedRoot}, the caller verifies the root.
+   */
   public static SealedSegmentReader open(
-      ByteRangeSource source, SegmentLayout layout, long segmentIndex, Hash expectedRoot) {
+      ByteRangeSource source,
+      SegmentLayout layout,
+      long segmentIndex,
+      @Nullable Hash expectedRoot) {
     PositionRange segment = layout.getSegmentRange(segmentIndex);
     SegmentIndex index = convertDecodeException(segment, () -> readIndex(source, layout, segment));
     SealedSegmentReader reader = new SealedSegmentReader(source, layout, segment, index);
     Hash root = reader.verifyIndexNode(layout.segmentLevel(), segmentIndex);
-    if (!root.equals(expectedRoot)) {
+    if (expectedRoot != null && !root.equals(expectedRoot)) {
       throw createFailure(segment, "root=%s, expected root=%s".formatted(root, expectedRoot));
     }
     return reader;

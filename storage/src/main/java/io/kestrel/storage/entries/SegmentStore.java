@@ -269,14 +269,15 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     long end =
         Math.min(getRetentionFloor(), layout.getSegmentStart(recentEntries.getWrittenSize()));
     List<SegmentFile> expired = files.listFilesBelow(end, maxFileCount);
-boolean hasUnprovedFile = false;
+    boolean hasUnprovedFile = false;
     for (SegmentFile file : expired) {
       long segmentIndex = file.start() >>> layout.segmentLevel();
       Hash root = findStoredNode(layout.segmentLevel(), segmentIndex);
       if (root != null) {
         pinnedNodes.addNode(layout.segmentLevel(), segmentIndex, root);
       } else {
-        // No backfill will compare this part of a segment with the peers', so nothing may rely on it.
+        // No backfill will compare this part of a segment with the peers', so nothing may rely on
+        // it.
         pinnedNodes.removeDescendants(layout.segmentLevel(), segmentIndex, 0);
         hasUnprovedFile = true;
       }
@@ -285,9 +286,9 @@ boolean hasUnprovedFile = false;
       pinnedNodes.sync();
       files.deleteFiles(expired);
     }
-if (hasUnprovedFile) {
- discardCount.incrementAndGet();
-}
+    if (hasUnprovedFile) {
+      discardCount.incrementAndGet();
+    }
     return expired.size();
   }
 

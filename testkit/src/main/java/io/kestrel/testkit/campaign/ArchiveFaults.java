@@ -1,12 +1,12 @@
 package io.kestrel.testkit.campaign;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import io.kestrel.testkit.simulator.SimulatedArchives;
 import io.kestrel.testkit.simulator.Simulation;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ final class ArchiveFaults {
       case 0 -> store.setDown(true);
       case 1 -> store.setFull(true);
       case 2 -> archives.setDelay(clusterId, Duration.ofMillis(100L << random.nextInt(8)));
- case 3, 4 -> restoreStores();
+      case 3, 4 -> restoreStores();
       case 5 -> setNewArchive(clusterId);
       case 6 -> {
         var _ = archives.setArchive(clusterId, random.nextBoolean() ? null : location, 0);
@@ -63,7 +63,7 @@ final class ArchiveFaults {
         (location, clusterId) -> {
           archives.getStore(location).setDown(false);
           archives.getStore(location).setFull(false);
-archives.setDelay(clusterId, Duration.ZERO);
+          archives.setDelay(clusterId, Duration.ZERO);
           archives.initializeStore(location, clusterId);
         });
   }

@@ -38,9 +38,9 @@ public final class ArchiveScenario implements Scenario {
         new RunLayout(
             1 + random.nextInt(2), random.nextBoolean() ? List.of(3, 5, 6) : List.of(3, 5, 7, 8)));
     simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
-if (seed % 4 == 3) {
- simulation.getBanks().enableSettlementTraffic();
-}
+    if (seed % 4 == 3) {
+      simulation.getBanks().enableSettlementTraffic();
+    }
   }
 
   @Override

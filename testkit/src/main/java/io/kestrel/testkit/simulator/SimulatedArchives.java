@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.time.Duration;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import io.kestrel.testkit.disk.SimulatedStorage;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

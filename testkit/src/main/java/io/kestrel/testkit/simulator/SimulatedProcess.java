@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.function.LongSupplier;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +80,8 @@ public final class SimulatedProcess implements Scheduler, Workers {
   }
 
   void setArchiveDelayNanos(LongSupplier delayNanos) {
- archiveDelayNanos = delayNanos;
-}
+    archiveDelayNanos = delayNanos;
+  }
 
   void setCheckCostFactor(IntSupplier factor) {
     checkCostFactor = factor;

@@ -279,7 +279,7 @@ public final class SimulatedReplica {
         new SimulatedProcess(simulation.getEvents(), simulation.splitRandom(), this::onFailure);
     process.setClockOffsetMillis(clockOffsetMillis);
     process.setMeanTaskNanos(meanTaskNanos);
-process.setArchiveDelayNanos(() -> simulation.getArchives().getDelay(clusterId).toNanos());
+    process.setArchiveDelayNanos(() -> simulation.getArchives().getDelay(clusterId).toNanos());
     process.setCheckCostFactor(simulation::getCheckCostFactor);
     process.runTask(() -> startReplica(process));
     if (running == null) {

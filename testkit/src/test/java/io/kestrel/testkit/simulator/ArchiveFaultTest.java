@@ -104,7 +104,8 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
     simulation.getArchives().setDelay(FRANKFURT, Duration.ofDays(1));
     assertRetryKeepsPosition(old);
 
-    assertThat(Duration.ofNanos(simulation.getEvents().getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+    assertThat(Duration.ofNanos(simulation.getEvents().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
     assertThat(measureTimeToReceipt(FRANKFURT)).isLessThan(Duration.ofSeconds(1));
     assertServesAllEntries(getLeader(FRANKFURT));
     SimulatedReplica leaving = listFollowers(FRANKFURT).getFirst();

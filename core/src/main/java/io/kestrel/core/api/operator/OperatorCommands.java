@@ -54,7 +54,8 @@ public final class OperatorCommands {
   private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(365);
   private static final String INCOMPLETE_HISTORY_REFUSAL =
       "none of the remaining regions confirms that it holds the whole history. Wait for their"
-          + " backfill, and check their archives; or add --allow-incomplete-history if the region is lost for good.";
+          + " backfill, and check their archives; or add --allow-incomplete-history if the region"
+          + " is lost for good.";
 
   private final BooleanSupplier clusterStoresHistory;
   private final Function<List<Integer>, BooleanSupplier> retirementPollFactory;

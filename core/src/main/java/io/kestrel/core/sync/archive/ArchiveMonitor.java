@@ -83,7 +83,8 @@ final class ArchiveMonitor {
           isReachable = probe != null;
           if (checksProtection && probe != null && regionName.equals(probe.owner())) {
             isWriteOnce = probe.isWriteOnce();
-            protectionExpiryNanos = nowNanos + (isWriteOnce ? PROTECTION_LIFETIME_NANOS : PROTECTION_RETRY_NANOS);
+            protectionExpiryNanos =
+                nowNanos + (isWriteOnce ? PROTECTION_LIFETIME_NANOS : PROTECTION_RETRY_NANOS);
           }
           setProblem(probe == null ? outcome.problem() : describeProblem(probe, regionName));
         });
@@ -101,7 +102,8 @@ final class ArchiveMonitor {
       return "the store has owner=%s, expected %s; each region needs its own store"
           .formatted(probe.owner(), regionName);
     }
-    return isWriteOnce || settings.allowsMutableStore() ? ""
+    return isWriteOnce || settings.allowsMutableStore()
+        ? ""
         : "this replica can replace or delete objects, expected a write-once store";
   }
 
