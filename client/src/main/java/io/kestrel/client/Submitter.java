@@ -54,6 +54,7 @@ final class Submitter {
   private final PaymentFollower follower;
   private final HistoryCheck historyCheck;
   private final ClientSettings settings;
+  private final Outcome limitRefusal;
 
   // Shared with the application's threads.
   private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
@@ -95,6 +96,10 @@ final class Submitter {
     this.follower = follower;
     this.historyCheck = historyCheck;
     this.settings = settings;
+    this.limitRefusal = new Outcome.Refused(
+              ErrorCode.OVERLOADED,
+              "maxOutstandingTransfers=%d transfers await an outcome; submit again when some have one"
+                  .formatted(settings.maxOutstandingTransfers()));
     tracker.setCapacityListener(this::scheduleSend);
     follower.setSubmitter(this);
   }
@@ -129,12 +134,10 @@ final class Submitter {
   }
 
   private CompletableFuture<Outcome> addSubmission(Submission submission) {
-    if (reporter.addOutstanding(submission) > settings.maxOutstandingTransfers()) {
-      submission.finish(
-          new Outcome.Refused(
-              ErrorCode.OVERLOADED,
-              "maxOutstandingTransfers=%d transfers await an outcome; submit again when some have one"
-                  .formatted(settings.maxOutstandingTransfers())));
+    int excessCount = reporter.addOutstanding(submission) - settings.maxOutstandingTransfers();
+    // A retry cannot be refused, and would end as unknown. So it may exceed the limit by half.
+    if (excessCount > settings.maxOutstandingTransfers() / 2 || (excessCount > 0 && !reporter.mayBeRecorded(submission))) {
+      submission.finish(limitRefusal);
       return submission.getFuture();
     }
     submission.setBaseline(sentIds.readBaseline(scheduler));

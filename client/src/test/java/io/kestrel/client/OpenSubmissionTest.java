@@ -40,6 +40,16 @@ class OpenSubmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  void givesARetryItsReceiptWhileNewTransfersAreRefused() {
+    BankClient bank = openBank(createBuilder().settings(ClientSettings.DEFAULT.withMaxOutstandingTransfers(2)));
+    assertThat(bank.submit(transfer)).isNotDone();
+    assertThat(bank.submit(createTransfer(2))).isNotDone();
+
+    assertRefused(bank.submit(createTransfer(3)), ErrorCode.OVERLOADED, Duration.ZERO);
+    assertSaved(bank.submit(transfer), TIMEOUT);
+  }
+
+  @Test
   void doesNotRefuseARetryAtTheLimitOfOutstandingTransfers() {
     BankClient bank =
         openBank(createBuilder().settings(ClientSettings.DEFAULT.withMaxOutstandingTransfers(1)));

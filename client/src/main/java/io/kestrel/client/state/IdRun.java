@@ -23,6 +23,9 @@ final class IdRun {
   private static final int PAGE_RECORD_COUNT = 256;
   private static final int WRITE_BUFFER_BYTES = 1 << 16;
 
+  /** A search then bisects, so that skewed or damaged keys cannot make it linear. */
+  private static final int INTERPOLATION_STEP_COUNT = 8;
+
   /** 1 GiB, which one buffer can map. */
   private static final int MAX_RECORD_COUNT = 1 << 26;
 
@@ -136,22 +139,35 @@ final class IdRun {
     if (!hasValidSize()) {
       return IdMap.UNKNOWN_VALUE;
     }
-    int low = 0;
-    int high = getRecordCount();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (getKeyAt(middle) < key) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
+    int low = findLowerBound(key);
     // If these two neighbours are intact, no other record can have the key.
-    if (!isPageIntact(Math.max(low - 1, 0) / PAGE_RECORD_COUNT)
-        || !isPageIntact(Math.min(low, recordCount - 1) / PAGE_RECORD_COUNT)) {
+    int firstPage = Math.max(low - 1, 0) / PAGE_RECORD_COUNT;
+    int lastPage = Math.min(low, recordCount - 1) / PAGE_RECORD_COUNT;
+    if (!isPageIntact(firstPage) || (lastPage != firstPage && !isPageIntact(lastPage))) {
       return IdMap.UNKNOWN_VALUE;
     }
     return low < getRecordCount() && getKeyAt(low) == key ? getValueAt(low) : 0;
+  }
+
+  /** Returns the index of the first key that is not below {@code key}. Keys are uniform hashes. */
+  private int findLowerBound(long key) {
+    int low = 0;
+    int high = recordCount;
+    double lowKey = (double) Long.MIN_VALUE;
+    double highKey = (double) Long.MAX_VALUE;
+    for (int step = 0; low < high; step++) {
+      double share = step < INTERPOLATION_STEP_COUNT ? ((double) key - lowKey) / (highKey - lowKey) : 0.5;
+      int middle = low + Math.max(0, Math.min((int) (share * (high - low)), high - low - 1));
+      long middleKey = getKeyAt(middle);
+      if (middleKey < key) {
+        low = middle + 1;
+        lowKey = (double) middleKey;
+      } else {
+        high = middle;
+        highKey = (double) middleKey;
+      }
+    }
+    return low;
   }
 
   private boolean isIntact() {
