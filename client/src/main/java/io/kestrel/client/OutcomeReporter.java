@@ -61,10 +61,15 @@ final class OutcomeReporter {
   /** Does the same if {@code unsentCount} open submissions of the ID are never sent again. */
   boolean mayBeRecorded(Submission submission, int unsentCount) {
     // In this order no submission is missed that is sent and ends meanwhile.
-    return submission.isResubmission()
-        || submission.listKeys().stream()
-            .anyMatch(key -> openCountsById.getOrDefault(key, 0) > unsentCount)
-        || sentIds.findOpenExpiryMillis(submission) > 0;
+    if (submission.isResubmission()) {
+      return true;
+    }
+    for (UUID id : submission.getIds()) {
+      if (openCountsById.getOrDefault(submission.createKey(id), 0) > unsentCount) {
+        return true;
+      }
+    }
+    return sentIds.findOpenExpiryMillis(submission) > 0;
   }
 
   /** Stops {@code submission}, which is never sent again, from preventing a refusal of its ID. */
@@ -91,6 +96,10 @@ final class OutcomeReporter {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   void reportOutcome(Submission submission, Outcome outcome) {
+    if (outcome instanceof Outcome.Saved && isOwnId(submission) && trustedState.isSaved()) {
+      completeFuture(submission, outcome);
+      return;
+    }
     CompletableFuture<Outcome> result = storeOutcome(submission, outcome);
     if (!result.isDone()) {
       pendingOutcomes.add(new PendingOutcome(submission, outcome, result));
@@ -153,10 +162,14 @@ final class OutcomeReporter {
               logSaveFailure(failure);
               return sentIds.recordUnsavedSize(failure);
             });
-    // A recorded ID that this submission has not sent may be another client's.
-    return submission.isSent() && !submission.isResubmission()
+    return isOwnId(submission)
         ? save
         : CompletableFuture.allOf(save, sentIds.recordForeignIds(List.of(submission)));
+  }
+
+  /** A recorded ID that the submission has not sent may be another client's. */
+  private static boolean isOwnId(Submission submission) {
+    return submission.isSent() && !submission.isResubmission();
   }
 
   private CompletableFuture<Outcome> awaitWrite(

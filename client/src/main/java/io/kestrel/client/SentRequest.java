@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class SentRequest {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int MAX_BACKOFF_DOUBLINGS = 3;
+  private static final int MAX_SKIPPED_TRANSFER_COUNT = 4;
 
   private final Scheduler scheduler;
   private final StatisticsCollector statistics;
@@ -262,14 +263,8 @@ final class SentRequest {
   }
 
   private void acceptReceipt(Receipt receipt) {
-    if (isExactReceipt(receipt.range().entries())) {
-      RangeReceipt sharedProof = new RangeReceipt(receipt);
-      for (int offset = 0; offset < submissions.size(); offset++) {
-        Submission submission = submissions.get(offset);
-        submission.finish(
-            submission.checkFormerKeys(
-                new Outcome.Saved(new TransferReceipt(sharedProof, offset))));
-      }
+    finishExactMatches(receipt);
+    if (isComplete()) {
       return;
     }
     if (index == null) {
@@ -278,29 +273,46 @@ final class SentRequest {
     EntryReceipt.listEntries(receipt).forEach(index::acceptEntry);
   }
 
-  /** Recognizes the usual receipt, with this request's transfers in order, without decoding it. */
-  private boolean isExactReceipt(List<byte[]> entries) {
-    if (entries.size() != submissions.size() || entries.size() != request.getTransferCount()) {
+  /**
+   * Handles the usual entries without decoding them: this request's transfers in their order, less
+   * a few that were recorded before.
+   */
+  private void finishExactMatches(Receipt receipt) {
+    if (submissions.size() != request.getTransferCount()) {
+      return;
+    }
+    RangeReceipt sharedProof = new RangeReceipt(receipt);
+    List<byte[]> entries = receipt.range().entries();
+    int nextIndex = firstOpenIndex;
+    for (int offset = 0; offset < entries.size(); offset++) {
+      int endIndex = Math.min(nextIndex + MAX_SKIPPED_TRANSFER_COUNT + 1, submissions.size());
+      for (int transferIndex = nextIndex; transferIndex < endIndex; transferIndex++) {
+        if (recordsTransfer(entries.get(offset), transferIndex)) {
+          Submission submission = submissions.get(transferIndex);
+          submission.finish(
+              submission.checkFormerKeys(
+                  new Outcome.Saved(new TransferReceipt(sharedProof, offset))));
+          nextIndex = transferIndex + 1;
+          break;
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@code entry} has the same bytes as a transfer, and records all its keys. */
+  private boolean recordsTransfer(byte[] entry, int transferIndex) {
+    if (EntryLayout.getKind(entry) != EntryKind.TRANSFER
+        || EntryLayout.getBankId(entry) != bank.getBankId()
+        || EntryLayout.getResult(entry, 0).getDuplicateKeyIndex() != Transfer.NO_KEY
+        || EntryKeys.getKeyCount(entry, 0) == 0) {
       return false;
     }
     byte[] buffer = request.getBuffer();
-    for (int offset = 0; offset < entries.size(); offset++) {
-      byte[] entry = entries.get(offset);
-      if (EntryLayout.getKind(entry) != EntryKind.TRANSFER
-          || EntryLayout.getBankId(entry) != bank.getBankId()
-          || EntryLayout.getResult(entry, 0).getDuplicateKeyIndex() != Transfer.NO_KEY
-          || EntryKeys.getKeyCount(entry, 0) == 0) {
-        return false;
-      }
-      int start = request.getTransferOffset(offset);
-      int end = start + TransferLayout.getSize(buffer, start);
-      int entryStart = EntryLayout.getTransferOffset(entry);
-      int entryEnd = entryStart + TransferLayout.getSize(entry, entryStart);
-      if (!Arrays.equals(buffer, start, end, entry, entryStart, entryEnd)) {
-        return false;
-      }
-    }
-    return true;
+    int start = request.getTransferOffset(transferIndex);
+    int end = start + TransferLayout.getSize(buffer, start);
+    int entryStart = EntryLayout.getTransferOffset(entry);
+    int entryEnd = entryStart + TransferLayout.getSize(entry, entryStart);
+    return Arrays.equals(buffer, start, end, entry, entryStart, entryEnd);
   }
 
   private void handleFailure(SubmitAttempt attempt, Failure failure) {

@@ -96,10 +96,11 @@ final class Submitter {
     this.follower = follower;
     this.historyCheck = historyCheck;
     this.settings = settings;
-    this.limitRefusal = new Outcome.Refused(
-              ErrorCode.OVERLOADED,
-              "maxOutstandingTransfers=%d transfers await an outcome; submit again when some have one"
-                  .formatted(settings.maxOutstandingTransfers()));
+    this.limitRefusal =
+        new Outcome.Refused(
+            ErrorCode.OVERLOADED,
+            "maxOutstandingTransfers=%d transfers await an outcome; submit again when some have one"
+                .formatted(settings.maxOutstandingTransfers()));
     tracker.setCapacityListener(this::scheduleSend);
     follower.setSubmitter(this);
   }
@@ -136,7 +137,8 @@ final class Submitter {
   private CompletableFuture<Outcome> addSubmission(Submission submission) {
     int excessCount = reporter.addOutstanding(submission) - settings.maxOutstandingTransfers();
     // A retry cannot be refused, and would end as unknown. So it may exceed the limit by half.
-    if (excessCount > settings.maxOutstandingTransfers() / 2 || (excessCount > 0 && !reporter.mayBeRecorded(submission))) {
+    if (excessCount > settings.maxOutstandingTransfers() / 2
+        || (excessCount > 0 && !reporter.mayBeRecorded(submission))) {
       submission.finish(limitRefusal);
       return submission.getFuture();
     }

@@ -41,7 +41,8 @@ class OpenSubmissionTest extends ScriptedTestBase {
 
   @Test
   void givesARetryItsReceiptWhileNewTransfersAreRefused() {
-    BankClient bank = openBank(createBuilder().settings(ClientSettings.DEFAULT.withMaxOutstandingTransfers(2)));
+    BankClient bank =
+        openBank(createBuilder().settings(ClientSettings.DEFAULT.withMaxOutstandingTransfers(2)));
     assertThat(bank.submit(transfer)).isNotDone();
     assertThat(bank.submit(createTransfer(2))).isNotDone();
 

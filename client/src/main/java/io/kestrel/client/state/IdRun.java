@@ -156,7 +156,8 @@ final class IdRun {
     double lowKey = (double) Long.MIN_VALUE;
     double highKey = (double) Long.MAX_VALUE;
     for (int step = 0; low < high; step++) {
-      double share = step < INTERPOLATION_STEP_COUNT ? ((double) key - lowKey) / (highKey - lowKey) : 0.5;
+      double share =
+          step < INTERPOLATION_STEP_COUNT ? ((double) key - lowKey) / (highKey - lowKey) : 0.5;
       int middle = low + Math.max(0, Math.min((int) (share * (high - low)), high - low - 1));
       long middleKey = getKeyAt(middle);
       if (middleKey < key) {
@@ -182,11 +183,14 @@ final class IdRun {
   private boolean isPageIntact(int pageIndex) {
     int start = pageIndex * PAGE_RECORD_COUNT;
     int end = Math.min(start + PAGE_RECORD_COUNT, recordCount);
-    return hasChecksums
-        ? getValueAt(recordCount + pageIndex)
-            == IdLogFormat.computeChecksum(
-                records, start * RECORD_BYTES, (end - start) * RECORD_BYTES)
-        : IntStream.range(start, end)
+    if (hasChecksums) {
+      return getValueAt(recordCount + pageIndex)
+          == IdLogFormat.computeChecksum(
+              records, start * RECORD_BYTES, (end - start) * RECORD_BYTES);
+    }
+    // No disk can have damaged a run on the heap.
+    return !records.isDirect()
+        || IntStream.range(start, end)
             .allMatch(index -> IdLogFormat.isValidValue(getValueAt(index)));
   }
 

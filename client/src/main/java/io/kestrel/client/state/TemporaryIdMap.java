@@ -42,16 +42,23 @@ final class TemporaryIdMap implements IdMap {
   }
 
   @Override
-  public synchronized long[] getValues(long[] keys) {
-    return Arrays.stream(keys).map(this::getValue).toArray();
+  public long[] getValues(long[] keys) {
+    long[] values = new long[keys.length];
+    Arrays.setAll(values, index -> getValue(keys[index]));
+    return values;
   }
 
+  /** Searches the runs outside the lock, so that refusals on other threads delay no request. */
   private long getValue(long key) {
-    long value = IdRun.findMaxValue(runs, key);
-    for (IdTable table : tables) {
-      value = Math.max(value, table.getValue(key));
+    long value = 0;
+    List<IdRun> currentRuns;
+    synchronized (this) {
+      currentRuns = runs;
+      for (IdTable table : tables) {
+        value = Math.max(value, table.getValue(key));
+      }
     }
-    return value;
+    return Math.max(value, IdRun.findMaxValue(currentRuns, key));
   }
 
   private void archiveTable(IdTable table) {

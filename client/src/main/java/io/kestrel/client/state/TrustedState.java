@@ -129,7 +129,7 @@ public final class TrustedState {
 
   /** Completes, on the connection's thread, once the current state is durable. */
   public CompletableFuture<Void> save() {
-    if (store == null || state.equals(savedState)) {
+    if (store == null || isSaved()) {
       return CompletableFuture.completedFuture(null);
     }
     if (runningSave != null && state.equals(savingState)) {
@@ -139,6 +139,11 @@ public final class TrustedState {
     nextSave = result;
     startNextSave(store);
     return result;
+  }
+
+  /** Returns whether {@link #save} has nothing to write. */
+  public boolean isSaved() {
+    return store == null || state.equals(savedState);
   }
 
   /** Like {@link #save}, but waits for no other change than one of the set of clusters. */

@@ -78,7 +78,7 @@ class AcceptanceVoteTest {
   @Test
   void requestsDoNotWaitForTheNextCut() {
     createSimulation(4, 4, 4);
-    simulation.getReplicas(0).forEach(replica -> replica.setBatchInterval(Duration.ofMillis(20)));
+    simulation.getReplicas(0).forEach(replica -> replica.setBatchInterval(Duration.ofMillis(40)));
     awaitFirstReceipts();
     submitEachMillisecond(300);
     long firstCutHeight = getHeight(0);
