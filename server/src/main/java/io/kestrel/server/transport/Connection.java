@@ -1,5 +1,11 @@
 package io.kestrel.server.transport;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLEngine;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -33,14 +39,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private final Channel channel;
+  private final TlsStream stream;
   private final PublicKey peer;
   private final TrafficClass trafficClass;
   private final boolean outbound;
   private final FrameDecoder decoder;
   private final PacketCounter packets = new PacketCounter();
+  private final Consumer<ByteBuf> plaintextConsumer = this::onPlaintext;
 
   /** Holds what arrived in the same read as the end of the handshake, until there is an owner. */
-  private final ArrayDeque<ByteBuf> unreadBuffers = new ArrayDeque<>(2);
+  private final ArrayDeque<byte[]> unreadBuffers = new ArrayDeque<>(2);
 
   private @Nullable Owner owner;
   private boolean closed;
@@ -48,8 +56,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int ticksSinceRead;
   private int ticksSinceWrite;
 
-  Connection(Channel channel, PublicKey peer, TrafficClass trafficClass, boolean outbound) {
+  Connection(Channel channel, SSLEngine engine, PublicKey peer, TrafficClass trafficClass, boolean outbound) {
     this.channel = channel;
+    this.stream = new TlsStream(channel, engine);
     this.peer = peer;
     this.trafficClass = trafficClass;
     this.outbound = outbound;
@@ -99,7 +108,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     channel.config().setAutoRead(true);
     try {
-      decodeUnreadBuffers();
+      while (!unreadBuffers.isEmpty()) {
+        onPlaintext(Unpooled.wrappedBuffer(unreadBuffers.removeFirst()));
+      }
     } catch (RuntimeException exception) {
       closeAndNotify(exception);
     }
@@ -108,7 +119,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Writes as much of {@code queue} as the socket takes. */
   void writeFrom(SendQueue queue) {
     while (!queue.isEmpty() && channel.isWritable()) {
-      write(queue.takeChunk(channel.alloc()));
+      write(queue.takeChunk(stream.startOutput()));
     }
   }
 
@@ -117,7 +128,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!channel.isWritable()) {
       return false;
     }
-    ByteBuf frame = channel.alloc().directBuffer(FrameFormat.HEADER_BYTES + message.length);
+    ByteBuf frame = stream.startOutput();
     write(frame.writeInt(FrameFormat.encodeHeader(topic, message.length)).writeBytes(message));
     return true;
   }
@@ -131,7 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void countWriteTick(int keepaliveTicks) {
     if (++ticksSinceWrite >= keepaliveTicks && channel.isWritable()) {
       write(
-          channel.alloc().buffer(FrameFormat.HEADER_BYTES).writeInt(FrameFormat.KEEPALIVE_HEADER));
+          stream.startOutput().writeInt(FrameFormat.KEEPALIVE_HEADER));
     }
   }
 
@@ -154,9 +165,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object buffer) {
-    ticksSinceRead = 0;
-    unreadBuffers.add((ByteBuf) buffer);
-    decodeUnreadBuffers();
+    ByteBuf ciphertext = (ByteBuf) buffer;
+    try {
+      stream.decryptInput(ciphertext, plaintextConsumer);
+    } catch (SSLException exception) {
+      throw new DecoderException(exception);
+    } finally {
+      ciphertext.release();
+    }
   }
 
   @Override
@@ -178,28 +194,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    unreadBuffers.forEach(ByteBuf::release);
-    unreadBuffers.clear();
+    stream.releaseEngine();
   }
 
-  private void write(ByteBuf buffer) {
+  /** {@code output} is from {@link TlsStream#startOutput}. */
+  private void write(ByteBuf output) {
     ticksSinceWrite = 0;
-    packets.countWrite(buffer.readableBytes());
-    var _ = channel.writeAndFlush(buffer, channel.voidPromise());
+    packets.countWrite(output.readableBytes());
+    try {
+      stream.writeOutput();
+    } catch (IOException exception) {
+      closeAndNotify(exception);
+    }
   }
 
-  private void decodeUnreadBuffers() {
-    while (owner != null && !unreadBuffers.isEmpty()) {
-      ByteBuf buffer = unreadBuffers.removeFirst();
-      try {
-        if (!closed) {
-          int inputBytes = buffer.readableBytes();
-          int frameCount = decoder.decode(buffer, owner.getMaxMessageBytes());
-          owner.onInput(this, inputBytes, frameCount);
-        }
-      } finally {
-        buffer.release();
-      }
+  /** Consumes decrypted input, without keeping or releasing {@code plaintext}. */
+  void onPlaintext(ByteBuf plaintext) {
+    ticksSinceRead = 0;
+    if (owner == null) {
+      unreadBuffers.add(ByteBufUtil.getBytes(plaintext));
+    } else if (!closed) {
+      int inputBytes = plaintext.readableBytes();
+      int frameCount = decoder.decode(plaintext, owner.getMaxMessageBytes());
+      owner.onInput(this, inputBytes, frameCount);
     }
   }
 

@@ -34,14 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class Connector {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
-  private static final int RECEIVE_BUFFER_BYTES = 32 << 10;
-
-  /**
-   * A new allocator permits one read per iteration of the event loop. A loop that is short of CPU
-   * would then receive less than a peer sends, and fall ever further behind.
-   */
-  private static final int MAX_READS_PER_ITERATION = 16;
-
   private static final WriteBufferWaterMark WRITE_WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 192 << 10);
 
@@ -115,7 +107,7 @@ final class Connector {
         result,
         channel -> {
           SslHandler tlsHandler = tls.createDialerHandler(trafficClass, channel.alloc());
-          channel.pipeline().addLast(tlsHandler, new Handshake(tls, expectedPeer, result));
+          Handshake.addHandlers(channel, tlsHandler, tls, expectedPeer, result);
         });
   }
 
@@ -188,9 +180,7 @@ final class Connector {
                 diagnostics.recordRejection(
                     "peer_handshake_failed", "source=%s: %s", source, error));
     result.addListener(_ -> inboundHandshakes.remove(channel));
-    channel
-        .pipeline()
-        .addLast(tls.createAcceptorHandler(channel.alloc()), new Handshake(tls, null, result));
+    Handshake.addHandlers(channel, tls.createAcceptorHandler(channel.alloc()), tls, null, result);
   }
 
   private Promise<Connection> createResult(
@@ -213,11 +203,6 @@ final class Connector {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setWriteBufferWaterMark(WRITE_WATER_MARK);
-        channel
-            .config()
-            .setRecvByteBufAllocator(
-                new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES)
-                    .maxMessagesPerRead(MAX_READS_PER_ITERATION));
         addHandlers.accept(channel);
       }
     };

@@ -1,5 +1,8 @@
 package io.kestrel.server.transport;
 
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.buffer.ByteBuf;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.tls.IdentityTrustManager;
 import io.netty.channel.Channel;
@@ -12,16 +15,39 @@ import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Waits for TLS to complete, checks the peer, and replaces itself with a {@link Connection}. */
+/** Waits for TLS to complete, checks the peer, and replaces all handlers with a {@link Connection}. */
 final class Handshake extends ChannelInboundHandlerAdapter {
   private final TlsContexts tls;
   private final @Nullable PublicKey expectedPeer;
   private final Promise<Connection> result;
+  private @Nullable Connection connection;
 
-  Handshake(TlsContexts tls, @Nullable PublicKey expectedPeer, Promise<Connection> result) {
+  private Handshake(TlsContexts tls, @Nullable PublicKey expectedPeer, Promise<Connection> result) {
     this.tls = tls;
     this.expectedPeer = expectedPeer;
     this.result = result;
+  }
+
+  static void addHandlers(
+      Channel channel,
+      SslHandler tlsHandler,
+      TlsContexts tls,
+      @Nullable PublicKey expectedPeer,
+      Promise<Connection> result) {
+    // A channel keeps the allocator of its first read.
+    channel.config().setRecvByteBufAllocator(LoopBuffers.createReceiveAllocator());
+    channel
+        .pipeline()
+        .addLast(new InputCopier(), tlsHandler, new Handshake(tls, expectedPeer, result));
+  }
+
+  /** Receives what arrived together with the end of the handshake. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object plaintext) {
+    if (connection != null) {
+      connection.onPlaintext((ByteBuf) plaintext);
+    }
+    ReferenceCountUtil.release(plaintext);
   }
 
   @Override
@@ -41,10 +67,11 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       return;
     }
     try {
-      Connection connection = authenticatePeer(channel);
+      Connection authenticated = authenticatePeer(channel);
+      connection = authenticated;
       channel.config().setAutoRead(false);
-      context.pipeline().replace(this, null, connection);
-      channel.deregister().addListener(_ -> result.trySuccess(connection));
+      // The TLS handler is still in its call, and may have the last flight to write.
+      channel.eventLoop().execute(() -> replaceHandlers(channel, authenticated));
     } catch (SSLException | CertificateException exception) {
       exceptionCaught(context, exception);
     }
@@ -56,6 +83,17 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     var _ = context.close();
   }
 
+  private void replaceHandlers(Channel channel, Connection authenticated) {
+    if (!channel.isActive()) {
+      result.tryFailure(new SSLException("the peer closed the connection after the handshake"));
+      return;
+    }
+    channel.pipeline().replace(this, null, authenticated);
+    channel.pipeline().remove(SslHandler.class);
+    channel.pipeline().remove(InputCopier.class);
+    channel.deregister().addListener(_ -> result.trySuccess(authenticated));
+  }
+
   private Connection authenticatePeer(Channel channel) throws SSLException, CertificateException {
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     PublicKey peer = tls.verifyPeer(tlsHandler.engine().getSession());
@@ -64,7 +102,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
     IdentityTrustManager.checkIdentity(peer, expectedPeer);
     TrafficClass trafficClass = getTrafficClass(tlsHandler.applicationProtocol());
-    return new Connection(channel, peer, trafficClass, tlsHandler.engine().getUseClientMode());
+    return new Connection(channel, tlsHandler.engine(), peer, trafficClass, tlsHandler.engine().getUseClientMode());
   }
 
   private static TrafficClass getTrafficClass(@Nullable String protocolName) throws SSLException {
@@ -74,5 +112,13 @@ final class Handshake extends ChannelInboundHandlerAdapter {
       }
     }
     throw new ProtocolMismatchException();
+  }
+
+  /** The TLS handler may keep its input, which the next read of the loop would overwrite. */
+  private static final class InputCopier extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+      context.fireChannelRead(context.alloc().buffer(input.readableBytes()).writeBytes(input));
+    }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Set;
  */
 final class SendQueue {
   private static final int MAX_MESSAGE_COUNT = 32_768;
-  private static final int MAX_CHUNK_BYTES = 128 << 10;
   private static final int FRAME_OVERHEAD_BYTES = 48;
 
   private record Frame(Topic topic, byte[] message) {}
@@ -35,11 +34,9 @@ final class SendQueue {
     return true;
   }
 
-  /** Removes and returns the next bytes of the stream. A chunk can end inside a message. */
-  ByteBuf takeChunk(ByteBufAllocator allocator) {
-    int chunkBytes = Math.min(sizeBytes - firstFrameOffset, MAX_CHUNK_BYTES);
-    ByteBuf chunk = allocator.directBuffer(chunkBytes, chunkBytes);
-    while (chunk.isWritable(firstFrameOffset == 0 ? FrameFormat.HEADER_BYTES : 1)) {
+  /** Moves the next bytes of the stream to {@code chunk}, and returns it. It can end inside a message. */
+  ByteBuf takeChunk(ByteBuf chunk) {
+    while (!frames.isEmpty() && chunk.isWritable(firstFrameOffset == 0 ? FrameFormat.HEADER_BYTES : 1)) {
       Frame frame = frames.getFirst();
       byte[] message = frame.message();
       if (firstFrameOffset == 0) {

@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import javax.net.ssl.SSLContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.runtime.Topic;
@@ -69,10 +70,10 @@ class LinkTableTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, FrameFormat.KEEPALIVE_HEADER})
-  void readsAFloodingMemberAtItsRateAndLosesNoMessage(int header) {
+  void readsAFloodingMemberAtItsRateAndLosesNoMessage(int header) throws Exception {
     PublicKey peer = createPeer();
     EmbeddedChannel channel = new EmbeddedChannel();
-    Connection connection = new Connection(channel, peer, TrafficClass.ORDERING, false);
+    Connection connection = new Connection(channel, SSLContext.getDefault().createSSLEngine(), peer, TrafficClass.ORDERING, false);
     channel.pipeline().addLast(connection);
     Link link =
         new Link(
@@ -88,7 +89,7 @@ class LinkTableTest {
     int frameCount = 0;
     for (int millis = 0; millis < 1_000; millis++) {
       for (int count = 0; count < 100 && channel.config().isAutoRead(); count++) {
-        channel.writeInbound(Unpooled.copyInt(header));
+        connection.onPlaintext(Unpooled.copyInt(header));
         frameCount++;
       }
       clock.advanceTimeBy(1, TimeUnit.MILLISECONDS);
