@@ -122,6 +122,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Long histories and long runs](long-histories.md)
 - [The runs behind the sizing guide](sizing-runs.md)
 - [JVM options](jvm-options.md)
+- [The cost of cold code](cold-code.md)
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
