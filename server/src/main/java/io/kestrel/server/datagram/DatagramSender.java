@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <ol>
  *   <li>Messages take the fallback until the receiver has answered a probe of full size.
- *   <li>A message leaves as source symbols, which its parity follows at once. More parity follows
- *       over {@link ParityPolicy#SPAN_NANOS}, unless that of later messages does.
+ *   <li>A message leaves as source symbols, which its parity follows at once. On a lossy path, more
+ *       follows over {@link ParityPolicy#SPAN_NANOS}, unless that of later messages does.
  *   <li>A symbol that the receiver still lacks after all that parity is sent again.
  *   <li>When feedback stops on UDP, the unacknowledged messages take the fallback, and step 1
  *       applies.
@@ -26,6 +26,9 @@ public final class DatagramSender {
 
   /** Packets that the pacing rate allows within this time leave in one system call. */
   private static final long PACING_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Longer than a batch interval, so that a live chain needs no probes. */
+  private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** Takes the messages that this sender's path cannot carry. */
   public interface Fallback {
@@ -205,8 +208,11 @@ public final class DatagramSender {
   }
 
   private void delayTrailingParity(long nowNanos) {
-    trailingParityNanos += ParityPolicy.SPAN_NANOS / path.getParityPolicy().getTrailingCount();
-    scheduleTrailingParity(nowNanos);
+    int trailingCount = path.getParityPolicy().getTrailingCount();
+    trailingParityNanos += ParityPolicy.SPAN_NANOS / trailingCount;
+    if (encoder.needsParity(trailingCount)) {
+      scheduleTrailingParity(nowNanos);
+    }
   }
 
   private void scheduleTrailingParity(long nowNanos) {
@@ -249,7 +255,10 @@ public final class DatagramSender {
   private void scheduleTick() {
     if (pathConfirmed && !tickScheduled) {
       tickScheduled = true;
-      scheduler.schedule(Scheduler.TICK_NANOS, this::onTick);
+      // The ticks of all senders share one wake-up.
+      scheduler.schedule(
+          Scheduler.TICK_NANOS - Math.floorMod(scheduler.getMonotonicNanos(), Scheduler.TICK_NANOS),
+          this::onTick);
     }
   }
 
@@ -269,7 +278,7 @@ public final class DatagramSender {
     }
     // Only the feedback on a later packet shows that the last ones are lost.
     if ((!queue.isEmpty() || silenceNanos > timeoutNanos)
-        && scheduler.getMonotonicNanos() - lastSendNanos > ParityPolicy.SPAN_NANOS) {
+        && scheduler.getMonotonicNanos() - lastSendNanos > PROBE_DELAY_NANOS) {
       sendPacket(new Packet.Probe(abandonedIndex, 0));
     }
     scheduleTick();

@@ -13,6 +13,9 @@ final class ParityPolicy {
   /** Independent losses that fall into one window act like a burst. */
   private static final double MIN_CONTINUATION_PROBABILITY = 0.1;
 
+  /** Up to this rate, under one message of 20 packets in 1,000 has two independent losses. */
+  private static final double MAX_SINGLE_PARITY_LOSS_RATE = 0.002;
+
   private static final int MIN_DEPTH = 3;
   private static final int MAX_DEPTH = 32;
   private static final double DECAY_PACKET_COUNT = 8_192;
@@ -60,7 +63,10 @@ final class ParityPolicy {
 
   /** Returns how many parity symbols follow the last source symbol within {@link #SPAN_NANOS}. */
   int getTrailingCount() {
-    return pathType == PathType.TUNNEL ? 2 : depth;
+    if (pathType == PathType.TUNNEL) {
+      return 2;
+    }
+    return depth == MIN_DEPTH && getLossRate() <= MAX_SINGLE_PARITY_LOSS_RATE ? 1 : depth;
   }
 
   /**

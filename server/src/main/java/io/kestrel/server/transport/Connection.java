@@ -1,21 +1,21 @@
 package io.kestrel.server.transport;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.DecoderException;
-import java.io.IOException;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLEngine;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int ticksSinceRead;
   private int ticksSinceWrite;
 
-  Connection(Channel channel, SSLEngine engine, PublicKey peer, TrafficClass trafficClass, boolean outbound) {
+  Connection(
+      Channel channel,
+      SSLEngine engine,
+      PublicKey peer,
+      TrafficClass trafficClass,
+      boolean outbound) {
     this.channel = channel;
     this.stream = new TlsStream(channel, engine);
     this.peer = peer;
@@ -141,8 +146,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Counts a tick without output, and sends a keepalive after {@code keepaliveTicks} of them. */
   void countWriteTick(int keepaliveTicks) {
     if (++ticksSinceWrite >= keepaliveTicks && channel.isWritable()) {
-      write(
-          stream.startOutput().writeInt(FrameFormat.KEEPALIVE_HEADER));
+      write(stream.startOutput().writeInt(FrameFormat.KEEPALIVE_HEADER));
     }
   }
 

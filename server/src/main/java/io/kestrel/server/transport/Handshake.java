@@ -1,21 +1,23 @@
 package io.kestrel.server.transport;
 
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.util.ReferenceCountUtil;
-import io.netty.buffer.ByteBuf;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.tls.IdentityTrustManager;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Promise;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Waits for TLS to complete, checks the peer, and replaces all handlers with a {@link Connection}. */
+/**
+ * Waits for TLS to complete, checks the peer, and replaces all handlers with a {@link Connection}.
+ */
 final class Handshake extends ChannelInboundHandlerAdapter {
   private final TlsContexts tls;
   private final @Nullable PublicKey expectedPeer;
@@ -102,7 +104,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
     IdentityTrustManager.checkIdentity(peer, expectedPeer);
     TrafficClass trafficClass = getTrafficClass(tlsHandler.applicationProtocol());
-    return new Connection(channel, tlsHandler.engine(), peer, trafficClass, tlsHandler.engine().getUseClientMode());
+    return new Connection(
+        channel, tlsHandler.engine(), peer, trafficClass, tlsHandler.engine().getUseClientMode());
   }
 
   private static TrafficClass getTrafficClass(@Nullable String protocolName) throws SSLException {

@@ -8,9 +8,9 @@ import io.netty.channel.RecvByteBufAllocator;
 import java.nio.ByteBuffer;
 
 /**
- * The buffers that all peer connections of one event loop share. Each holds its content
- * only during one read or write, so it stays in the processor's cache and needs no allocator. A
- * write may occur during a read.
+ * The buffers that all peer connections of one event loop share. Each holds its content only during
+ * one read or write, so it stays in the processor's cache and needs no allocator. A write may occur
+ * during a read.
  */
 final class LoopBuffers {
   static final int MAX_WRITE_BYTES = 128 << 10;

@@ -2,7 +2,6 @@ package io.kestrel.server.transport;
 
 import io.kestrel.core.runtime.Topic;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Set;
 
@@ -34,9 +33,13 @@ final class SendQueue {
     return true;
   }
 
-  /** Moves the next bytes of the stream to {@code chunk}, and returns it. It can end inside a message. */
+  /**
+   * Moves the next bytes of the stream to {@code chunk}, and returns it. It can end inside a
+   * message.
+   */
   ByteBuf takeChunk(ByteBuf chunk) {
-    while (!frames.isEmpty() && chunk.isWritable(firstFrameOffset == 0 ? FrameFormat.HEADER_BYTES : 1)) {
+    while (!frames.isEmpty()
+        && chunk.isWritable(firstFrameOffset == 0 ? FrameFormat.HEADER_BYTES : 1)) {
       Frame frame = frames.getFirst();
       byte[] message = frame.message();
       if (firstFrameOffset == 0) {

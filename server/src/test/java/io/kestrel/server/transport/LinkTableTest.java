@@ -1,6 +1,5 @@
 package io.kestrel.server.transport;
 
-import javax.net.ssl.SSLContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.runtime.Topic;
@@ -18,6 +17,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +73,9 @@ class LinkTableTest {
   void readsAFloodingMemberAtItsRateAndLosesNoMessage(int header) throws Exception {
     PublicKey peer = createPeer();
     EmbeddedChannel channel = new EmbeddedChannel();
-    Connection connection = new Connection(channel, SSLContext.getDefault().createSSLEngine(), peer, TrafficClass.ORDERING, false);
+    Connection connection =
+        new Connection(
+            channel, SSLContext.getDefault().createSSLEngine(), peer, TrafficClass.ORDERING, false);
     channel.pipeline().addLast(connection);
     Link link =
         new Link(
