@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,38 +129,35 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   }
 
   public void onMessage(PublicKey sender, byte[] bytes) {
+    boolean local = directory.isLocalPeer(sender);
     switch (ByteReader.decode(bytes, ExchangeMessage::decode)) {
       case ExchangeMessage.Status status -> onStatus(sender, status);
       case ExchangeMessage.Subscribe subscribe -> publisher.onSubscribe(sender, subscribe);
 
       case ExchangeMessage.Fetch fetch -> publisher.onFetch(sender, fetch);
-      case ExchangeMessage.Pin pin -> {
-        ChainFollower follower = findFollower(pin.clusterId());
-        if (follower != null && directory.isLocalPeer(sender)) {
-          follower.onPin(sender);
-        }
-      }
-      case ExchangeMessage.Gap gap -> {
-        ChainFollower follower = findFollower(gap.clusterId());
-        if (follower != null && directory.isLocalPeer(sender)) {
-          follower.getRepairer().recordRouteGap(gap.height());
-        }
-      }
-      case ExchangeMessage.FetchEnd end -> {
-        ChainFollower follower = findFollower(end.clusterId());
-        if (follower != null) {
-          follower.onFetchEnd(sender, end.baseHeight());
-        }
-      }
-
-      case ExchangeMessage.BatchDelivery delivery -> {
-        ChainFollower follower = findFollower(delivery.clusterId());
-        if (follower != null) {
-          follower.onBatch(sender, delivery);
-        }
-      }
+      case ExchangeMessage.Pin pin ->
+          runIfFollowed(local, pin.clusterId(), follower -> follower.onPin(sender));
+      case ExchangeMessage.Gap gap ->
+          runIfFollowed(
+              local,
+              gap.clusterId(),
+              follower -> follower.getRepairer().recordRouteGap(gap.height()));
+      case ExchangeMessage.Forward forward ->
+          runIfFollowed(
+              local, forward.clusterId(), follower -> follower.onForward(sender, forward));
+      case ExchangeMessage.FetchEnd end ->
+          runIfFollowed(
+              true, end.clusterId(), follower -> follower.onFetchEnd(sender, end.baseHeight()));
+      case ExchangeMessage.BatchDelivery batch ->
+          runIfFollowed(true, batch.clusterId(), follower -> follower.onBatch(sender, batch));
     }
     resolveDeferredBatches();
+  }
+
+  private void runIfFollowed(boolean permitted, int clusterId, Consumer<ChainFollower> handler) {
+    if (permitted && chains.findChain(clusterId) != null) {
+      handler.accept(getFollower(clusterId));
+    }
   }
 
   public void onPeerConnected(PublicKey peer) {
@@ -177,10 +175,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   @Override
   public void recordClaim(PublicKey peer, int clusterId, long height) {
-    ChainFollower follower = findFollower(clusterId);
-    if (follower != null) {
-      follower.getRepairer().recordClaim(peer, height);
-    }
+    runIfFollowed(true, clusterId, follower -> follower.getRepairer().recordClaim(peer, height));
   }
 
   @Override
@@ -217,7 +212,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
             .recordImport(batch.getHeader(), imports.getHeightAt(index));
       }
     }
-    getFollower(chain.getClusterId()).recordArrival();
+    getFollower(chain.getClusterId()).onBatchAppended(batch);
     if (batch.getHeader().isCut() && chain.getClusterId() == chains.getOwnClusterId()) {
       forwarder.onCutAppended(chain, timing.getPolicy());
     }
@@ -320,10 +315,6 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       }
     }
     spreader.setRelays(relays);
-  }
-
-  private @Nullable ChainFollower findFollower(int clusterId) {
-    return chains.findChain(clusterId) == null ? null : getFollower(clusterId);
   }
 
   private ChainFollower getFollower(int clusterId) {

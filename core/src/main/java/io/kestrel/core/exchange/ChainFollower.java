@@ -2,11 +2,14 @@ package io.kestrel.core.exchange;
 
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.exchange.ExchangeMessage.Content;
+import io.kestrel.core.exchange.ExchangeMessage.BatchDelivery;
+import io.kestrel.core.exchange.ExchangeMessage.Delivery;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Batch;
@@ -16,12 +19,8 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving side of the exchange for one chain: it takes in batches, and spreads them. */
@@ -36,21 +35,27 @@ final class ChainFollower {
   private final ChainRoles roles;
   private final ExchangeTiming timing;
   private final LocalSpreader spreader;
-  private final IntPredicate isLinkLimited;
+
   private final ChainVerifier verifier;
   private final ChainSubscriptions subscriptions;
   private final GapRepairer repairer;
-  private final ReturnRoute returnRoute;
-  private final EarlyBatches earlyBatches = new EarlyBatches();
-  private final LateImportDetector lateImports = new LateImportDetector();
 
-  /** The messages that spread batches above a gap, by height. The verifier's buffer bounds them. */
-  private final NavigableMap<Long, byte[]> unspreadMessages = new TreeMap<>();
+  private final EarlyBatches earlyBatches = new EarlyBatches();
+  private final ChainRate rate;
+
+  /** The chain's batches up to this height are spread as they are appended. */
+  private long remoteHeight;
 
   private int rank = Integer.MAX_VALUE;
   private long spreadHeight;
+  private ExchangeMessage.@Nullable Forward pendingForward;
+  private long forwardedHeight;
   private long lastDeliveryNanos = Long.MIN_VALUE;
   private long pinRenewalNanos = Long.MIN_VALUE;
+  private @Nullable WaitingCut waitingCut;
+
+  /** The oldest cut that has arrived before the batch at {@code height}, which it covers. */
+  private record WaitingCut(int coordinatorId, long height, long arrivalNanos) {}
 
   ChainFollower(int clusterId, ExchangeContext context, ChainRoles roles, ChainVerifier verifier) {
     Environment environment = context.environment();
@@ -63,12 +68,11 @@ final class ChainFollower {
     this.roles = roles;
     this.timing = context.timing();
     this.spreader = context.spreader();
-    this.isLinkLimited = context.isLinkLimited();
+
     this.verifier = verifier;
-    this.subscriptions =
-        new ChainSubscriptions(clusterId, roles, context.roundTrips(), directory, environment);
-    this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions);
-    this.returnRoute = new ReturnRoute(context, roles, subscriptions);
+    this.rate = new ChainRate(environment.workers().getCheckCostFactor());
+    this.subscriptions = new ChainSubscriptions(clusterId, roles, context);
+    this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions, rate);
   }
 
   /** Returns whether this replica brings the chain into its cluster. */
@@ -99,10 +103,11 @@ final class ChainFollower {
   void recordImport(BatchHeader importer, long height) {
     if (height > verifier.getReceivedHeight()) {
       long nowNanos = scheduler.getMonotonicNanos();
-      if (importer.isCut()
-          && timing.isRecent(importer)
-          && importer.clusterId() != chains.getOwnClusterId()) {
-        lateImports.recordWaitingCut(importer.clusterId(), height, nowNanos);
+      if (waitingCut == null
+          && importer.isCut()
+          && !chains.isCoordinating()
+          && timing.isRecent(importer)) {
+        waitingCut = new WaitingCut(importer.clusterId(), height, nowNanos);
       }
       // The holder changes every second, in case the chosen one withholds.
       int attempt = (int) TimeUnit.NANOSECONDS.toSeconds(nowNanos);
@@ -111,65 +116,115 @@ final class ChainFollower {
         repairer.recordClaim(holder, height);
       }
       if (importer.isCut()) {
+
         repairer.recordOvertakingCut(height);
       }
     }
   }
 
-  /** Notes that the chain has grown. */
-  void recordArrival() {
-    repairer.recordArrival(chains.getChain(clusterId).getLastLink());
-    long height = chains.getHeight(clusterId);
-    long nowNanos = scheduler.getMonotonicNanos();
-    if (lateImports.recordArrival(height, nowNanos, timing.getPolicy())) {
-      diagnostics.countEvent("cut_waited_for_batch");
-      if (!roles.isOwnChain() && rank == 0 && !isLinkLimited.test(lateImports.getCoordinatorId())) {
-        subscriptions.addCoordinatorBackup(lateImports.getCoordinatorId(), height);
+  /**
+   * Notes that the chain has grown, and spreads {@code batch} if it came from another region.
+   * Spreading it above a gap would make local peers fetch the gap from this replica, and penalize
+   * it for lacking that.
+   */
+  void onBatchAppended(CertifiedBatch batch) {
+    if (batch.getHeader().height() <= remoteHeight && !isCatchingUp()) {
+      spreadBatch(batch);
+    }
+    ChainLink link = chains.getChain(clusterId).getLastLink();
+    rate.recordBatch(
+        link.getHeader().timestampMillis(),
+        link.getLocation().payloadSizeBytes(),
+        link.getArrivalNanos());
+    WaitingCut cut = waitingCut;
+    if (cut != null && link.getHeader().height() >= cut.height()) {
+      waitingCut = null;
+      long toleranceNanos =
+          timing.getPolicy().jitterNanos() - TimingPolicy.DEFAULT.jitterNanos() / 2;
+      if (rank == 0
+          && !roles.isOwnChain()
+          && link.getArrivalNanos() - cut.arrivalNanos() > toleranceNanos) {
+        diagnostics.countEvent("cut_waited_for_batch");
+        subscriptions.recordWaitingCut(cut.coordinatorId(), cut.arrivalNanos(), cut.height());
       }
     }
   }
 
-  void onBatch(PublicKey sender, ExchangeMessage.BatchDelivery delivery) {
+  /** Returns whether this replica receives a backlog for which no cut waits. */
+  private boolean isCatchingUp() {
+    Chain chain = chains.getChain(clusterId);
+    return repairer.isCatchingUp()
+        && !subscriptions.getBackup().hasReason(BackupRoute.Reason.REGION_ABSENT)
+        && !(chain.isReturning(scheduler.getMonotonicNanos())
+            && timing.findLiveCoordinator(chain) != null);
+  }
+
+  /** Notes that the next batch from {@code localPeer} is to be passed on. */
+  void onForward(PublicKey localPeer, ExchangeMessage.Forward forward) {
+    if (forward.height() > forwardedHeight && roles.computeRank(localPeer) == 0) {
+      pendingForward = forward;
+    }
+  }
+
+  void onBatch(PublicKey sender, BatchDelivery delivery) {
+    handleBatch(sender, delivery);
+    retryEarlyBatches();
+    long nextHeight = chains.getHeight(clusterId) + 1;
+    if (remoteHeight > nextHeight && repairer.recordRouteGap(nextHeight)) {
+      broadcastLocally(new ExchangeMessage.Gap(clusterId, nextHeight));
+    }
+  }
+
+  private void handleBatch(PublicKey sender, BatchDelivery delivery) {
     long height = delivery.height();
     repairer.recordDelivery(sender, height);
     subscriptions.recordCopy(sender);
-    boolean held = verifier.holdsHeight(height);
-    boolean catchingUp =
-        repairer.isCatchingUp() && !returnRoute.isBacklogAwaited(chains.getChain(clusterId));
-    boolean fetched = delivery.delivery() == ExchangeMessage.Delivery.FETCH;
+    boolean catchingUp = isCatchingUp();
     boolean local = directory.isLocalPeer(sender);
-    if (catchingUp && local && !fetched && height > verifier.getReceivedHeight() + 1) {
+    if (catchingUp
+        && local
+        && delivery.delivery() != Delivery.FETCH
+        && height > verifier.getNextHeight()) {
       // Above a gap it would cost a certificate check. It comes with a later fetch.
       return;
     }
+    // Local peers fetch a backlog at their own pace, since pushing it would fill their queues.
+    boolean spreads = !local && !roles.isOwnChain() && !catchingUp;
     boolean timely = isTimely(height, local);
+    boolean held = verifier.holdsHeight(height);
     if (!held) {
-      try {
-        acceptBatch(sender, delivery);
-      } catch (VerificationException | DecodeException exception) {
-        repairer.onPeerFailed(sender);
-        throw exception;
-      }
-      lastDeliveryNanos = scheduler.getMonotonicNanos();
-      repairer.recordClaim(sender, height);
-      if (!local
-          && !verifier.holdsHeight(height)
-          && !fetched
-          && subscriptions.isSubscribedTo(sender)) {
-        earlyBatches.addBatch(chains.getChain(clusterId), sender, delivery);
-      }
+      acceptBatch(sender, delivery, spreads);
+    } else if (spreads
+        && timely
+        && delivery.delivery() == Delivery.SUBSCRIPTION
+        && height > spreadHeight
+        && decodeHeldCopy(delivery) instanceof CertifiedBatch copy) {
+      // This tells a local replica that it can end its backup.
+      spreadBatch(copy);
     }
     if (timely && (verifier.holdsHeight(height) || height <= verifier.getReceivedHeight())) {
-      subscriptions.recordTimelyCopy(sender, delivery.delivery(), height);
+      // Any voter may pass on the relay's copy of a heavy chain.
+      PublicKey origin =
+          rate.isHeavy() && delivery.delivery() == Delivery.SPREAD ? roles.findRelay() : null;
+      subscriptions.recordTimelyCopy(
+          Objects.requireNonNullElse(origin, sender), delivery.delivery(), height);
     }
-    // Local peers fetch a backlog at their own pace, since pushing it would fill their queues.
-    if (verifier.holdsHeight(height) && !local && !roles.isOwnChain() && !catchingUp) {
-      spreadLocally(delivery, held, timely);
+    if (pendingForward != null
+        && pendingForward.height() == height
+        && verifier.holdsHeight(height)) {
+      forwardBatch(pendingForward, delivery, held);
     }
-    sendUnspreadMessages();
-    long nextHeight = chains.getHeight(clusterId) + 1;
-    if (!unspreadMessages.isEmpty() && repairer.recordRouteGap(nextHeight)) {
-      broadcastLocally(new ExchangeMessage.Gap(clusterId, nextHeight));
+  }
+
+  private void forwardBatch(
+      ExchangeMessage.Forward forward, BatchDelivery delivery, boolean wasHeld) {
+    pendingForward = null;
+    forwardedHeight = forward.height();
+    if (!wasHeld) {
+      spreader.forwardBatch(forward.receivers(), delivery.encodeSpread());
+    } else if (decodeHeldCopy(delivery) instanceof CertifiedBatch copy) {
+      spreader.forwardBatch(
+          forward.receivers(), BatchDelivery.encodeMessage(Delivery.SPREAD, copy));
     }
   }
 
@@ -195,16 +250,14 @@ final class ChainFollower {
   void updateRoutes() {
     verifier.resolveDeferred();
     Chain chain = chains.getChain(clusterId);
-    earlyBatches.takeVerifiable(chain).forEach(this::retryBatch);
-    sendUnspreadMessages();
+    retryEarlyBatches();
     rank = roles.computeRank(directory.getIdentityKey());
-    Content content = roles.selectContent(rank);
-
-    if (repairer.isCatchingUp()) {
-      subscriptions.endBackup();
+    if (repairer.isCatchingUp()
+        && !subscriptions.getBackup().hasReason(BackupRoute.Reason.REGION_ABSENT)) {
+      // A replica that is far behind could not use its batches.
+      subscriptions.getBackup().endRoute();
     }
-    subscriptions.updateRoutes(chain, rank, content, timing);
-    returnRoute.updateRoute(chain, rank);
+    subscriptions.updateRoutes(chain, rank, rate.isHeavy());
     repairer.updateFetch(chain, rank);
     if (rank == 0 && isRelaying() && subscriptions.isCapacityLimited()) {
       renewPin();
@@ -224,26 +277,50 @@ final class ChainFollower {
     directory.getLocalPeers().forEach(peer -> network.send(peer, Topic.EXCHANGE, bytes));
   }
 
-  private void retryBatch(EarlyBatches.Entry entry) {
-    try {
-      onBatch(entry.sender(), entry.delivery());
-    } catch (VerificationException | DecodeException exception) {
-      diagnostics.recordRejection(
-          "invalid_peer_message",
-          "peer=%s: %s",
-          entry.sender(),
-          String.valueOf(exception.getMessage()));
+  private void retryEarlyBatches() {
+    while (earlyBatches.takeBatch(verifier.getNextHeight()) instanceof EarlyBatches.Entry entry) {
+      try {
+        handleBatch(entry.sender(), entry.delivery());
+      } catch (VerificationException | DecodeException exception) {
+        diagnostics.recordRejection(
+            "invalid_peer_message",
+            "peer=%s: %s",
+            entry.sender(),
+            String.valueOf(exception.getMessage()));
+      }
     }
   }
 
-  /** A relay verifies what it passes on from other clusters, so that its own cluster need not. */
-  private void acceptBatch(PublicKey sender, ExchangeMessage.BatchDelivery delivery) {
+  private void acceptBatch(PublicKey sender, BatchDelivery delivery, boolean spreads) {
+    long previousRemoteHeight = remoteHeight;
+    remoteHeight = spreads ? Math.max(remoteHeight, delivery.height()) : remoteHeight;
+    try {
+      verifyBatch(sender, delivery);
+    } catch (VerificationException | DecodeException exception) {
+      repairer.onPeerFailed(sender);
+      throw exception;
+    } finally {
+      remoteHeight = verifier.holdsHeight(delivery.height()) ? remoteHeight : previousRemoteHeight;
+    }
+    lastDeliveryNanos = scheduler.getMonotonicNanos();
+    repairer.recordClaim(sender, delivery.height());
+    if (delivery.height() > verifier.getNextHeight()
+        && !verifier.holdsHeight(delivery.height())
+        && delivery.delivery() == Delivery.SUBSCRIPTION
+        && subscriptions.isSubscribedTo(sender)) {
+      earlyBatches.addBatch(chains.getChain(clusterId), sender, delivery);
+    }
+  }
+
+  /** A replica verifies at once what it passes on. */
+  private void verifyBatch(PublicKey sender, BatchDelivery delivery) {
     boolean local = directory.isLocalPeer(sender);
+    boolean forwards = pendingForward != null && pendingForward.height() == delivery.height();
     CertifiedBatch batch = delivery.decodeBatch();
-    if (delivery.delivery() == ExchangeMessage.Delivery.FETCH && repairer.isFetchingFrom(sender)) {
+    if (delivery.delivery() == Delivery.FETCH && repairer.isFetchingFrom(sender)) {
       verifier.acceptFetched(sender, batch, !local && !repairer.isCatchingUp());
-    } else if ((delivery.delivery() == ExchangeMessage.Delivery.SPREAD && local)
-        || (batch.findCertificate() == null && subscriptions.isSubscribedTo(sender))) {
+    } else if ((delivery.delivery() == Delivery.SPREAD && local && !forwards)
+        || (batch.findCertificate() == null && (local || subscriptions.isSubscribedTo(sender)))) {
       verifier.acceptSpread(sender, batch);
     } else {
       verifier.accept(batch);
@@ -259,37 +336,13 @@ final class ChainFollower {
             <= timing.getPolicy().jitterNanos() + queueNanos;
   }
 
-  /**
-   * Passes on a batch from another cluster. A subscription's timely copy is passed on even if it is
-   * held, which tells a local replica with a backup subscription that it can end it.
-   */
-  private void spreadLocally(
-      ExchangeMessage.BatchDelivery delivery, boolean wasHeld, boolean timely) {
-    boolean subscribed = delivery.delivery() == ExchangeMessage.Delivery.SUBSCRIPTION;
-    if (wasHeld && !(subscribed && timely && delivery.height() > spreadHeight)) {
-      return;
-    }
-    byte[] message = wasHeld ? encodeHeldCopy(delivery) : delivery.encodeSpread();
-    if (message == null) {
-      return;
-    }
-    spreadHeight = Math.max(spreadHeight, delivery.height());
-    unspreadMessages.put(delivery.height(), message);
-  }
-
-  /**
-   * Spreads in height order. A batch above a gap would make local peers fetch the gap from this
-   * replica, penalize it for lacking the gap, and then fetch from other regions.
-   */
-  private void sendUnspreadMessages() {
-    while (!unspreadMessages.isEmpty()
-        && unspreadMessages.firstKey() <= chains.getHeight(clusterId)) {
-      Map.Entry<Long, byte[]> entry = Objects.requireNonNull(unspreadMessages.pollFirstEntry());
-      Chain chain = chains.getChain(clusterId);
-      if (chain.holdsHeight(entry.getKey())) {
-        spreader.spreadBatch(
-            chain.getHeader(entry.getKey()), entry.getValue(), /* mayQueue= */ rank == 0);
-      }
+  private void spreadBatch(CertifiedBatch batch) {
+    spreadHeight = batch.getHeader().height();
+    byte[] message = BatchDelivery.encodeMessage(Delivery.SPREAD, batch);
+    if (rank == 0 && rate.isHeavy()) {
+      spreader.spreadThroughPeers(clusterId, spreadHeight, message);
+    } else {
+      spreader.spreadBatch(batch.getHeader(), message, /* mayQueue= */ rank == 0);
     }
   }
 
@@ -297,7 +350,7 @@ final class ChainFollower {
    * Nothing has verified a copy of a held batch, so it is compared with the chain and sent with the
    * chain's certificate. Returns null if the chain has no certificate at its height.
    */
-  private byte @Nullable [] encodeHeldCopy(ExchangeMessage.BatchDelivery delivery) {
+  private @Nullable CertifiedBatch decodeHeldCopy(BatchDelivery delivery) {
     Chain chain = chains.getChain(clusterId);
     ChainTip held =
         chain.holdsHeight(delivery.height()) ? chain.getLink(delivery.height()).getTip() : null;
@@ -310,7 +363,6 @@ final class ChainFollower {
           "batch of clusterId=%d height=%d has headerHash=%s, expected the certified %s"
               .formatted(clusterId, delivery.height(), copy.getHeaderHash(), held.headerHash()));
     }
-    return ExchangeMessage.BatchDelivery.encodeMessage(
-        ExchangeMessage.Delivery.SPREAD, new CertifiedBatch(held.certificate(), copy));
+    return new CertifiedBatch(held.certificate(), copy);
   }
 }

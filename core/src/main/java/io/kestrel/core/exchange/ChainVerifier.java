@@ -98,6 +98,11 @@ final class ChainVerifier {
     return Math.max(chains.getHeight(clusterId), spread.getCertifiedHeight());
   }
 
+  /** Returns the height of the next batch that can be deferred. */
+  long getNextHeight() {
+    return chains.getHeight(clusterId) + spread.getEntries().size() + 1;
+  }
+
   /** Returns which of the {@code count} heights above the tip are buffered; bit 0 is the first. */
   BitSet findBufferedOffsets(int count) {
     long firstHeight = chains.getHeight(clusterId) + 1;

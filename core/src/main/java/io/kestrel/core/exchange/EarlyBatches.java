@@ -4,10 +4,11 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Batches that overtook the one that starts their epoch, and so cannot be verified yet. Without
- * them, a reordered datagram at a change of epoch would cost a fetch.
+ * Batches that cannot be verified before their parent arrives: they are of a later epoch, or have
+ * no certificate. Without them, a reordered datagram would cost a fetch.
  */
 final class EarlyBatches {
   private static final int MAX_COUNT = 32;
@@ -16,7 +17,6 @@ final class EarlyBatches {
   record Entry(PublicKey sender, ExchangeMessage.BatchDelivery delivery) {}
 
   private final List<Entry> entries = new ArrayList<>();
-  private long epoch;
 
   /** Keeps {@code delivery} if it is close to the tip of {@code chain}, and there is room. */
   void addBatch(Chain chain, PublicKey sender, ExchangeMessage.BatchDelivery delivery) {
@@ -28,17 +28,14 @@ final class EarlyBatches {
     }
   }
 
-  /**
-   * Returns the batches above the tip if {@code chain} has entered another epoch, and else none.
-   */
-  List<Entry> takeVerifiable(Chain chain) {
-    entries.removeIf(entry -> entry.delivery().height() <= chain.getHeight());
-    if (epoch == chain.getConfiguration().epoch()) {
-      return List.of();
+  /** Returns a batch at {@code height}, or null, and forgets it and those below it. */
+  @Nullable Entry takeBatch(long height) {
+    entries.removeIf(entry -> entry.delivery().height() < height);
+    for (int index = 0; index < entries.size(); index++) {
+      if (entries.get(index).delivery().height() == height) {
+        return entries.remove(index);
+      }
     }
-    epoch = chain.getConfiguration().epoch();
-    List<Entry> taken = List.copyOf(entries);
-    entries.clear();
-    return taken;
+    return null;
   }
 }

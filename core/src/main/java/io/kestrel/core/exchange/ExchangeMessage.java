@@ -8,7 +8,9 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.PublicKey;
 import java.util.BitSet;
+import java.util.List;
 
 /** A message of {@link Topic#EXCHANGE}. */
 public sealed interface ExchangeMessage extends Encodable {
@@ -23,7 +25,8 @@ public sealed interface ExchangeMessage extends Encodable {
     FETCH_END,
 
     PIN,
-    GAP
+    GAP,
+    FORWARD
   }
 
   /** What a subscriber gets. */
@@ -113,6 +116,22 @@ public sealed interface ExchangeMessage extends Encodable {
     }
   }
 
+  /** Asks a local peer to pass the batch that follows on to {@code receivers}. */
+  record Forward(int clusterId, long height, List<PublicKey> receivers) implements ExchangeMessage {
+    /** The square root of the largest cluster's size. */
+    static final int MAX_RECEIVER_COUNT = 16;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer
+          .writeByte(VERSION)
+          .writeEnum(Type.FORWARD)
+          .writeShort(clusterId)
+          .writeLong(height)
+          .writeList(receivers);
+    }
+  }
+
   /**
    * Asks for a range of batches, except those at {@code heldOffsets} from the first. They arrive in
    * order, followed by a {@link FetchEnd}.
@@ -147,9 +166,17 @@ public sealed interface ExchangeMessage extends Encodable {
 
     /** Returns the message that delivers {@code batch}. */
     public static byte[] encodeMessage(Delivery delivery, CertifiedBatch batch) {
-      ByteWriter writer = new ByteWriter(batch.batch().getPayloadBytes().length + 2048);
+      byte[] payload = batch.batch().getPayloadBytes();
+      // With the exact size, a large payload is copied once.
+      int sizeBytes =
+          PREFIX_SIZE
+              + batch.certificate().toBytes().length
+              + batch.getHeader().toBytes().length
+              + Integer.BYTES
+              + payload.length;
+      ByteWriter writer = new ByteWriter(sizeBytes);
       writePrefix(writer, delivery, batch.getHeader().clusterId(), batch.getHeader().height());
-      return writer.write(batch).toByteArray();
+      return writer.write(batch).takeBytes();
     }
 
     public CertifiedBatch decodeBatch() {
@@ -162,6 +189,9 @@ public sealed interface ExchangeMessage extends Encodable {
 
     /** Returns the message that passes this batch on inside the receiver's cluster. */
     byte[] encodeSpread() {
+      if (delivery == Delivery.SPREAD && offset == PREFIX_SIZE) {
+        return buffer;
+      }
       ByteWriter writer = new ByteWriter(PREFIX_SIZE + buffer.length - offset);
       return writer
           .write(new BatchDelivery(Delivery.SPREAD, clusterId, height, buffer, offset))
@@ -229,6 +259,11 @@ public sealed interface ExchangeMessage extends Encodable {
 
       case PIN -> new Pin(reader.readShort());
       case GAP -> new Gap(reader.readShort(), reader.readNonNegativeLong("height"));
+      case FORWARD ->
+          new Forward(
+              reader.readShort(),
+              reader.readNonNegativeLong("height"),
+              reader.readList(Forward.MAX_RECEIVER_COUNT, PublicKey::decode));
       case FETCH ->
           new Fetch(
               reader.readShort(),

@@ -7,6 +7,7 @@ import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adapts the exchange's timers to an idle network, to its batch interval and to this replica's
@@ -82,6 +83,20 @@ final class ExchangeTiming {
         && own.holdsHeight(height)
         && scheduler.getMonotonicNanos() - own.getLink(height).getArrivalNanos() < maxAgeNanos
         && !lag.isLagging();
+  }
+
+  /** Returns the coordinator's chain if it is current, and is not {@code chain}. */
+  @Nullable Chain findLiveCoordinator(Chain chain) {
+    Chain own = chains.findOwnChain();
+    Chain coordinator =
+        own == null
+            ? null
+            : chains.findChain(own.getTip().header().merge().acceptedCut().clusterId());
+    return coordinator != null
+            && !coordinator.equals(chain)
+            && isRecent(coordinator.getTip().header())
+        ? coordinator
+        : null;
   }
 
   /** Notes that a cut has arrived. The pauses of a light load do not count as intervals. */

@@ -1,10 +1,10 @@
 package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.Chain;
-import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.exchange.ChainSubscriptions.StreamState;
 import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
@@ -44,7 +44,7 @@ final class GapRepairer {
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final ClaimTracker claims = new ClaimTracker();
-  private final SurgeDetector surge = new SurgeDetector();
+  private final ChainRate rate;
 
   private @Nullable OpenFetch fetch;
 
@@ -93,7 +93,9 @@ final class GapRepairer {
       ExchangeContext context,
       ChainRoles roles,
       ChainVerifier verifier,
-      ChainSubscriptions subscriptions) {
+      ChainSubscriptions subscriptions,
+      ChainRate rate) {
+    this.rate = rate;
     this.clusterId = clusterId;
     this.context = context;
     this.chains = context.chains();
@@ -145,14 +147,6 @@ final class GapRepairer {
     return changed;
   }
 
-  /** Notes that the chain has grown by {@code link}. */
-  void recordArrival(ChainLink link) {
-    surge.recordBatch(
-        link.getTip().header().timestampMillis(),
-        link.getLocation().payloadSizeBytes(),
-        scheduler.getMonotonicNanos());
-  }
-
   boolean isFetchingFrom(PublicKey peer) {
     return fetch != null && fetch.source.equals(peer);
   }
@@ -162,7 +156,7 @@ final class GapRepairer {
     streamSource = directory.isLocalPeer(sender) ? streamSource : sender;
     if (fetch != null && fetch.source.equals(sender)) {
       if (height == fetch.startHeight + 1 && height > verifier.getReceivedHeight()) {
-        subscriptions.recordRepair(sender);
+        subscriptions.getBackup().recordRepair(sender);
       }
       if (height > fetch.deliveredHeight && !directory.isLocalPeer(sender)) {
         fetch.deliveredNanos = scheduler.getMonotonicNanos();
@@ -325,8 +319,8 @@ final class GapRepairer {
     return !isCatchingUp()
         && verifier.countMissingBatches() <= MAX_URGENT_BATCH_COUNT
         && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT
-        && subscriptions.hasSpareCapacity(source)
-        && (directory.isLocalPeer(source) || !subscriptions.isRouteOverloaded());
+        && subscriptions.getBackup().hasSpareCapacity(source)
+        && (directory.isLocalPeer(source) || subscriptions.getStreamState() == StreamState.CURRENT);
   }
 
   /** Returns how long a claim of {@code source} must be unmet before it is fetched. */
@@ -338,44 +332,62 @@ final class GapRepairer {
     if (directory.isLocalPeer(source)) {
       return policy.jitterNanos();
     }
-    if (surge.isSurging(scheduler.getMonotonicNanos())
+    if (rate.isSurging(scheduler.getMonotonicNanos())
         && idleNanos < 3 * policy.getRemoteJitterNanos()) {
       // The batches are probably queued on the link, where a second copy would delay them further.
       return Long.MAX_VALUE;
     }
+    if (rank <= roles.getWatcherCount() && isUrgent(source)) {
+      return computeUrgentGraceNanos(source, rank);
+    }
+    long stallNanos = computeStallNanos(source, rank);
+    // A liar may close the gap more slowly than the chain grows.
+    boolean slow =
+        rank > 0
+            && rank <= roles.getWatcherCount()
+            && !lag.isLagging()
+            && subscriptions.getStreamState() == StreamState.CURRENT
+            && scheduler.getMonotonicNanos() - catchUpProgressNanos >= stallNanos;
+    return slow || idleNanos >= stallNanos ? stallNanos : Long.MAX_VALUE;
+  }
+
+  /**
+   * Rank 1 is the first to see that rank 0, or its sender, is silent. Later ranks, and a source
+   * without a connection, wait for the earlier answers. The first f + 1 include a correct one.
+   */
+  private long computeUrgentGraceNanos(PublicKey source, int rank) {
+    TimingPolicy policy = timing.getPolicy();
     RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
-    long graceNanos = 2L * (1 + rank) * (roundTrip.getTimeoutNanos() + policy.jitterNanos());
-    boolean requiresStall = true;
+    int earlierCount = Math.max(0, rank - 1) + (roundTrips.isMeasured(source) ? 0 : 1);
+    // A link that was full has little parity, so the transport is probably repeating a lost packet.
+    boolean retransmits = roundTrips.wasRecentlyCongested(clusterId) || roles.isPinned();
+    return policy.getRemoteJitterNanos()
+        + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos())
+        + (routeGapHeight == verifier.getReceivedHeight() + 1 ? PARITY_NANOS : 0)
+        + (retransmits ? roundTrip.getTimeoutNanos() : 0);
+  }
+
+  /** Returns how long the chain must stand still before a gap that is not urgent is fetched. */
+  private long computeStallNanos(PublicKey source, int rank) {
+    TimingPolicy policy = timing.getPolicy();
     if (lag.isLagging()) {
       // Its own cluster has the batches, and gets two attempts.
-      graceNanos = 2 * policy.leaseNanos();
-    } else if (rank <= roles.getWatcherCount() && isUrgent(source)) {
-      // Rank 1 is the first to see that rank 0, or its sender, is silent. Later ranks, and a source
-      // without a connection, wait for the earlier answers. The first f + 1 include a correct one.
-      int earlierCount = Math.max(0, rank - 1) + (roundTrips.isMeasured(source) ? 0 : 1);
-      graceNanos =
-          policy.getRemoteJitterNanos()
-              + earlierCount * (roundTrip.getSmoothedNanos() + policy.jitterNanos());
-      if (routeGapHeight == verifier.getReceivedHeight() + 1) {
-        graceNanos += PARITY_NANOS;
-      }
-      if (roundTrips.wasRecentlyCongested(clusterId) || roles.isPinned()) {
-        // Such a link has little parity, so the transport is probably repeating a lost packet.
-        graceNanos += roundTrip.getTimeoutNanos();
-      }
-      requiresStall = false;
-    } else if (subscriptions.isStreamQueued() && verifier.countMissingBatches() > 0) {
-      // The answer would displace the retransmissions, and the stream would then be sent twice.
-      graceNanos = Math.max(graceNanos, policy.getRouteSetupNanos());
-    } else if (rank == 0 && (isBypass(source) || isOnlyRoute(source))) {
-      // A cut that covers these batches delays every region, whatever the state of the chain's own
-      // route.
-      graceNanos = policy.getRemoteJitterNanos() + PARITY_NANOS;
-    } else if (rank > 0 && rank <= roles.getWatcherCount() && !subscriptions.isRouteOverloaded()) {
-      // A liar may close the gap more slowly than the chain grows.
-      requiresStall = scheduler.getMonotonicNanos() - catchUpProgressNanos < graceNanos;
+      return 2 * policy.leaseNanos();
     }
-    return requiresStall && idleNanos < graceNanos ? Long.MAX_VALUE : graceNanos;
+    long turnNanos =
+        2L
+            * (1 + rank)
+            * (roundTrips.getEstimator(source).getTimeoutNanos() + policy.jitterNanos());
+    if (subscriptions.getStreamState() == StreamState.QUEUED
+        && verifier.countMissingBatches() > 0) {
+      // The answer would displace the retransmissions, and the stream would then be sent twice.
+      return Math.max(turnNanos, policy.getRouteSetupNanos());
+    }
+    // A cut that covers the batches delays every region, whatever the state of the chain's own
+    // route.
+    return rank == 0 && (isBypass(source) || isOnlyRoute(source))
+        ? policy.getRemoteJitterNanos() + PARITY_NANOS
+        : turnNanos;
   }
 
   /**
@@ -426,7 +438,8 @@ final class GapRepairer {
             getMaxFetchBatchCount(),
             local
                     || (rank == 0 && isOnlyRoute(source))
-                    || !(subscriptions.isRouteOverloaded() || (rank > 0 && roles.isPinned()))
+                    || (subscriptions.getStreamState() == StreamState.CURRENT
+                        && (rank == 0 || !roles.isPinned()))
                 ? Integer.MAX_VALUE
                 : MAX_URGENT_BATCH_COUNT);
     // The batches above a buffered one are on their way.

@@ -1,5 +1,6 @@
 package io.kestrel.core.exchange;
 
+import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
@@ -10,6 +11,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,57 @@ final class LocalSpreader {
             : urgency.countMissingAcceptances(header.merge().acceptedCut()) == 0)) {
       flushQueue();
     }
+  }
+
+  /**
+   * Spreads a batch of a heavy chain in two steps. The peers form groups, and one of each group
+   * passes the batch on to the others. Those forwarders rotate with the height.
+   */
+  void spreadThroughPeers(int clusterId, long height, byte[] message) {
+    flushQueue();
+    List<PublicKey> peers = new ArrayList<>();
+    List<PublicKey> voters = directory.getRelays(chains.getOwnClusterId());
+    for (PublicKey peer : directory.getLocalPeers()) {
+      if (voters.contains(peer)
+          && directory.isResponsive(peer)
+          && !directory.isCold(peer)
+          && !isLeader(peer)) {
+        peers.add(peer);
+      } else if (!lag.isPeerLagging(peer)) {
+        network.send(peer, Topic.EXCHANGE, message);
+      }
+    }
+    Collections.rotate(peers, (int) height);
+    int groupSize = getMaxGroupSize();
+    for (int index = 0; index < peers.size(); index += groupSize) {
+      List<PublicKey> receivers =
+          peers.subList(index + 1, Math.min(index + groupSize, peers.size()));
+      network.send(
+          peers.get(index),
+          Topic.EXCHANGE,
+          new ExchangeMessage.Forward(clusterId, height, receivers).toBytes());
+      network.send(peers.get(index), Topic.EXCHANGE, message);
+    }
+  }
+
+  /** Passes on a verified batch, at its relay's request. */
+  void forwardBatch(List<PublicKey> receivers, byte[] message) {
+    receivers.stream()
+        .limit(getMaxGroupSize())
+        .distinct()
+        .filter(directory.getLocalPeers()::contains)
+        .forEach(peer -> network.send(peer, Topic.EXCHANGE, message));
+  }
+
+  private int getMaxGroupSize() {
+    return Math.min(
+        1 + (int) Math.sqrt(directory.getLocalPeers().size()),
+        ExchangeMessage.Forward.MAX_RECEIVER_COUNT);
+  }
+
+  private boolean isLeader(PublicKey peer) {
+    Chain own = chains.findOwnChain();
+    return own != null && own.getExpectedLeader().equals(peer);
   }
 
   void flushQueue() {

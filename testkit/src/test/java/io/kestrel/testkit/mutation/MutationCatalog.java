@@ -164,6 +164,15 @@ verify(signing, header.nextConfigurationHash() == null || header.epoch() == 0
                 "appendsNoForgedBatchWhoseCertificateAWorkerVerifies"),
             FORK),
         new Mutation(
+            "imports beyond the cut have no hashes",
+            "core.merge.ImportRules",
+            "cut != null && index < imports.getCount()",
+            "index < 0",
+            Detector.create(
+                "ordering.ImportRulesTest",
+                "listsTheHashOfEachImportThatNoCutOfItsNetworkEpochProves"),
+            "beyond the cut"),
+        new Mutation(
             "import hashes unchecked",
             "core.proposal.ProposalValidator",
             "importHashes.equals(importRules.listImportHashes(parent, header.imports(),"

@@ -63,6 +63,30 @@ class ImportRulesTest {
   }
 
   @Test
+  void listsTheHashOfEachImportThatNoCutOfItsNetworkEpochProves() {
+    BatchHeader parent = harness.getTipHeader(0);
+    CutId cutId = new CutId(0, 1, 1, 4);
+    MergeFields merge = new MergeFields(0, 1, 1, cutId, CutId.GENESIS);
+    harness.appendBatch(
+        ChainHarness.createChild(
+            harness.getTipHeader(1),
+            ChainHeights.create(new TreeMap<>(Map.of(0, 0L, 2, 1L))),
+            merge,
+            new Payload(List.of(), List.of(), List.of(), List.of(), null)));
+    harness.appendBatch(createBatch(2, Map.of(0, 0L, 1, 2L), 0));
+    ChainHeights covered = ChainHeights.create(new TreeMap<>(Map.of(1, 4L, 2, 1L)));
+    ChainHeights uncovered = ChainHeights.create(new TreeMap<>(Map.of(1, 4L, 2, 2L)));
+
+    assertThat(rules.listImportHashes(parent, covered, merge)).isEmpty();
+    assertThat(rules.listImportHashes(parent, uncovered, merge))
+        .as("hashes of imports beyond the cut")
+        .endsWith(harness.getTipHeader(2).computeHash());
+    assertThat(
+            rules.listImportHashes(parent, covered, new MergeFields(1, 0, 0, cutId, CutId.GENESIS)))
+        .hasSize(2);
+  }
+
+  @Test
   void ignoresImportsOfARetiredChain() {
     BatchHeader header = createBatch(1, Map.of(0, 0L, 2, 9L), 0).getHeader();
 

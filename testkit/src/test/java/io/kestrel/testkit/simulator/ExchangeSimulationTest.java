@@ -152,7 +152,10 @@ class ExchangeSimulationTest {
 
   @Test
   void replacingEveryFollowerInterruptsNoStream() {
-    ExchangeScenario scenario = new ExchangeScenario(SimulationSettings.create(1, 4, 4, 4));
+    ExchangeScenario scenario =
+        new ExchangeScenario(
+            SimulationSettings.create(1, 4, 4, 4)
+                .withBatchInterval(Duration.ofMillis(MAX_JITTER_MILLIS)));
     Simulation simulation = scenario.simulation;
     long[] normalMillis = scenario.measureMaxLatencies(PHASE);
 
