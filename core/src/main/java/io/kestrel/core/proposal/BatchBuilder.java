@@ -37,7 +37,11 @@ import org.jspecify.annotations.Nullable;
  * acceptance waits for no timer. While votes accept the cuts, requests wait for none.
  */
 public final class BatchBuilder {
-  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  /** Exceeds the most that commands take. The last request may extend beyond it. */
+  private static final int MAX_RECORD_BYTES = 2_560 << 10;
+
+  /** From this size, a batch's fixed cost is small beside that of its transfers. */
+  private static final int FULL_REQUEST_BYTES = 768 << 10;
 
   /**
    * Unordered heartbeats stay in memory, so a cluster that is cut off makes them far less often.
@@ -183,11 +187,14 @@ public final class BatchBuilder {
     Configuration next = epochEnd.nextConfiguration();
     // Every region waits for a cut, and the coordinator's banks have the shortest path to spare.
     boolean relayedOnly = protocol.hasCoordinator() && !isAcceptingCuts(chain, plan);
+    int commandBytes =
+        control.commands().stream().mapToInt(command -> command.bytes().length).sum();
     Payload payload =
         new Payload(
             requestsDeferred
                 ? List.of()
-                : requests.selectRequests(timestampMillis, MAX_REQUEST_BYTES, relayedOnly),
+                : requests.selectRequests(
+                    timestampMillis, MAX_RECORD_BYTES - commandBytes, relayedOnly),
             control.commands().stream()
                 .filter(command -> controlRecords.meetsPreconditions(command, timestampMillis))
                 .toList(),
@@ -222,7 +229,7 @@ public final class BatchBuilder {
   /** Returns whether another large request might not have fitted into {@code payload}. */
   static boolean isFull(Payload payload) {
     return payload.requests().stream().mapToLong(marked -> marked.request().getSizeBytes()).sum()
-        >= MAX_REQUEST_BYTES * 3L / 4;
+        >= FULL_REQUEST_BYTES;
   }
 
   /** Times the imports that a transfer waits for: all of a cut's, and otherwise the cuts. */
