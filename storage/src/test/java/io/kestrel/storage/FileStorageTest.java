@@ -6,11 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
+import io.kestrel.protocol.entry.EntryOrigin;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.entry.TransferLinks;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -19,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -153,15 +161,17 @@ class FileStorageTest {
 
   @Test
   void linkedDirectoryGrowsWithoutChangingItsSource() {
-
+    int entryCount = 300_000;
     MerkleFrontier frontier;
     try (FileStorage storage = openStorage("source")) {
       EntryStore store = storage.getStorage().entries();
       store.reset(new MerkleFrontier());
-      appendEntries(store, ENTRY_COUNT);
+      appendEntries(store, entryCount);
       frontier = store.copyFrontier();
-
-      storage.getStorage().idIndex().writeState(new byte[] {9}, () -> {});
+      IdStore index = storage.getStorage().idIndex();
+      index.reset(frontier.getSize());
+      assertThat(index.indexEntries(new PositionRange(0, index.getRangeEntryCount()))).isTrue();
+      index.writeState(new byte[] {9}, () -> {});
     }
     openStorage("target").close();
     FileStorage.linkEntries(directory.resolve("source"), directory.resolve("target"));
@@ -169,14 +179,17 @@ class FileStorageTest {
 
     try (FileStorage storage = openStorage("target")) {
       storage.getStorage().entries().reset(frontier);
-      appendEntries(storage.getStorage().entries(), ENTRY_COUNT + 10);
+      appendEntries(storage.getStorage().entries(), entryCount + 10);
 
-      assertThat(storage.getStorage().idIndex().readState()).containsExactly(9);
+      IdStore index = storage.getStorage().idIndex();
+      index.reset(frontier.getSize());
+      assertThat(index.findPositions(List.of(new TransferKey(1, 0, 7)))).containsExactly(7);
+      assertThat(index.readState()).containsExactly(9);
     }
     assertThat(FileStorage.scanEntries(directory.resolve("target"), (_, _) -> {}))
-        .isEqualTo(ENTRY_COUNT + 10);
+        .isEqualTo(entryCount + 10);
     assertThat(FileStorage.scanEntries(directory.resolve("source"), (_, _) -> {}))
-        .isEqualTo(ENTRY_COUNT);
+        .isEqualTo(entryCount);
   }
 
   private FileStorage openStorage(String name) {
@@ -185,7 +198,16 @@ class FileStorageTest {
 
   private static void appendEntries(EntryStore store, int size) {
     while (store.getSize() < size) {
-      byte[] entry = createEntry(store.getSize());
+      Transfer transfer = new Transfer(new UUID(0, store.getSize()), 1, 2, 1, "EUR", new byte[0]);
+      byte[] entry =
+          new TransferEntry(
+                  new EntryOrigin(0, 0, 0),
+                  1,
+                  transfer,
+                  ResultCode.OK,
+                  new TransferLinks(1, 1, 1, 1, 1),
+                  null)
+              .toBytes();
       store.append(entry, 0, entry.length);
     }
   }

@@ -33,12 +33,14 @@ final class EntryChecker {
   private final Set<Integer> migratedBankIds = new HashSet<>();
   private final Deque<Transfer> expectedCreditCopies = new ArrayDeque<>();
   private final SettlementChecker settlement = new SettlementChecker();
+  private final BankSignatureChecker signatures;
   private List<Integer> activeClusterIds;
 
   /** The key of the current request, which only its first entry names. */
   private int keyId;
 
   EntryChecker(Genesis genesis) {
+    signatures = new BankSignatureChecker(genesis.getNetworkId());
     activeClusterIds = genesis.getTopology().clusterIds();
   }
 
@@ -74,20 +76,41 @@ final class EntryChecker {
     settlement.checkEntry(position, entry);
     switch (entry) {
       case TransferEntry copy when copy.isCreditCopy() -> checkCreditCopy(position, copy);
-      case TransferEntry transfer when SettlementChecker.isSettlementEntry(transfer) -> {}
+      case TransferEntry transfer when SettlementChecker.isSettlementEntry(transfer) -> {
+        if (transfer.transfer().getKind().isSubmitted()) {
+          checkSubmission(position, transfer);
+        }
+      }
       case TransferEntry transfer -> checkTransfer(position, transfer);
       case MembershipEntry _ -> epochByClusterId.put(clusterId, epoch + 1);
       case TopologyEntry change -> activeClusterIds = change.topology().clusterIds();
-      case CommandEntry command -> recordRevocations(command);
+      case CommandEntry command -> recordBankKeys(command);
     }
   }
 
-  private void recordRevocations(CommandEntry entry) {
+  private void recordBankKeys(CommandEntry entry) {
+    if (entry.result() == ResultCode.OK) {
+      entry.getCommand().operations().forEach(signatures::recordOperation);
+    }
     for (Operation operation : entry.signedCommand().command().operations()) {
       if (entry.result() == ResultCode.OK
           && operation instanceof RegistryOperation.RevokeBankKey revocation) {
         revocations.add(revocation);
       }
+    }
+  }
+
+  /** Checks what holds for every kind that a bank submits. */
+  private void checkSubmission(long position, TransferEntry entry) {
+    recordKeys(position, entry);
+    signatures.checkEntry(position, entry);
+    if (entry.request() != null) {
+      keyId = entry.request().header().keyId();
+      SimulationFailure.check(
+          !entry.request().header().isLegacy() || !migratedBankIds.contains(entry.bankId()),
+          "P4",
+          "position=%d has a request of version 1 after its bank's migration",
+          position);
     }
   }
 
@@ -100,21 +123,13 @@ final class EntryChecker {
         "position=%d has %s, which no bank signed",
         position,
         transfer);
-    boolean isDuplicate = recordKeys(position, entry);
-    if (entry.request() != null) {
-      keyId = entry.request().header().keyId();
-      SimulationFailure.check(
-          !entry.request().header().isLegacy() || !migratedBankIds.contains(entry.bankId()),
-          "P4",
-          "position=%d has a request of version 1 after its bank's migration",
-          position);
-    }
+    checkSubmission(position, entry);
     if (entry.result() == ResultCode.MIGRATED) {
       migratedBankIds.add(entry.bankId());
     }
     // A bank's one account has the bank's ID.
     boolean payable =
-        !isDuplicate
+        entry.findDuplicateKey() == null
             && !revocations.contains(new RegistryOperation.RevokeBankKey(entry.bankId(), keyId))
             && transfer.payerAccount() == entry.bankId()
             && transfer.payeeAccount() != entry.bankId()
@@ -156,8 +171,8 @@ final class EntryChecker {
     balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Long::sum);
   }
 
-  /** Checks that the result names exactly the key that is recorded, and returns whether one is. */
-  private boolean recordKeys(long position, TransferEntry entry) {
+  /** Checks that the result names exactly the key that is recorded. */
+  private void recordKeys(long position, TransferEntry entry) {
     List<TransferKey> keys = entry.transfer().listKeys(entry.bankId());
     int duplicateKeyIndex = entry.result().getDuplicateKeyIndex();
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
@@ -181,6 +196,5 @@ final class EntryChecker {
           entry.uetrLinkIndex(),
           earlierCount);
     }
-    return duplicateKeyIndex != Transfer.NO_KEY;
   }
 }
