@@ -1,5 +1,5 @@
 // Prints the RFC 6962 root of the first SIZE entries of a data directory or a backup. It uses only
-// the file format in docs/storage.md and Go's tlog package.
+// the file format in docs/storage.md, Go's tlog package and a zstd library.
 package main
 
 import (
@@ -10,13 +10,16 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/mod/sumdb/tlog"
 )
 
 const (
-	frameHeaderBytes = 8
-	blockVersion     = 1
+	frameHeaderBytes       = 8
+	compressedBlockVersion = 2
 )
+
+var decoder, _ = zstd.NewReader(nil)
 
 // merkleTree holds the nodes in the order that tlog defines.
 type merkleTree struct {
@@ -32,11 +35,17 @@ func (tree *merkleTree) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	return hashes, nil
 }
 
-// appendBlock takes the body of a block frame, without its version.
+// appendBlock takes the body of a block frame.
 func (tree *merkleTree) appendBlock(block []byte) {
+	version, block := block[0], block[1:]
 	_, positionBytes := binary.Uvarint(block)
 	entryCount := binary.BigEndian.Uint16(block[positionBytes:])
 	block = block[positionBytes+2:]
+	if version == compressedBlockVersion {
+		var err error
+		block, err = decoder.DecodeAll(block[8:8+binary.BigEndian.Uint32(block[4:])], nil)
+		exitOnError(err)
+	}
 	for ; entryCount > 0; entryCount-- {
 		length, lengthBytes := binary.Uvarint(block)
 		end := lengthBytes + int(length)
@@ -51,12 +60,12 @@ func (tree *merkleTree) appendBlock(block []byte) {
 func (tree *merkleTree) appendFile(path string) {
 	content, err := os.ReadFile(path)
 	exitOnError(err)
-	for len(content) > frameHeaderBytes && content[frameHeaderBytes] == blockVersion {
+	for len(content) > frameHeaderBytes && content[frameHeaderBytes] <= compressedBlockVersion {
 		end := frameHeaderBytes + int(binary.BigEndian.Uint32(content))
 		if end > len(content) {
 			return
 		}
-		tree.appendBlock(content[frameHeaderBytes+1 : end])
+		tree.appendBlock(content[frameHeaderBytes:end])
 		content = content[end:]
 	}
 }

@@ -29,13 +29,13 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Mixin private ConnectionOptions connectionOptions;
 
-  @Mixin private AuditOptions auditOptions;
+  @Mixin private IncrementalAuditOptions auditOptions;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     try (LedgerSource source = openSource()) {
-      AuditReport report = auditOptions.auditLedger(source, output, _ -> {});
+      AuditReport report = auditOptions.auditLedger(source, output, (_, _, proved) -> proved);
       output.print(Map.of("report", report), report.formatText());
       return ExitCode.OK;
     } catch (AuditFailure failure) {
@@ -47,6 +47,6 @@ public final class AuditCommand implements Callable<Integer> {
   private LedgerSource openSource() throws IOException {
     return directoryOptions == null
         ? NetworkSource.open(connectionOptions)
-        : new DirectorySource(directoryOptions.readGenesis(), directoryOptions.getDataDirectory());
+        : DirectorySource.open(directoryOptions.readGenesis(), directoryOptions.getDataDirectory());
   }
 }

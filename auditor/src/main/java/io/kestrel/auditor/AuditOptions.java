@@ -4,12 +4,13 @@ import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -29,21 +30,36 @@ public final class AuditOptions {
       description = "For about 70 bytes per transfer during the audit. Default: the system's.")
   private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
-  /**
-   * Audits {@code source}, or throws {@link AuditFailure}.
-   *
-   * @param stateCheck receives the state after the last entry
-   */
-  AuditReport auditLedger(LedgerSource source, OutputOptions output, Consumer<Ledger> stateCheck)
+  /** Checks more than the entries, once those have passed. */
+  interface FinalCheck {
+    /**
+     * Returns the configurations up to which proofs are verified, given those of earlier audits.
+     */
+    List<Configuration> checkResult(AuditReport report, Ledger ledger, List<Configuration> proved);
+  }
+
+  /** Audits {@code source}, or throws {@link AuditFailure}. */
+  AuditReport auditLedger(
+      LedgerSource source,
+      @Nullable Path stateDirectory,
+      OutputOptions output,
+      FinalCheck finalCheck)
       throws IOException {
     List<TreeHead> trusted = new ArrayList<>(checkpoints);
     trusted.addAll(source.listCheckpoints());
-    try (LedgerAuditor auditor =
-            new LedgerAuditor(source.getGenesis(), trusted, temporaryDirectory);
-        ProgressBar progress = output.startProgressBar("audit")) {
-      source.readEntries(auditor, progress);
-      AuditReport report = auditor.finish();
-      stateCheck.accept(auditor.getLedger());
+    try (AuditDirectory directory =
+            stateDirectory == null
+                ? AuditDirectory.createTemporary(temporaryDirectory)
+                : AuditDirectory.openPersistent(stateDirectory);
+        LedgerAuditor auditor =
+            new LedgerAuditor(source.getGenesis(), trusted, directory, temporaryDirectory)) {
+      AuditReport report;
+      try (ProgressBar progress = output.startProgressBar("audit")) {
+        report = auditor.auditSource(source, progress);
+      }
+      auditor.saveState(
+          finalCheck.checkResult(
+              report, auditor.getLedger(), auditor.getPreviousState().provedConfigurations()));
       return report;
     }
   }

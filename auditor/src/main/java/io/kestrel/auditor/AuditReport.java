@@ -1,5 +1,6 @@
 package io.kestrel.auditor;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.kestrel.command.AccountNumberSerializer;
 import io.kestrel.command.Table;
 import io.kestrel.ledger.Account;
@@ -7,6 +8,7 @@ import io.kestrel.protocol.crypto.Hash;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -16,6 +18,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * The result of an audit that found nothing.
  *
  * @param currencies in alphabetical order
+ * @param resumed null if the audit began at position 0
  */
 record AuditReport(
     long ledgerSize,
@@ -23,7 +26,8 @@ record AuditReport(
     Map<String, Long> entryCounts,
     long bankSignatureCount,
     int matchedCheckpointCount,
-    List<CurrencyTotal> currencies) {
+    List<CurrencyTotal> currencies,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResumedAudit resumed) {
   /**
    * The balances of one currency.
    *
@@ -81,6 +85,7 @@ record AuditReport(
 
     %s\
     """
-        .formatted(ledgerSize, ledgerRoot, entryCounts, bankSignatureCount, anchor, table);
+            .formatted(ledgerSize, ledgerRoot, entryCounts, bankSignatureCount, anchor, table)
+        + (resumed == null ? "" : "\n" + resumed.formatText());
   }
 }

@@ -2,13 +2,16 @@ package io.kestrel.auditor;
 
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.storage.Backup;
+import io.kestrel.storage.BackupPrefix;
 import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.support.InputException;
@@ -16,17 +19,33 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Checks that a backup restores a correct replica. */
 public final class BackupVerifier {
-  private BackupVerifier() {}
+  /** A valid backup, of which {@code skipped} was not read. */
+  public record VerifiedBackup(Backup backup, BackupPrefix skipped) {}
+
+  private final Backup backup;
+  private final Hash networkId;
+  private final boolean requiresAllProofs;
+  private final OutputOptions output;
+  private List<Configuration> previouslyProved = List.of();
+
+  private BackupVerifier(
+      Backup backup, Hash networkId, boolean requiresAllProofs, OutputOptions output) {
+    this.backup = backup;
+    this.networkId = networkId;
+    this.requiresAllProofs = requiresAllProofs;
+    this.output = output;
+  }
 
   /** {@code requiresAllProofs} is false for a restore, since a replica fetches missing proofs. */
-  public static Backup openVerified(
+  public static VerifiedBackup openVerified(
       Path directory,
       Genesis genesis,
       boolean requiresAllProofs,
-      AuditOptions audit,
+      IncrementalAuditOptions audit,
       OutputOptions output)
       throws IOException {
     if (!FileStorage.isDataDirectory(directory)) {
@@ -35,26 +54,40 @@ public final class BackupVerifier {
     }
     new DataOwnership(directory).requireNetwork(genesis.getNetworkId());
     Backup backup = Backup.open(directory);
-    verifyProofs(backup, genesis.getNetworkId(), requiresAllProofs);
-    Snapshot snapshot = backup.getSnapshot();
+    backup.requireSegmentFiles();
+    BackupVerifier verifier =
+        new BackupVerifier(backup, genesis.getNetworkId(), requiresAllProofs, output);
     try {
       AuditReport report =
-          audit.auditLedger(
-              new DirectorySource(genesis, directory),
-              output,
-              ledger -> compareState(ledger, snapshot));
-      if (!report.ledgerRoot().equals(snapshot.frontier().getRoot())) {
-        throw new CommandFailure(
-            "the entries have root=%s, expected the snapshot's root=%s; use another backup"
-                .formatted(report.ledgerRoot(), snapshot.frontier().getRoot()));
-      }
+          audit.auditLedger(DirectorySource.open(genesis, backup), output, verifier::checkSnapshot);
+      return new VerifiedBackup(
+          backup,
+          new BackupPrefix(
+              report.resumed() == null ? 0 : report.resumed().firstReadPosition(),
+              verifier.previouslyProved));
     } catch (AuditFailure failure) {
       throw new CommandFailure(
           failure.getMessage()
               + "\nCheck that the genesis is this network's, or use another backup.",
           failure);
     }
-    return backup;
+  }
+
+  private List<Configuration> checkSnapshot(
+      AuditReport report, Ledger replayed, List<Configuration> proved) {
+    Snapshot snapshot = backup.getSnapshot();
+    compareState(replayed, snapshot);
+    if (!report.ledgerRoot().equals(snapshot.frontier().getRoot())) {
+      throw new CommandFailure(
+          "the entries have root=%s, expected the snapshot's root=%s; use another backup"
+              .formatted(report.ledgerRoot(), snapshot.frontier().getRoot()));
+    }
+    previouslyProved = proved;
+    return verifyProofs(proved) ? Backup.listConfigurations(snapshot) : proved;
+  }
+
+  private static long countEpochs(List<Configuration> configurations) {
+    return configurations.stream().mapToLong(Configuration::epoch).sum();
   }
 
   private static void compareState(Ledger replayed, Snapshot snapshot) {
@@ -79,10 +112,17 @@ public final class BackupVerifier {
     }
   }
 
-  private static void verifyProofs(Backup backup, Hash networkId, boolean requiresAllProofs) {
+  /** Returns whether no proof is missing. */
+  private boolean verifyProofs(List<Configuration> proved) {
     List<String> gaps;
-    try {
-      gaps = backup.verifyProofs(networkId);
+    long totalCount =
+        countEpochs(Backup.listConfigurations(backup.getSnapshot())) - countEpochs(proved);
+    AtomicLong proofCount = new AtomicLong();
+    try (ProgressBar progress = output.startProgressBar("proofs")) {
+      gaps =
+          backup.verifyProofs(
+              networkId, proved, () -> progress.update(proofCount.incrementAndGet(), totalCount));
+      var _ = backup.verifyCheckpoint(networkId);
     } catch (DecodeException | VerificationException exception) {
       throw new CommandFailure(exception.getMessage() + "; use another backup", exception);
     }
@@ -91,5 +131,6 @@ public final class BackupVerifier {
           "the backup lacks %s, which a restored replica must fetch from its peers; create a new backup"
               .formatted(gaps.getFirst()));
     }
+    return gaps.isEmpty();
   }
 }

@@ -14,11 +14,14 @@ import java.util.List;
  */
 final class CrashTailFilter implements SegmentScanner.EntryVisitor {
   private final long snapshotSize;
+  private final long outputStart;
   private final SegmentScanner.EntryVisitor output;
   private final List<byte[]> requestEntries = new ArrayList<>();
   private int missingEntryCount;
 
-  CrashTailFilter(long snapshotSize, SegmentScanner.EntryVisitor output) {
+  /** Passes on no entry below {@code outputStart}. */
+  CrashTailFilter(long snapshotSize, long outputStart, SegmentScanner.EntryVisitor output) {
+    this.outputStart = outputStart;
     this.snapshotSize = snapshotSize;
     this.output = output;
   }
@@ -38,7 +41,9 @@ final class CrashTailFilter implements SegmentScanner.EntryVisitor {
     requestEntries.add(entry);
     if (missingEntryCount == 0) {
       long firstPosition = position + 1 - requestEntries.size();
-      for (int index = 0; index < requestEntries.size(); index++) {
+      for (int index = Math.clamp(outputStart - firstPosition, 0, requestEntries.size());
+          index < requestEntries.size();
+          index++) {
         output.visitEntry(firstPosition + index, requestEntries.get(index));
       }
       requestEntries.clear();

@@ -1,6 +1,6 @@
 package io.kestrel.auditor;
 
-import io.kestrel.command.ProgressBar;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.genesis.Genesis;
@@ -12,11 +12,38 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The segment files of a data directory or a backup. A byte that fails its checksum is a finding.
+ *
+ * @param snapshotHead of the newest snapshot, whose entries were durable before the snapshot was
+ * @param maxSize the entries from here on belong to an unfinished extension of a backup
  */
-record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSource {
+record DirectorySource(Genesis genesis, Path dataDirectory, TreeHead snapshotHead, long maxSize)
+    implements LedgerSource {
+  /**
+   * Opens a directory.
+   *
+   * @throws AuditFailure if the snapshot is lost, since nothing else shows a truncation
+   */
+  static DirectorySource open(Genesis genesis, Path dataDirectory) {
+    try {
+      return open(genesis, Backup.open(dataDirectory));
+    } catch (IOException exception) {
+      throw new AuditFailure(new Finding(0, String.valueOf(exception.getMessage())));
+    }
+  }
+
+  static DirectorySource open(Genesis genesis, Backup backup) {
+    TreeHead head = backup.getSnapshot().frontier().getTreeHead();
+    return new DirectorySource(
+        genesis,
+        backup.getDirectory(),
+        head,
+        backup.hasUnfinishedWrite() ? head.size() : Long.MAX_VALUE);
+  }
+
   @Override
   public Genesis getGenesis() {
     return genesis;
@@ -27,40 +54,39 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
     return List.of();
   }
 
-  /**
-   * Returns the newest snapshot's head, whose entries were durable before the snapshot was.
-   *
-   * @throws AuditFailure if the snapshot is lost, since nothing else shows a truncation
-   */
-  TreeHead getSnapshotHead() {
-
-    try {
-      return Backup.open(dataDirectory).getSnapshot().frontier().getTreeHead();
-    } catch (IOException exception) {
-      throw new AuditFailure(new Finding(0, String.valueOf(exception.getMessage())));
-    }
-  }
-
-  /** Visits the entries and returns their count, given the result of {@link #getSnapshotHead}. */
-  long scanEntries(TreeHead snapshotHead, SegmentScanner.EntryVisitor visitor) {
-    if (!FileStorage.hasLog(dataDirectory)) {
-      return FileStorage.scanEntries(dataDirectory, visitor);
-    }
-    CrashTailFilter filter = new CrashTailFilter(snapshotHead.size(), visitor);
-    return FileStorage.scanEntries(dataDirectory, filter) - filter.getWithheldCount();
+  @Override
+  public List<TreeHead> listUncertifiedPrefixes() {
+    return List.of(snapshotHead);
   }
 
   @Override
-  public void readEntries(LedgerAuditor auditor, ProgressBar progress) {
-    TreeHead snapshotHead = getSnapshotHead();
-    auditor.expectPrefix(snapshotHead);
-    long estimatedCount = FileStorage.estimateEntryCount(dataDirectory);
+  public long estimateSize() {
+    return FileStorage.estimateEntryCount(dataDirectory);
+  }
+
+  /** Visits the stored entries of {@code range}, and returns their end. */
+  long scanEntries(PositionRange range, SegmentScanner.EntryVisitor visitor) {
+    if (!FileStorage.hasLog(dataDirectory)) {
+      long end = Math.clamp(maxSize, range.start(), range.end());
+      return FileStorage.scanEntries(dataDirectory, new PositionRange(range.start(), end), visitor);
+    }
+    if (range.end() < Long.MAX_VALUE) {
+      return FileStorage.scanEntries(dataDirectory, range, visitor);
+    }
+    // The filter must see the start of each request above the snapshot.
+    CrashTailFilter filter = new CrashTailFilter(snapshotHead.size(), range.start(), visitor);
+    PositionRange scanned =
+        new PositionRange(Math.min(range.start(), snapshotHead.size()), range.end());
+    return FileStorage.scanEntries(dataDirectory, scanned, filter) - filter.getWithheldCount();
+  }
+
+  @Override
+  public void readEntries(PositionRange range, Consumer<byte[]> output) {
     SegmentScanner.EntryVisitor visitor =
         new SegmentScanner.EntryVisitor() {
           @Override
           public void visitEntry(long position, byte[] entry) {
-            auditor.addEntry(entry);
-            progress.update(position, Math.max(position, estimatedCount));
+            output.accept(entry);
           }
 
           @Override
@@ -70,15 +96,15 @@ record DirectorySource(Genesis genesis, Path dataDirectory) implements LedgerSou
 
           @Override
           public void visitUnreadableBytes(String fileName, long position, long byteCount) {
-            throw auditor.createFailure(
+            throw new VerificationException(
                 "the last %d bytes of %s fail their checksum: the file is damaged, or a write was in progress"
                     .formatted(byteCount, fileName));
           }
         };
     try {
-      var _ = scanEntries(snapshotHead, visitor);
+      var _ = scanEntries(range, visitor);
     } catch (UncheckedIOException | DecodeException | VerificationException exception) {
-      throw auditor.createFailure(String.valueOf(exception.getMessage()));
+      throw new DamageException(exception);
     }
   }
 }

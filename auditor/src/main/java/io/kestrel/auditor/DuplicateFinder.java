@@ -76,6 +76,10 @@ final class DuplicateFinder implements AutoCloseable {
     addKey(key, ~position);
   }
 
+  static Finding createFinding(long position, long recordedPosition) {
+    return new Finding(position, "the bank's transfer ID is also at position=" + recordedPosition);
+  }
+
   @Nullable Finding findFirstDuplicate() {
     return IntStream.range(0, CONCURRENT_PARTITION_COUNT)
         .parallel()
@@ -165,11 +169,7 @@ final class DuplicateFinder implements AutoCloseable {
       } else if (slots[slot] == 0) {
         slots[slot] = offset + RECORD_BYTES;
       } else {
-        first =
-            Finding.selectEarlier(
-                first,
-                new Finding(
-                    position, "the bank's transfer ID is also at position=" + recordedPosition));
+        first = Finding.selectEarlier(first, createFinding(position, recordedPosition));
       }
     }
     return first;

@@ -3,6 +3,7 @@ package io.kestrel.auditor;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.protocol.file.PrivateFiles;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.export.LedgerCsvWriter;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
@@ -46,7 +47,7 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    DirectorySource ledger = new DirectorySource(source.readGenesis(), source.getDataDirectory());
+    Genesis genesis = source.readGenesis();
     if (Files.exists(outputFile)) {
       throw new FileAlreadyExistsException(outputFile.toString());
     }
@@ -61,8 +62,8 @@ final class ExportCommand implements Callable<Integer> {
         FileChannel channel = FileChannel.open(partialFile);
         ProgressBar progress = output.startProgressBar("export")) {
       LedgerCsvWriter csv =
-          new LedgerCsvWriter(ledger.genesis(), file, /* hasCommandColumns= */ true);
-      entryCount = writeRows(ledger, csv, progress);
+          new LedgerCsvWriter(genesis, file, /* hasCommandColumns= */ true);
+      entryCount = writeRows(genesis, csv, progress);
       csv.flush();
       channel.force(true);
       Files.move(partialFile, outputFile);
@@ -75,10 +76,11 @@ final class ExportCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private static long writeRows(DirectorySource ledger, LedgerCsvWriter csv, ProgressBar progress) {
-    long estimatedCount = FileStorage.estimateEntryCount(ledger.dataDirectory());
+  private long writeRows(Genesis genesis, LedgerCsvWriter csv, ProgressBar progress) {
+    long estimatedCount = FileStorage.estimateEntryCount(source.getDataDirectory());
     return ExportVerifier.scanEntries(
-        ledger,
+        genesis,
+        source.getDataDirectory(),
         (position, bytes) -> {
           try {
             csv.writeEntry(bytes);

@@ -1,6 +1,7 @@
 package io.kestrel.auditor;
 
 import io.kestrel.command.CommandFailure;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -9,6 +10,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.support.InputException;
+import java.nio.file.Path;
 
 /** Passes on the entries of a scan, and fails unless they are the whole ledger of the genesis. */
 final class ExportVerifier implements SegmentScanner.EntryVisitor {
@@ -22,18 +24,20 @@ final class ExportVerifier implements SegmentScanner.EntryVisitor {
 
   private ExportVerifier(DirectorySource source, SegmentScanner.EntryVisitor output) {
     this.genesis = source.genesis();
-    try {
-      this.snapshotHead = source.getSnapshotHead();
-    } catch (AuditFailure failure) {
-      throw new CommandFailure(failure.getFinding().reason(), failure);
-    }
+    this.snapshotHead = source.snapshotHead();
     this.output = output;
   }
 
   /** Returns the number of entries. */
-  static long scanEntries(DirectorySource source, SegmentScanner.EntryVisitor output) {
+  static long scanEntries(Genesis genesis, Path dataDirectory, SegmentScanner.EntryVisitor output) {
+    DirectorySource source;
+    try {
+      source = DirectorySource.open(genesis, dataDirectory);
+    } catch (AuditFailure failure) {
+      throw new CommandFailure(failure.getFinding().reason(), failure);
+    }
     ExportVerifier verifier = new ExportVerifier(source, output);
-    long entryCount = source.scanEntries(verifier.snapshotHead, verifier);
+    long entryCount = source.scanEntries(new PositionRange(0, Long.MAX_VALUE), verifier);
     if (entryCount < verifier.snapshotHead.size()) {
       throw new CommandFailure(
           "the entries end at position=%d, expected at least the snapshot's size=%d%s"

@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.command.CommandFailure;
+import io.kestrel.command.ProgressBar;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -17,6 +21,7 @@ import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
@@ -34,13 +39,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Audits entries from position 0. The calling thread replays them, which cannot be parallelized,
- * and hands them on in chunks: to one thread for the Merkle root, one for keys and returns, one for
- * ID runs, and a pool for bank signatures.
+ * Audits entries from position 0, or from where an earlier audit ended. The calling thread replays
+ * them, which cannot be parallelized, and hands them on in chunks: to one thread for the Merkle
+ * root, one for keys and returns, one for ID runs, and a pool for bank signatures and {@link
+ * AuditedKeys}.
  */
 final class LedgerAuditor implements AutoCloseable {
   private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
@@ -48,6 +55,9 @@ final class LedgerAuditor implements AutoCloseable {
   private static final int MAX_QUEUED_CHUNK_COUNT = 64;
   private static final int BUFFERED_IDS_PER_PARTITION = 1024;
 
+  private final AuditDirectory directory;
+  private final AuditState previous;
+  private final AuditedKeys auditedKeys;
   private final Genesis genesis;
   private final EntryReplayer replayer;
   private final RootChecker rootChecker;
@@ -61,7 +71,7 @@ final class LedgerAuditor implements AutoCloseable {
   private final ExecutorService signatureThreads =
       Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
   private final Deque<CompletableFuture<Optional<Finding>>> queuedChunks = new ArrayDeque<>();
-  private final long[] entryCounts = new long[EntryKind.values().length];
+  private final long[] entryCounts;
   private List<byte[]> chunkEntries = new ArrayList<>();
   private List<Entry> decodedChunkEntries = new ArrayList<>();
   private List<RecordedRequest> chunkRequests = new ArrayList<>();
@@ -69,46 +79,102 @@ final class LedgerAuditor implements AutoCloseable {
   private long requestCount;
 
   /** Prepares to audit a ledger that must have each of {@code checkpoints} as a prefix. */
-  LedgerAuditor(Genesis genesis, List<TreeHead> checkpoints, Path temporaryDirectory)
+  LedgerAuditor(
+      Genesis genesis,
+      List<TreeHead> checkpoints,
+      AuditDirectory directory,
+      Path temporaryDirectory)
       throws IOException {
+    this.directory = directory;
+    previous = directory.readState(genesis.getNetworkId());
     this.genesis = genesis;
-    this.replayer = new EntryReplayer(genesis, Ed25519.INSTANCE);
-    this.rootChecker = new RootChecker(checkpoints);
+    replayer =
+        previous.replayerState().length == 0
+            ? new EntryReplayer(genesis, Ed25519.INSTANCE)
+            : EntryReplayer.resumeReplay(
+                genesis, Ed25519.INSTANCE, new ByteReader(previous.replayerState()));
+    size = previous.getResumePosition();
+    entryCounts = previous.entryCounts().clone();
+    requestCount = previous.requestCount();
+    rootChecker = new RootChecker(previous);
+    checkpoints.forEach(rootChecker::addCheckpoint);
     genesis.listLineage().stream()
         .flatMap(network -> Stream.ofNullable(network.findRecovery()))
         .forEach(recovery -> rootChecker.addCheckpoint(recovery.prefix()));
-    this.checkpointCount = checkpoints.size();
-    this.duplicateFinder = new DuplicateFinder(temporaryDirectory, BUFFERED_IDS_PER_PARTITION);
-    this.returnChecker = new ReturnChecker(temporaryDirectory, duplicateFinder);
-    this.runChecker = new RunChecker(temporaryDirectory);
+    checkpointCount = checkpoints.size();
+    auditedKeys = new AuditedKeys(directory, previous.storedRuns());
+    duplicateFinder = new DuplicateFinder(temporaryDirectory, BUFFERED_IDS_PER_PARTITION);
+    returnChecker = new ReturnChecker(directory, previous, duplicateFinder, auditedKeys);
+    runChecker = new RunChecker(directory.getFiles(), previous.builtRuns());
   }
 
-  /**
-   * Requires a prefix that nobody certified, so the report does not count it. Precedes all entries.
-   */
-  void expectPrefix(TreeHead head) {
-    rootChecker.addCheckpoint(head);
+  AuditState getPreviousState() {
+    return previous;
+  }
+
+  /** Audits the entries of {@code source} that are new, or throws {@link AuditFailure}. */
+  AuditReport auditSource(LedgerSource source, ProgressBar progress) {
+    source.listUncertifiedPrefixes().forEach(rootChecker::addCheckpoint);
+    long firstPosition = size;
+    long estimatedSize = source.estimateSize();
+    try {
+      rootChecker.compareEarlierCheckpoints(source::readEntries);
+      source.readEntries(
+          new PositionRange(firstPosition, Long.MAX_VALUE),
+          entry -> {
+            addEntry(entry);
+            source.onEntryReplayed(entry, getLedger());
+            progress.update(size - firstPosition, Math.max(size, estimatedSize) - firstPosition);
+          });
+    } catch (LedgerSource.DamageException exception) {
+      throw createFailure(String.valueOf(exception.getMessage()));
+    }
+    return finish();
+  }
+
+  /** Lets the next audit continue here. Follows {@link #finish}. */
+  void saveState(List<Configuration> provedConfigurations) {
+    directory.writeState(
+        () -> {
+          returnChecker.syncDigests();
+          Encodable replayerState = replayer::encodeState;
+          return new AuditState(
+              previous.networkId(),
+              System.currentTimeMillis(),
+              new TreeHead(size, rootChecker.getRoot()),
+              rootChecker.listSegmentRoots(),
+              replayerState.toBytes(),
+              entryCounts,
+              requestCount,
+              previous.digestSeed(),
+              runChecker.listStoredRuns(),
+              runChecker.listBuiltRuns(),
+              provedConfigurations);
+        });
   }
 
   /** Audits the next entry, or throws {@link AuditFailure} for it or an earlier one. */
   void addEntry(byte[] bytes) {
+    boolean isNew = size >= previous.head().size();
     Entry entry;
     try {
-      entry = replayer.replayEntry(bytes);
+      entry = isNew ? replayer.replayEntry(bytes) : Entry.fromBytes(bytes);
     } catch (DecodeException | VerificationException exception) {
       throw createFailure(String.valueOf(exception.getMessage()));
     }
-    if (entry instanceof TransferEntry transfer
+    if (isNew
+        && entry instanceof TransferEntry transfer
         && transfer.transfer().getKind().isSubmitted()
         && !transfer.isCreditCopy()) {
       addToRequest(transfer.request(), bytes);
     }
-    entryCounts[entry.getKind().ordinal()]++;
+    entryCounts[entry.getKind().ordinal()] += isNew ? 1 : 0;
     chunkEntries.add(bytes);
     decodedChunkEntries.add(entry);
     size++;
     if (!replayer.isInsideRequest()
-        && (chunkEntries.size() >= MAX_CHUNK_ENTRY_COUNT
+        && (size == previous.head().size()
+            || chunkEntries.size() >= MAX_CHUNK_ENTRY_COUNT
             || chunkRequests.size() >= MAX_CHUNK_REQUEST_COUNT)) {
       submitChunk();
       if (queuedChunks.size() > MAX_QUEUED_CHUNK_COUNT) {
@@ -132,6 +198,11 @@ final class LedgerAuditor implements AutoCloseable {
 
   /** Completes the audit, or throws {@link AuditFailure}. */
   AuditReport finish() {
+    if (size < previous.head().size()) {
+      throw createFailure(
+          "the ledger ends here or earlier, but the audit in --state-directory reached size="
+              + previous.head().size());
+    }
     if (replayer.isInsideRequest()) {
       throw createFailure(
           "the ledger ends inside a request, so it is truncated or still being written");
@@ -147,12 +218,19 @@ final class LedgerAuditor implements AutoCloseable {
       countByKind.put(kind.getName(), entryCounts[kind.ordinal()]);
     }
     return new AuditReport(
-        size, rootChecker.getRoot(), countByKind, requestCount, checkpointCount, sumBalances());
+        size,
+        rootChecker.getRoot(),
+        countByKind,
+        requestCount,
+        checkpointCount,
+        sumBalances(),
+        ResumedAudit.fromState(previous));
   }
 
   @Override
   public void close() throws IOException {
-    try (duplicateFinder;
+    try (auditedKeys;
+        duplicateFinder;
         returnChecker;
         runChecker) {
       List.of(rootThread, idThread, runThread, signatureThreads).forEach(ExecutorService::close);
@@ -177,14 +255,24 @@ final class LedgerAuditor implements AutoCloseable {
     decodedChunkEntries = new ArrayList<>();
     chunkEntries = new ArrayList<>();
     chunkRequests = new ArrayList<>();
+    List<CompletableFuture<Void>> steps = new ArrayList<>();
+    steps.add(CompletableFuture.runAsync(() -> rootChecker.addEntries(entries), rootThread));
+    if (firstPosition >= previous.getIndexedSize()) {
+      steps.add(
+          CompletableFuture.runAsync(
+              () -> addIds(firstPosition, entries, decodedEntries), idThread));
+      steps.add(CompletableFuture.runAsync(() -> runChecker.addEntries(entries), runThread));
+    }
+    Supplier<Optional<Finding>> independentChecks =
+        () ->
+            Optional.ofNullable(
+                Finding.selectEarlier(
+                    verifySignatures(requests).orElse(null),
+                    auditedKeys.findFirstDuplicate(firstPosition, entries)));
     queuedChunks.add(
-        CompletableFuture.allOf(
-                CompletableFuture.runAsync(() -> rootChecker.addEntries(entries), rootThread),
-                CompletableFuture.runAsync(
-                    () -> addIds(firstPosition, entries, decodedEntries), idThread),
-                CompletableFuture.runAsync(() -> runChecker.addEntries(entries), runThread))
+        CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
             .thenCombine(
-                CompletableFuture.supplyAsync(() -> verifySignatures(requests), signatureThreads),
+                CompletableFuture.supplyAsync(independentChecks, signatureThreads),
                 (_, finding) -> finding));
   }
 
@@ -237,11 +325,11 @@ final class LedgerAuditor implements AutoCloseable {
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof UncheckedIOException cause) {
         throw new CommandFailure(
-            "cannot write the temporary files, which take about 70 bytes per transfer: %s; choose another --temporary-directory"
+            "cannot write the temporary files, which take about 70 bytes per transfer: %s; choose another --temporary-directory or --state-directory"
                 .formatted(cause.getMessage()),
             exception);
       }
-      throw exception;
+      throw exception.getCause() instanceof CommandFailure cause ? cause : exception;
     }
   }
 

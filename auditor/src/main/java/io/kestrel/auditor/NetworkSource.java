@@ -2,10 +2,10 @@ package io.kestrel.auditor;
 
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.EntryReceipt;
-import io.kestrel.command.ProgressBar;
 import io.kestrel.command.Staleness;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.support.GenesisFile;
@@ -13,6 +13,7 @@ import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A live network, up to the checkpoint that is current when the audit starts. */
 final class NetworkSource implements LedgerSource {
@@ -50,13 +51,18 @@ final class NetworkSource implements LedgerSource {
   }
 
   @Override
-  public void readEntries(LedgerAuditor auditor, ProgressBar progress) {
-    PageReader reader = new PageReader(head.size(), this::requestPage);
-    for (long position = 0; position < head.size(); ) {
+  public long estimateSize() {
+    return head.size();
+  }
+
+  @Override
+  public void readEntries(PositionRange range, Consumer<byte[]> visitor) {
+    long end = Math.min(range.end(), head.size());
+    PageReader reader = new PageReader(range.start(), end, this::requestPage);
+    for (long position = range.start(); position < end; ) {
       List<byte[]> page = connection.await(reader.readNextPage());
-      page.forEach(auditor::addEntry);
+      page.forEach(visitor);
       position += page.size();
-      progress.update(position, head.size());
     }
   }
 

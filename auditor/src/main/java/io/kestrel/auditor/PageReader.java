@@ -30,7 +30,8 @@ final class PageReader {
   private long requestedEnd;
   private @Nullable PendingPage returnedPage;
 
-  PageReader(long size, PageSource source) {
+  PageReader(long firstPosition, long size, PageSource source) {
+    this.requestedEnd = firstPosition;
     this.size = size;
     this.source = source;
   }

@@ -1,5 +1,6 @@
 package io.kestrel.auditor;
 
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.Returns;
@@ -8,43 +9,44 @@ import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.CurrencyCodes;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
-import java.io.EOFException;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.Frames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what each return states about its original and about the return before it. An audit reads
- * each entry once, so a temporary file keeps a keyed 64-bit digest of what can be returned of each
- * position. Not thread-safe.
+ * each entry once, so a file keeps a keyed 64-bit digest of what can be returned of each position,
+ * or of a return's total. Not thread-safe.
  */
 final class ReturnChecker implements AutoCloseable {
-  private static final int BUFFERED_DIGEST_COUNT = 8192;
+  /** The digests of one frame. It divides the range of an ID run. */
+  private static final int BUFFERED_DIGEST_COUNT = 512;
+
   private static final long NOT_RETURNABLE = 0;
 
   private final DuplicateFinder keys;
-  private final FileChannel file;
+  private final AuditedKeys auditedKeys;
+  private final AuditDirectory directory;
+  private final DiskFile file;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFERED_DIGEST_COUNT * Long.BYTES);
 
   /** The ledger's authors must not be able to search for colliding digests. */
-  private final long seed = new SecureRandom().nextLong();
+  private final long seed;
 
   private long storedCount;
   private @Nullable Finding firstFinding;
 
-  ReturnChecker(Path temporaryDirectory, DuplicateFinder keys) throws IOException {
+  /** Continues at the indexed size of {@code state}. */
+  ReturnChecker(
+      AuditDirectory directory, AuditState state, DuplicateFinder keys, AuditedKeys auditedKeys) {
     this.keys = keys;
-    this.file =
-        FileChannel.open(
-            Files.createTempFile(temporaryDirectory, "kestrel-audit-", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    this.auditedKeys = auditedKeys;
+    this.directory = directory;
+    seed = state.digestSeed();
+    storedCount = state.getIndexedSize();
+    file = directory.getFiles().openForWriting("digests");
   }
 
   /** Adds the entry at {@code position}. Every position must be added, in order. */
@@ -64,13 +66,20 @@ final class ReturnChecker implements AutoCloseable {
       } else if (transfer.action() instanceof Action.Return action
           && recorded.result() != ResultCode.RETURN_CONFLICT) {
         checkReturn(position, recorded, action);
+        TransferKey totalKey =
+            createTotalKey(
+                action.originalPosition(),
+                action.returnIndex(),
+                Returns.getReturnedAmount(recorded));
+        keys.addKey(totalKey, position);
+        digest = computeDigest(totalKey);
       }
     }
     buffer.putLong(digest);
     if (!buffer.hasRemaining()) {
-      for (buffer.flip(); buffer.hasRemaining(); ) {
-        file.write(buffer);
-      }
+      file.write(
+          getFrameOffset(storedCount),
+          Frames.encode(storedCount + seed, writer -> writer.writeRaw(buffer.array())));
       buffer.clear();
       storedCount += BUFFERED_DIGEST_COUNT;
     }
@@ -81,8 +90,12 @@ final class ReturnChecker implements AutoCloseable {
     return firstFinding;
   }
 
+  void syncDigests() {
+    file.sync();
+  }
+
   @Override
-  public void close() throws IOException {
+  public void close() {
     file.close();
   }
 
@@ -106,17 +119,17 @@ final class ReturnChecker implements AutoCloseable {
                   + action.originalPosition());
     }
     if (action.returnIndex() > 0 || action.previouslyReturnedAmount() > 0) {
-      keys.requireKey(
+      TransferKey totalKey =
           createTotalKey(
               action.originalPosition(),
               action.returnIndex() - 1,
-              action.previouslyReturnedAmount()),
-          position);
+              action.previouslyReturnedAmount());
+      TransferKey previousKey = Returns.findPreviousKey(entry.bankId(), transfer);
+      long auditedPosition = previousKey == null ? -1 : auditedKeys.findPosition(previousKey);
+      if (auditedPosition < 0 || readDigest(auditedPosition) != computeDigest(totalKey)) {
+        keys.requireKey(totalKey, position);
+      }
     }
-    keys.addKey(
-        createTotalKey(
-            action.originalPosition(), action.returnIndex(), Returns.getReturnedAmount(entry)),
-        position);
   }
 
   /** Returns a key that stands for the total after one return. No key of a ledger has its form. */
@@ -125,17 +138,27 @@ final class ReturnChecker implements AutoCloseable {
     return new TransferKey(~(returnIndex + 1), ~originalPosition, returnedAmount);
   }
 
-  private long readDigest(long position) throws IOException {
+  private long readDigest(long position) {
     if (position >= storedCount) {
       return buffer.getLong((int) (position - storedCount) * Long.BYTES);
     }
-    ByteBuffer digest = ByteBuffer.allocate(Long.BYTES);
-    while (digest.hasRemaining()) {
-      if (file.read(digest, position * Long.BYTES + digest.position()) < 0) {
-        throw new EOFException("the temporary file ends before position=" + position);
-      }
+    int index = (int) (position % BUFFERED_DIGEST_COUNT);
+    ByteReader digests =
+        Frames.read(file, getFrameOffset(position), buffer.capacity(), position - index + seed);
+    if (digests == null) {
+      throw directory.createDamageFailure(
+          "the digest of position=%d fails its checksum".formatted(position));
     }
-    return digest.getLong(0);
+    digests.skip(index * Long.BYTES);
+    return digests.readLong();
+  }
+
+  private long getFrameOffset(long position) {
+    return position / BUFFERED_DIGEST_COUNT * (Frames.HEADER_BYTES + buffer.capacity());
+  }
+
+  private long computeDigest(TransferKey totalKey) {
+    return TransferKey.computeHash(~seed, totalKey.bankId(), totalKey.idHigh(), totalKey.idLow());
   }
 
   private long computeDigest(

@@ -8,12 +8,9 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryKind;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.index.OfflineIndexer;
 import io.kestrel.storage.index.RunLayout;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,16 +20,24 @@ import org.jspecify.annotations.Nullable;
  * Builds the ID runs from the entries, and compares the certified ones with them. Not thread-safe.
  */
 final class RunChecker implements AutoCloseable {
-  private final FileSystemDirectory directory;
+
   private final OfflineIndexer indexer;
   private final Set<IdRun> builtRuns = new HashSet<>();
   private @Nullable Finding mismatch;
 
-  RunChecker(Path temporaryDirectory) throws IOException {
-    directory =
-        new FileSystemDirectory(
-            Files.createTempDirectory(temporaryDirectory, "kestrel-audit-runs"));
+  /** Continues after the runs of {@code directory}, whose files stay for {@link AuditedKeys}. */
+  RunChecker(Directory directory, List<IdRun> earlierRuns) {
+    builtRuns.addAll(earlierRuns);
     indexer = new OfflineIndexer(directory, RunLayout.DEFAULT, Long.MAX_VALUE, builtRuns::add);
+    indexer.retainCurrentRuns();
+  }
+
+  List<IdRun> listStoredRuns() {
+    return indexer.listRuns();
+  }
+
+  List<IdRun> listBuiltRuns() {
+    return List.copyOf(builtRuns);
   }
 
   void addEntries(List<byte[]> entries) {
@@ -50,10 +55,8 @@ final class RunChecker implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     indexer.close();
-    directory.listFiles("").forEach(directory::delete);
-    Files.delete(directory.path());
   }
 
   private void checkCommand(CommandEntry entry) {

@@ -1,7 +1,7 @@
 package io.kestrel.auditor;
 
 import io.kestrel.command.OutputOptions;
-import io.kestrel.command.ProgressBar;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.genesis.Genesis;
@@ -42,17 +42,23 @@ public final class StreamAudit {
           }
 
           @Override
-          public void readEntries(LedgerAuditor auditor, ProgressBar progress) {
-            scanner.accept(
-                entry -> {
-                  auditor.addEntry(entry);
-                  listener.accept(entry, auditor.getLedger());
-                  progress.update(auditor.getLedger().getSize(), entryCount);
-                });
+          public long estimateSize() {
+            return entryCount;
+          }
+
+          @Override
+          public void readEntries(PositionRange range, Consumer<byte[]> visitor) {
+            scanner.accept(visitor);
+          }
+
+          @Override
+          public void onEntryReplayed(byte[] entry, Ledger ledger) {
+            listener.accept(entry, ledger);
           }
         };
     try {
-      var _ = options.auditLedger(source, output, _ -> {});
+      var _ =
+          options.auditLedger(source, /* stateDirectory= */ null, output, (_, _, proved) -> proved);
     } catch (AuditFailure failure) {
       throw new VerificationException(String.valueOf(failure.getMessage()));
     }

@@ -17,6 +17,7 @@ class PageReaderTest {
   void readsEachPositionOnceInOrder(int size, int maxPageCount) {
     PageReader reader =
         new PageReader(
+            0,
             size,
             (position, maxCount) ->
                 CompletableFuture.completedFuture(

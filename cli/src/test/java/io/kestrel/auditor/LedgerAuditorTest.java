@@ -125,7 +125,8 @@ class LedgerAuditorTest {
   }
 
   private @Nullable Finding findFirstBad(List<TreeHead> checkpoints) throws IOException {
-    try (LedgerAuditor auditor = new LedgerAuditor(sample.genesis, checkpoints, directory)) {
+    try (AuditDirectory files = AuditDirectory.createTemporary(directory);
+        LedgerAuditor auditor = new LedgerAuditor(sample.genesis, checkpoints, files, directory)) {
       sample.entries.forEach(auditor::addEntry);
       assertThat(auditor.finish().ledgerRoot()).isEqualTo(sample.computeTreeHead().root());
       return null;

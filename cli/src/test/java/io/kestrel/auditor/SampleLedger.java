@@ -5,12 +5,14 @@ import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.command.IdRunStatement;
@@ -180,6 +182,17 @@ final class SampleLedger {
     executeCommand(
         SignedCommand.createSigned(
             signing, command, List.of(network.getIdentityKey(member.name()))));
+  }
+
+  /** Returns an action that restores the current entries and state. */
+  Runnable createSavepoint() {
+    List<byte[]> savedEntries = List.copyOf(entries);
+    byte[] state = ledger.captureSnapshot().toBytes();
+    return () -> {
+      entries.clear();
+      entries.addAll(savedEntries);
+      ledger.restore(LedgerSnapshot.decode(new ByteReader(state)));
+    };
   }
 
   TreeHead computeTreeHead() {

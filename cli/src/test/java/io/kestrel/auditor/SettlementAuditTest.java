@@ -92,7 +92,7 @@ class SettlementAuditTest {
   void withholdsAGroupWhoseLegsAreNotStoredYet() {
     sample.addTransfer(Transfer.createGroup(createId(), createGroup()));
     List<Long> positions = new ArrayList<>();
-    CrashTailFilter filter = new CrashTailFilter(0, (position, _) -> positions.add(position));
+    CrashTailFilter filter = new CrashTailFilter(0, 0, (position, _) -> positions.add(position));
 
     filter.visitEntry(0, sample.entries.get(0));
     filter.visitEntry(1, sample.entries.get(1));
@@ -167,7 +167,8 @@ class SettlementAuditTest {
   }
 
   private AuditReport auditLedger() throws IOException {
-    try (LedgerAuditor auditor = new LedgerAuditor(sample.genesis, List.of(), directory)) {
+    try (AuditDirectory files = AuditDirectory.createTemporary(directory);
+        LedgerAuditor auditor = new LedgerAuditor(sample.genesis, List.of(), files, directory)) {
       sample.entries.forEach(auditor::addEntry);
       return auditor.finish();
     }

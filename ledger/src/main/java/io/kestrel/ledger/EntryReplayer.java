@@ -2,6 +2,8 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
@@ -16,9 +18,10 @@ import io.kestrel.protocol.transfer.TransferKind;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,7 @@ public final class EntryReplayer {
   /** The geneses of the recoveries that the replay has not reached. */
   private final Deque<Genesis> laterGeneses;
 
-  private final Map<Integer, Long> timestampByClusterId = new HashMap<>();
+  private final Map<Integer, Long> timestampByClusterId = new TreeMap<>();
 
   /**
    * What execution has appended and the replay has not reached: the current entry, a credit copy,
@@ -47,13 +50,42 @@ public final class EntryReplayer {
   private int remainingRequestEntryCount;
 
   public EntryReplayer(Genesis genesis, SignatureScheme scheme) {
-    laterGeneses = new ArrayDeque<>(genesis.listLineage());
+    this(genesis.listLineage(), scheme);
+  }
+
+  private EntryReplayer(List<Genesis> lineage, SignatureScheme scheme) {
+    laterGeneses = new ArrayDeque<>(lineage);
     this.ledger =
         new Ledger(
             laterGeneses.removeFirst(),
             scheme,
             (buffer, offset, length) ->
                 executed.addLast(Arrays.copyOfRange(buffer, offset, offset + length)));
+  }
+
+  /** Writes all that {@link #resumeReplay} needs. Not valid inside a request. */
+  public void encodeState(ByteWriter writer) {
+    LedgerSnapshot snapshot = ledger.captureSnapshot();
+    writer.write(snapshot).writeLong(networkTimeMillis).writeInt(timestampByClusterId.size());
+    ledger.releaseSnapshot(snapshot);
+    timestampByClusterId.forEach(
+        (clusterId, millis) -> writer.writeInt(clusterId).writeLong(millis));
+  }
+
+  /** Continues a replay that had passed every recovery of {@code genesis}. */
+  public static EntryReplayer resumeReplay(
+      Genesis genesis, SignatureScheme scheme, ByteReader state) {
+    EntryReplayer replayer = new EntryReplayer(List.of(genesis), scheme);
+    replayer.restoreState(state);
+    return replayer;
+  }
+
+  private void restoreState(ByteReader reader) {
+    ledger.restore(LedgerSnapshot.decode(reader));
+    networkTimeMillis = reader.readLong();
+    for (int count = reader.readInt(); count > 0; count--) {
+      timestampByClusterId.put(reader.readInt(), reader.readLong());
+    }
   }
 
   /** Returns the state after the entries so far. It is undefined after a failure. */

@@ -245,6 +245,7 @@ public final class ReplicaServer implements AutoCloseable {
             ReplicaMetrics::getCollectorNanos,
             network::takePacketCounts,
             network::getMismatchedPeers));
+    created.enableSnapshotCertificates(storage);
     hooks.onReplicaCreated(created);
     if (repair != null) {
       created.applyRepair(repair);

@@ -1,19 +1,20 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
-import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.SigningContext;
-import io.kestrel.protocol.merkle.MerkleFrontier;
-import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileSystemDirectory;
-import io.kestrel.storage.disk.StorageThreads;
-import io.kestrel.storage.entries.SegmentStore;
+import io.kestrel.storage.disk.Frames;
+import io.kestrel.storage.entries.SegmentScanner;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -21,7 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,15 @@ public final class Backup {
   private final Snapshot snapshot;
   private final long writeTimeMillis;
 
-  private Backup(Path directory, byte[] snapshotBytes, long writeTimeMillis) {
+  /** The content of the certificate's file. */
+  private final byte @Nullable [] certificateFrame;
+
+  private Backup(
+      Path directory,
+      byte[] snapshotBytes,
+      long writeTimeMillis,
+      byte @Nullable [] certificateFrame) {
+    this.certificateFrame = certificateFrame;
     this.directory = directory;
     this.snapshotBytes = snapshotBytes;
     this.snapshot = Snapshot.fromBytes(snapshotBytes);
@@ -63,15 +72,19 @@ public final class Backup {
   public static @Nullable Backup find(Path directory) {
     Path snapshotDirectory = directory.resolve(DirectoryStorage.SNAPSHOTS_DIRECTORY);
     for (int i = 0; i < MAX_SNAPSHOT_READ_COUNT && Files.isDirectory(snapshotDirectory); i++) {
-      FileSnapshotStore snapshots =
-          new FileSnapshotStore(new BadSectorDirectory(new FileSystemDirectory(snapshotDirectory)));
+      Directory files = new BadSectorDirectory(new FileSystemDirectory(snapshotDirectory));
+      FileSnapshotStore snapshots = new FileSnapshotStore(files);
       for (long sequence : snapshots.listSequences().reversed()) {
         long writeTimeMillis =
             readModificationMillis(
                 snapshotDirectory.resolve(FileSnapshotStore.getFileName(sequence)));
         byte[] bytes = snapshots.read(sequence);
         if (bytes != null) {
-          return new Backup(directory, bytes, writeTimeMillis);
+          return new Backup(
+              directory,
+              bytes,
+              writeTimeMillis,
+              files.readFile(FileSnapshotStore.getCertificateName(sequence)));
         }
       }
     }
@@ -103,7 +116,7 @@ public final class Backup {
   }
 
   /** A replica's first start adds the network to its label. Version 0.1.0 wrote no label. */
-  private static boolean isNewFirstVoter(Path target) {
+  static boolean isNewFirstVoter(Path target) {
     DataLabel label = DataLabel.read(new FileSystemDirectory(target));
     return label.networkId() == null
         && FileStorage.awaitsFirstSnapshot(target)
@@ -128,7 +141,7 @@ public final class Backup {
 
   /** Returns the same entries with another snapshot of their size. */
   public Backup withSnapshot(Snapshot replacement) {
-    return new Backup(directory, replacement.toBytes(), writeTimeMillis);
+    return new Backup(directory, replacement.toBytes(), writeTimeMillis, null);
   }
 
   /** Returns what a restore copies. No audit can check chain positions, so peers supply them. */
@@ -143,88 +156,114 @@ public final class Backup {
    * @throws VerificationException if a proof is damaged or invalid
    */
   public List<String> verifyProofs(Hash networkId) {
-    try (ProofFileReader reader = openProofs()) {
+    return verifyProofs(networkId, List.of(), () -> {});
+  }
+
+  /** Does the same, but reads no proof that precedes one of the {@code verified} configurations. */
+  public List<String> verifyProofs(Hash networkId, List<Configuration> verified, Runnable onProof) {
+    try (ProofFileReader reader = openProofs(verified.isEmpty())) {
       if (reader.hasDamage()) {
         throw new VerificationException(
             "the configuration proofs in " + directory + " are damaged");
       }
-      return visitProofs(networkId, reader, _ -> {});
+      return visitProofs(networkId, reader, verified, _ -> onProof.run());
     }
+  }
+
+  /** Returns the configuration of each cluster that has ended an epoch. */
+  public static List<Configuration> listConfigurations(Snapshot snapshot) {
+    return snapshot.ledgerState().getClusters().stream()
+        .flatMap(cluster -> Stream.ofNullable(cluster.findConfiguration()))
+        .filter(configuration -> configuration.epoch() > 0)
+        .toList();
   }
 
   /**
-   * Writes a durable copy, and verifies its entries and proofs against the snapshot. The snapshot
-   * is written last, so that an interrupted copy cannot be opened.
+   * Returns the snapshot's unverified certificate, or null if it has none.
    *
-   * @param target one that {@link #requireEmptyTarget} accepts
-   * @param requiresAllProofs false for a replica's directory, since a replica fetches the rest
-   * @param onProgress receives the number of entries copied
+   * @throws VerificationException if it is damaged
    */
-  public void copyTo(
-      Path target, Hash networkId, boolean requiresAllProofs, LongConsumer onProgress)
-      throws IOException {
-    requireEmptyTarget(target);
-    FileSystemDirectory root = FileSystemDirectory.create(target);
-    try (var _ = FileStorage.lockDirectory(target)) {
-      if (!isNewFirstVoter(target)) {
-        new DataLabel(networkId, null, null).writeTo(root);
-      }
-      copyEntries(root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY), onProgress);
-      copyProofs(
-          networkId, root.openSubdirectory(DirectoryStorage.PROOFS_DIRECTORY), requiresAllProofs);
-      new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
-          .write(snapshot.sequence(), snapshotBytes);
+  public @Nullable SnapshotCertificate findCertificate() {
+    if (certificateFrame == null) {
+      return null;
+    }
+    ByteReader body = Frames.decode(certificateFrame, 0, snapshot.sequence());
+    if (body == null) {
+      throw new VerificationException("the certified checkpoint in " + directory + " is damaged");
+    }
+    return SnapshotCertificate.decode(body);
+  }
+
+  /**
+   * Returns the certified checkpoint that the snapshot's entries are a prefix of, or null if none
+   * is stored. The caller verifies the snapshot's configurations.
+   *
+   * @throws VerificationException if it is damaged or invalid
+   */
+  public @Nullable Checkpoint verifyCheckpoint(Hash networkId) {
+    SnapshotCertificate certificate = findCertificate();
+    if (certificate == null) {
+      return null;
+    }
+    certificate.verifySnapshot(new SigningContext(Ed25519.INSTANCE, networkId), snapshot);
+    return certificate.checkpoint().statement();
+  }
+
+  /**
+   * Returns whether an extension is running or was interrupted, so that entries may follow the
+   * snapshot.
+   */
+  public boolean hasUnfinishedWrite() {
+    return BackupWriteMarker.findMarker(new FileSystemDirectory(directory)) != null;
+  }
+
+  /** Checks, by their names alone, that no whole segment below the snapshot is missing. */
+  public void requireSegmentFiles() throws IOException {
+    long size = snapshot.frontier().getSize();
+    long position =
+        SegmentScanner.findMissingFile(
+            FileStorage.hasLog(directory)
+                ? openEntries()
+                : new FileSystemDirectory(directory.resolve(DirectoryStorage.ENTRIES_DIRECTORY)),
+            size);
+    if (position < size) {
+      throw new IOException(
+          "%s lacks the file with position=%d; use another backup, or create a new one"
+              .formatted(directory, position));
     }
   }
 
-  private void copyProofs(Hash networkId, Directory target, boolean requiresAllProofs)
-      throws IOException {
-    try (ProofFileReader reader = openProofs();
-        FileProofStore proofs = new FileProofStore(target)) {
-      List<String> gaps = visitProofs(networkId, reader, proofs::add);
-      if (requiresAllProofs && !gaps.isEmpty()) {
-        throw new IOException(
-            "%s lacks %s; let the replica finish its backfill, or use another replica"
-                .formatted(directory, gaps.getFirst()));
-      }
-    } catch (DecodeException | VerificationException exception) {
-      throw new IOException(exception.getMessage() + "; use another replica", exception);
-    }
+  public boolean hasCertificate() {
+    return certificateFrame != null;
   }
 
-  private ProofFileReader openProofs() {
+  public Path getDirectory() {
+    return directory;
+  }
+
+  byte[] getSnapshotBytes() {
+    return snapshotBytes;
+  }
+
+  Directory openEntries() {
+    return FileStorage.openEntries(directory);
+  }
+
+  ProofFileReader openProofs(boolean readsAllProofs) {
+    BackupWriteMarker marker = BackupWriteMarker.findMarker(new FileSystemDirectory(directory));
     return new ProofFileReader(
         new BadSectorDirectory(
-            new FileSystemDirectory(directory.resolve(DirectoryStorage.PROOFS_DIRECTORY))));
+            new FileSystemDirectory(directory.resolve(DirectoryStorage.PROOFS_DIRECTORY))),
+        readsAllProofs,
+        marker == null ? Long.MAX_VALUE : marker.proofFileBytes());
   }
 
-  private List<String> visitProofs(
-      Hash networkId, ProofFileReader reader, Consumer<ConfigurationProof> visitor) {
+  List<String> visitProofs(
+      Hash networkId,
+      ProofFileReader reader,
+      List<Configuration> verified,
+      Consumer<ConfigurationProof> visitor) {
     return new BackupProofs(reader, new SigningContext(Ed25519.INSTANCE, networkId))
-        .visitProofs(snapshot.ledgerState().getClusters(), visitor);
-  }
-
-  private void copyEntries(Directory target, LongConsumer onProgress) throws IOException {
-    TreeHead expected = snapshot.frontier().getTreeHead();
-    StorageSettings settings = StorageSettings.DEFAULT;
-    StorageThreads callingThread = new StorageThreads(_ -> Runnable::run, Runnable::run);
-    try (SegmentStore entries =
-        new SegmentStore(target, settings.layout(), settings.recentEntryBytes(), callingThread)) {
-      entries.reset(new MerkleFrontier());
-      FileStorage.scanEntries(
-          directory,
-          (position, entry) -> {
-            if (position < expected.size()) {
-              entries.append(entry, 0, entry.length);
-              onProgress.accept(position + 1);
-            }
-          });
-      TreeHead actual = entries.copyFrontier().getTreeHead();
-      if (!actual.equals(expected)) {
-        throw new IOException(
-            "the entries of %s have %s, expected its snapshot's %s; let the replica finish its backfill, or use another replica"
-                .formatted(directory, actual, expected));
-      }
-    }
+        .visitProofs(snapshot.ledgerState().getClusters(), verified, visitor);
   }
 }

@@ -7,17 +7,25 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Verifies the stored configuration proofs from each cluster's first configuration on. */
+/** Verifies stored configuration proofs, on all cores. */
 record BackupProofs(ProofFileReader reader, SigningContext signing) {
+  private static final int PAGE_PROOF_COUNT = 1024;
+
   /**
    * Visits the proofs of the epochs that {@code clusters} have ended, up to the first missing one
    * of each, and returns a description of each such gap.
    *
+   * @param verified the configurations to start from; other clusters start from their first one
    * @throws VerificationException if a proof is invalid
    */
-  List<String> visitProofs(List<ClusterState> clusters, Consumer<ConfigurationProof> visitor) {
+  List<String> visitProofs(
+      List<ClusterState> clusters,
+      List<Configuration> verified,
+      Consumer<ConfigurationProof> visitor) {
     List<String> gaps = new ArrayList<>();
     for (ClusterState cluster : clusters) {
       Configuration first = cluster.findFirstConfiguration();
@@ -25,7 +33,15 @@ record BackupProofs(ProofFileReader reader, SigningContext signing) {
         continue;
       }
       Configuration executed = cluster.getConfiguration();
-      Configuration reached = followProofs(first, executed.epoch(), visitor);
+      Configuration start =
+          verified.stream()
+              .filter(
+                  known ->
+                      known.clusterId() == executed.clusterId()
+                          && known.epoch() <= executed.epoch())
+              .findAny()
+              .orElse(first);
+      Configuration reached = followProofs(start, executed.epoch(), visitor);
       if (reached.epoch() < executed.epoch()) {
         gaps.add(describeProof(reached));
       } else if (!reached.computeHash().equals(executed.computeHash())) {
@@ -42,24 +58,52 @@ record BackupProofs(ProofFileReader reader, SigningContext signing) {
   private Configuration followProofs(
       Configuration first, long endEpoch, Consumer<ConfigurationProof> visitor) {
     Configuration current = first;
-    ConfigurationProof proof;
-    while (current.epoch() < endEpoch
-        && (proof = reader.findProof(current.clusterId(), current.epoch())) != null) {
-      try {
-        proof.verify(signing, current);
-      } catch (VerificationException exception) {
-        throw new VerificationException(
-            describeProof(current) + " is invalid: " + exception.getMessage());
-      }
-      if (proof.nextConfiguration().epoch() != current.epoch() + 1) {
-        throw new VerificationException(
-            "%s starts epoch=%d, expected the next one"
-                .formatted(describeProof(current), proof.nextConfiguration().epoch()));
-      }
-      visitor.accept(proof);
-      current = proof.nextConfiguration();
+    List<ConfigurationProof> page;
+    while (!(page = readPage(current, endEpoch)).isEmpty()) {
+      verifyPage(current, page);
+      page.forEach(visitor);
+      current = page.getLast().nextConfiguration();
     }
     return current;
+  }
+
+  private List<ConfigurationProof> readPage(Configuration first, long endEpoch) {
+    List<ConfigurationProof> page = new ArrayList<>();
+    ConfigurationProof proof;
+    while (page.size() < Math.min(PAGE_PROOF_COUNT, endEpoch - first.epoch())
+        && (proof = reader.findProof(first.clusterId(), first.epoch() + page.size())) != null) {
+      page.add(proof);
+    }
+    return page;
+  }
+
+  private void verifyPage(Configuration first, List<ConfigurationProof> page) {
+    Optional<String> problem =
+        IntStream.range(0, page.size())
+            .parallel()
+            .mapToObj(
+                index ->
+                    findProblem(
+                        index == 0 ? first : page.get(index - 1).nextConfiguration(),
+                        page.get(index)))
+            .flatMap(Optional::stream)
+            .findFirst();
+    if (problem.isPresent()) {
+      throw new VerificationException(problem.get());
+    }
+  }
+
+  private Optional<String> findProblem(Configuration ended, ConfigurationProof proof) {
+    try {
+      proof.verify(signing, ended);
+    } catch (VerificationException exception) {
+      return Optional.of(describeProof(ended) + " is invalid: " + exception.getMessage());
+    }
+    return proof.nextConfiguration().epoch() == ended.epoch() + 1
+        ? Optional.empty()
+        : Optional.of(
+            "%s starts epoch=%d, expected the next one"
+                .formatted(describeProof(ended), proof.nextConfiguration().epoch()));
   }
 
   private static String describeProof(Configuration ended) {

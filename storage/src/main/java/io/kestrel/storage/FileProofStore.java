@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   static final String PROOF_FILE_NAME = "proofs";
+  static final String LOCATION_FILE_NAME = "locations";
   private static final String ADDITION_FILE_NAME = "additions";
   private static final int VERSION = 1;
   static final int MAX_PROOF_BYTES = 1 << 20;
   private static final long ABSENT = -1;
 
-  private record Location(int clusterId, int epoch, long fileOffset) implements Encodable {
+  record Location(int clusterId, int epoch, long fileOffset) implements Encodable {
     static Location decode(ByteReader reader) {
       return new Location(reader.readInt(), reader.readInt(), reader.readLong());
     }
@@ -57,7 +59,11 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   FileProofStore(Directory directory) {
     this.directory = directory;
     proofFile = directory.openForWriting(PROOF_FILE_NAME);
-    locationFile = new RecordFile(directory, "locations", this::loadLocations);
+    locationFile =
+        new RecordFile(
+            directory,
+            LOCATION_FILE_NAME,
+            record -> endOffset = visitLocations(record, this::setLocation));
     directory.sync();
     ByteReader frame;
     while ((frame = readFrame(endOffset)) != null) {
@@ -189,10 +195,14 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
     recordAppend(proof, frame.getSize());
   }
 
-  private void loadLocations(ByteReader reader) {
+  /**
+   * Visits one record of the location file, and returns the offset up to which proofs are listed.
+   */
+  static long visitLocations(ByteReader reader, Consumer<Location> visitor) {
     reader.expectVersion("proof locations", VERSION);
-    endOffset = reader.readLong();
-    reader.readList(Integer.MAX_VALUE, Location::decode).forEach(this::setLocation);
+    long listedEndOffset = reader.readLong();
+    reader.readList(Integer.MAX_VALUE, Location::decode).forEach(visitor);
+    return listedEndOffset;
   }
 
   private void recordAppend(ConfigurationProof proof, int frameBytes) {

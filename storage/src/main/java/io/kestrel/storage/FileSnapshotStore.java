@@ -2,6 +2,7 @@ package io.kestrel.storage;
 
 import io.kestrel.core.store.SnapshotStore;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One file per snapshot: a frame with its length and checksum, then its bytes. */
 final class FileSnapshotStore implements SnapshotStore {
   static final String SUFFIX = ".snapshot";
+  private static final String CERTIFICATE_SUFFIX = ".checkpoint";
   private static final String DIVERGED_SUFFIX = ".diverged";
   private static final String TEMPORARY_NAME = "incomplete";
   private static final int VERSION = 1;
@@ -50,6 +52,15 @@ final class FileSnapshotStore implements SnapshotStore {
   }
 
   @Override
+  public synchronized void writeCertificate(long sequence, Encodable certificate) {
+    FileReplacement.replaceFile(
+        directory,
+        getCertificateName(sequence),
+        TEMPORARY_NAME,
+        file -> file.write(0, Frames.encode(sequence, certificate)));
+  }
+
+  @Override
   public List<Long> listSequences() {
     return FileNames.listNumbers(directory, SUFFIX);
   }
@@ -79,6 +90,7 @@ final class FileSnapshotStore implements SnapshotStore {
 
   @Override
   public void deleteBelow(long sequence) {
+    deleteCertificates(stored -> stored < sequence);
     for (long stored : listSequences()) {
       if (stored < sequence) {
         directory.delete(getFileName(stored));
@@ -88,6 +100,7 @@ final class FileSnapshotStore implements SnapshotStore {
 
   @Override
   public void quarantineSnapshots(LongPredicate isSelected) {
+    deleteCertificates(isSelected);
     directory.listFiles(DIVERGED_SUFFIX).forEach(directory::delete);
     for (long sequence : listSequences()) {
       if (isSelected.test(sequence)) {
@@ -111,5 +124,26 @@ final class FileSnapshotStore implements SnapshotStore {
 
   static String getFileName(long sequence) {
     return FileNames.formatName(sequence, SUFFIX);
+  }
+
+  static String getCertificateName(long sequence) {
+    return FileNames.formatName(sequence, CERTIFICATE_SUFFIX);
+  }
+
+  /** Durably deletes every snapshot and certificate but those of {@code sequence}. */
+  void retainSnapshot(long sequence) {
+    listSequences().stream()
+        .filter(stored -> stored != sequence)
+        .map(FileSnapshotStore::getFileName)
+        .forEach(directory::delete);
+    deleteCertificates(stored -> stored != sequence);
+    directory.sync();
+  }
+
+  private void deleteCertificates(LongPredicate isSelected) {
+    FileNames.listNumbers(directory, CERTIFICATE_SUFFIX).stream()
+        .filter(isSelected::test)
+        .map(FileSnapshotStore::getCertificateName)
+        .forEach(directory::delete);
   }
 }

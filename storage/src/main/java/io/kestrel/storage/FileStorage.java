@@ -3,6 +3,7 @@ package io.kestrel.storage;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.storage.archive.ObjectStores;
@@ -97,7 +98,12 @@ public final class FileStorage implements AutoCloseable {
    * @throws UncheckedIOException if the directory is absent, or has missing or damaged entries
    */
   public static long scanEntries(Path dataDirectory, EntryVisitor visitor) {
-    return SegmentScanner.scanEntries(openEntries(dataDirectory), visitor);
+    return scanEntries(dataDirectory, new PositionRange(0, Long.MAX_VALUE), visitor);
+  }
+
+  /** Does the same for the stored prefix of {@code range}, and returns its end. */
+  public static long scanEntries(Path dataDirectory, PositionRange range, EntryVisitor visitor) {
+    return SegmentScanner.scanEntries(openEntries(dataDirectory), range, visitor);
   }
 
   /** Returns the read-only entries of a data directory or a backup, archived ones included. */
@@ -138,8 +144,8 @@ public final class FileStorage implements AutoCloseable {
 
   /** Returns at most the count of {@link #scanEntries}, without reading any file. */
   public static long estimateEntryCount(Path dataDirectory) {
-    Path entries = dataDirectory.resolve(DirectoryStorage.ENTRIES_DIRECTORY);
-    return SegmentScanner.estimateEntryCount(new FileSystemDirectory(entries));
+
+    return SegmentScanner.estimateEntryCount(openEntries(dataDirectory));
   }
 
   /** Replaces the entries of one closed data directory with those of another, by hard links. */

@@ -1,5 +1,6 @@
 package io.kestrel.storage;
 
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.storage.index.OfflineIndexer;
@@ -36,7 +37,7 @@ public final class IndexUpgrade {
         OfflineIndexer indexer = new OfflineIndexer(runs, RunLayout.DEFAULT, mergeLimit, _ -> {})) {
       return SegmentScanner.scanEntries(
           new FileSystemDirectory(dataDirectory.resolve(DirectoryStorage.ENTRIES_DIRECTORY)),
-          indexer.getSize(),
+          new PositionRange(indexer.getSize(), Long.MAX_VALUE),
           (position, entry) -> {
             indexer.append(entry, 0, entry.length);
             onProgress.accept(position);

@@ -6,6 +6,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.Frames;
+import io.kestrel.storage.disk.RecordFile;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,32 @@ final class ProofFileReader implements AutoCloseable {
   private final Map<ProofId, Long> offsets = new HashMap<>();
   private final @Nullable DiskFile file;
   private boolean hasDamage;
+  private long listedEndOffset;
 
-  ProofFileReader(Directory directory) {
+  /**
+   * Locates the proofs within the first {@code maxBytes} of the file.
+   *
+   * @param readsAllProofs false to read only those that the file of locations does not list
+   */
+  ProofFileReader(Directory directory, boolean readsAllProofs, long maxBytes) {
+    byte[] locations =
+        readsAllProofs ? null : directory.readFile(FileProofStore.LOCATION_FILE_NAME);
+    if (locations != null) {
+      RecordFile.visitRecords(
+          locations,
+          record ->
+              listedEndOffset =
+                  FileProofStore.visitLocations(
+                      record,
+                      location ->
+                          offsets.put(
+                              new ProofId(location.clusterId(), location.epoch()),
+                              location.fileOffset())));
+    }
     file = directory.openForReading(FileProofStore.PROOF_FILE_NAME);
-    long sizeBytes = file == null ? 0 : file.getSize();
-    for (long offset = 0; offset < sizeBytes; ) {
+    long sizeBytes = file == null ? 0 : Math.min(maxBytes, file.getSize());
+    hasDamage = (file == null ? 0 : file.getSize()) < listedEndOffset;
+    for (long offset = listedEndOffset; offset < sizeBytes; ) {
       ByteReader frame = readFrame(offset);
       if (frame == null) {
         // The store appends behind a torn or damaged frame, whose length is unknown.

@@ -25,6 +25,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.storage.Backup;
+import io.kestrel.storage.BackupWriter;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -165,13 +166,12 @@ public final class RecoverCommand {
             frontier,
             ledger.captureSnapshot());
     try (ProgressBar progress = output.startProgressBar("copy")) {
-      prepared
-          .withSnapshot(first)
-          .copyTo(
-              configuration.dataDirectory(),
-              genesis.getNetworkId(),
-              /* requiresAllProofs= */ false,
-              count -> progress.update(count, prefix.size()));
+      var _ =
+          new BackupWriter(
+                  prepared.withSnapshot(first),
+                  genesis.getNetworkId(),
+                  count -> progress.update(count, prefix.size()))
+              .writeCopy(configuration.dataDirectory(), /* requiresAllProofs= */ false);
     }
     output.print(
         prefix,

@@ -1,7 +1,7 @@
 package io.kestrel.cli.server;
 
-import io.kestrel.auditor.AuditOptions;
 import io.kestrel.auditor.BackupVerifier;
+import io.kestrel.auditor.IncrementalAuditOptions;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.GenesisOption;
 import io.kestrel.command.OutputOptions;
@@ -15,6 +15,8 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.Backup;
+import io.kestrel.storage.BackupPrefix;
+import io.kestrel.storage.BackupWriter;
 import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.support.GenesisFile;
@@ -24,32 +26,79 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code kestrel backup}. */
 @Command(name = "backup", description = "Create, verify and restore backups of the ledger.")
 public final class BackupCommand {
   private static final Duration FIRST_SNAPSHOT_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CERTIFICATE_TIMEOUT = Duration.ofSeconds(3);
   private static final long MIN_WRITE_ALLOWANCE_MILLIS = 10_000;
 
-  /** The ledger that a backup holds. {@code time} is the chain time of its snapshot. */
-  private record Result(Path directory, long ledgerSize, Hash ledgerRoot, String time) {
-    static Result create(Path directory, Snapshot snapshot) {
+  /**
+   * The ledger that a backup holds.
+   *
+   * @param time the chain time of its snapshot
+   * @param certified whether it has a checkpoint that f + 1 voters signed
+   * @param firstReadPosition the entries below it were not read
+   * @param firstReadEpochs by cluster ID, the epoch below which no proof was read
+   */
+  private record Result(
+      Path directory,
+      long ledgerSize,
+      Hash ledgerRoot,
+      String time,
+      boolean certified,
+      long firstReadPosition,
+      Map<Integer, Long> firstReadEpochs) {
+    static Result create(Path directory, Backup backup, BackupPrefix skipped) {
+      Snapshot snapshot = backup.getSnapshot();
+      Map<Integer, Long> epochs = new TreeMap<>();
+      skipped
+          .configurations()
+          .forEach(configuration -> epochs.put(configuration.clusterId(), configuration.epoch()));
       return new Result(
           directory,
           snapshot.frontier().getSize(),
           snapshot.frontier().getRoot(),
-          Instant.ofEpochMilli(snapshot.timestampMillis()).toString());
+          Instant.ofEpochMilli(snapshot.timestampMillis()).toString(),
+          backup.hasCertificate(),
+          skipped.entryCount(),
+          epochs);
     }
 
     String formatText(String summary) {
-      return "%s\nsize: %d\nroot: %s\ntime: %s".formatted(summary, ledgerSize, ledgerRoot, time);
+      String text =
+          "%s\nsize: %d\nroot: %s\ntime: %s\ncertified: %s"
+              .formatted(
+                  summary,
+                  ledgerSize,
+                  ledgerRoot,
+                  time,
+                  certified ? "yes" : "no; it has no checkpoint that f + 1 voters signed");
+      List<String> skipped = new ArrayList<>();
+      if (firstReadPosition > 0) {
+        skipped.add("the entries below position " + firstReadPosition);
+      }
+      firstReadEpochs.forEach(
+          (clusterId, epoch) ->
+              skipped.add(
+                  "the configuration proofs of cluster %d below epoch %d"
+                      .formatted(clusterId, epoch)));
+      return skipped.isEmpty()
+          ? text
+          : "%s\nNot reread: %s.\nOnly 'kestrel backup verify' without --state-directory checks this copy of them."
+              .formatted(text, String.join("; ", skipped));
     }
   }
 
@@ -65,6 +114,10 @@ public final class BackupCommand {
   void createBackup(
       @Parameters(paramLabel = "DIR", description = "An absent or empty directory for the backup.")
           Path directory,
+      @Option(
+              names = "--incremental",
+              description = "If DIR holds a backup, add only what it lacks.")
+          boolean isIncremental,
       @Mixin ReplicaOption replica,
       @Mixin OutputOptions output)
       throws IOException {
@@ -76,10 +129,25 @@ public final class BackupCommand {
     int clusterId = configuration.resolveClusterId(genesis);
     awaitSnapshot(
         source,
+        FIRST_SNAPSHOT_TIMEOUT,
         backup -> !isRunning || findStaleness(backup, genesis, clusterId, Instant.now()) == null);
+    if (isRunning) {
+      awaitSnapshot(source, CERTIFICATE_TIMEOUT, Backup::hasCertificate);
+    }
     Backup backup = Backup.open(source);
     String staleness = findStaleness(backup, genesis, clusterId, Instant.now());
-    Result result = copyBackup(backup, directory, genesis, /* requiresAllProofs= */ true, output);
+    Result result =
+        Result.create(
+            directory,
+            backup,
+            copyBackup(
+                backup,
+                genesis,
+                output,
+                writer ->
+                    isIncremental
+                        ? writer.extendCopy(directory)
+                        : writer.writeCopy(directory, /* requiresAllProofs= */ true)));
     String text = result.formatText("Wrote the backup to " + directory + ".");
     if (staleness != null && isRunning) {
       throw new CommandFailure(
@@ -141,13 +209,13 @@ public final class BackupCommand {
   void verifyBackup(
       @Parameters(paramLabel = "DIR", description = "The backup.") Path directory,
       @Mixin GenesisOption genesisOption,
-      @Mixin AuditOptions audit,
+      @Mixin IncrementalAuditOptions audit,
       @Mixin OutputOptions output)
       throws IOException {
-    Backup backup =
+    BackupVerifier.VerifiedBackup verified =
         BackupVerifier.openVerified(
             directory, genesisOption.readGenesis(), /* requiresAllProofs= */ true, audit, output);
-    Result result = Result.create(directory, backup.getSnapshot());
+    Result result = Result.create(directory, verified.backup(), verified.skipped());
     output.print(result, result.formatText("The backup is valid."));
   }
 
@@ -164,7 +232,7 @@ public final class BackupCommand {
       @Parameters(paramLabel = "DIR", description = "A backup of any replica of the network.")
           Path directory,
       @Mixin ReplicaOption replica,
-      @Mixin AuditOptions audit,
+      @Mixin IncrementalAuditOptions audit,
       @Mixin OutputOptions output)
       throws IOException {
     ReplicaConfiguration configuration = replica.readConfiguration();
@@ -173,35 +241,43 @@ public final class BackupCommand {
     Genesis genesis = GenesisFile.read(configuration.genesisFile());
     Backup backup =
         BackupVerifier.openVerified(
-            directory, genesis, /* requiresAllProofs= */ false, audit, output);
+                directory, genesis, /* requiresAllProofs= */ false, audit, output)
+            .backup();
     Result result =
-        copyBackup(
-            backup.removeChainPositions(), target, genesis, /* requiresAllProofs= */ false, output);
+        Result.create(
+            target,
+            backup,
+            copyBackup(
+                backup.removeChainPositions(),
+                genesis,
+                output,
+                writer -> writer.writeCopy(target, /* requiresAllProofs= */ false)));
     output.print(result, result.formatText("Restored " + target + ". Now start the replica."));
   }
 
-  private static Result copyBackup(
-      Backup backup, Path target, Genesis genesis, boolean requiresAllProofs, OutputOptions output)
-      throws IOException {
-    Result result = Result.create(target, backup.getSnapshot());
+  private interface CopyStep {
+    BackupPrefix runCopy(BackupWriter writer) throws IOException;
+  }
+
+  private static BackupPrefix copyBackup(
+      Backup backup, Genesis genesis, OutputOptions output, CopyStep step) throws IOException {
+    long ledgerSize = backup.getSnapshot().frontier().getSize();
     try (ProgressBar progress = output.startProgressBar("copy")) {
-      backup.copyTo(
-          target,
-          genesis.getNetworkId(),
-          requiresAllProofs,
-          count -> progress.update(count, result.ledgerSize()));
+      return step.runCopy(
+          new BackupWriter(
+              backup, genesis.getNetworkId(), position -> progress.update(position, ledgerSize)));
     }
-    return result;
   }
 
   /** A new or restarted replica commits a few seconds before it writes its first snapshot. */
-  private static void awaitSnapshot(Path dataDirectory, Predicate<Backup> condition)
+  private static void awaitSnapshot(
+      Path dataDirectory, Duration timeout, Predicate<Backup> condition)
       throws InterruptedIOException {
     try {
       var _ =
           Polling.waitUntil(
               () -> Optional.ofNullable(Backup.find(dataDirectory)).filter(condition).isPresent(),
-              FIRST_SNAPSHOT_TIMEOUT);
+              timeout);
     } catch (InterruptedException _) {
       throw new InterruptedIOException(
           "interrupted while waiting for a snapshot in " + dataDirectory);

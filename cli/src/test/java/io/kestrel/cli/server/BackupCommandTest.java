@@ -1,7 +1,9 @@
 package io.kestrel.cli.server;
 
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.CommandResult;
@@ -15,6 +17,7 @@ import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.ExecutionPoint.ChainPoint;
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.ConfigurationProof;
@@ -22,18 +25,24 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
+import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
+import io.kestrel.storage.entries.SegmentCopier;
 import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -73,6 +82,9 @@ class BackupCommandTest {
   private TransferReceipt lastReceipt;
   private Path backup;
 
+  /** Backups from before the change of epoch, of less and of more than a segment. */
+  private final List<Path> earlierBackups = new ArrayList<>();
+
   @BeforeAll
   void createBackup(@TempDir Path directory) throws Exception {
     network = new EmbeddedNetwork(directory);
@@ -84,9 +96,11 @@ class BackupCommandTest {
     connection = profile.openConnection(ClientSettings.DEFAULT.withTimeout(TIMEOUT));
     bank = connection.openBank(7, 0, profile.readSigner());
     firstReceipt = settleTransfers(1);
+    createEarlierBackup("lagos-10", 1);
     for (int count = 0; count < TRANSFER_COUNT; count += WINDOW_SIZE) {
       lastReceipt = settleTransfers(WINDOW_SIZE);
     }
+    createEarlierBackup("lagos-11", TRANSFER_COUNT);
     // This gives the backup a configuration proof, and each admission causes a snapshot.
     Path memberFile = network.createReplica("lagos", "lagos-5");
     network.startReplica("lagos-5");
@@ -112,6 +126,27 @@ class BackupCommandTest {
     assertThat(creation.join()).startsWith("Wrote the backup");
   }
 
+  private void createEarlierBackup(String learnerName, long minSize) throws Exception {
+    network.runApprovedCommand(
+        "member", "add", network.createReplica("lagos", learnerName), "--no-wait");
+    assertThat(
+            Polling.waitUntil(
+                () ->
+                    Stream.ofNullable(Backup.find(network.getFile("lagos-1/data")))
+                        .anyMatch(newest -> newest.getSnapshot().frontier().getSize() > minSize),
+                TIMEOUT))
+        .isTrue();
+    network.runApprovedCommand("member", "remove", learnerName, "--no-wait");
+    earlierBackups.add(network.getFile("backup-" + minSize));
+    runCommand(
+        "backup",
+        "create",
+        earlierBackups.getLast(),
+        "--incremental",
+        "--config",
+        network.getFile("lagos-1"));
+  }
+
   @AfterAll
   void stopNetwork() {
     connection.close();
@@ -133,7 +168,96 @@ class BackupCommandTest {
                 network.getGenesisFile(),
                 "--checkpoint",
                 checkpoint.size() + ":" + checkpoint.root()))
-        .startsWith("The backup is valid");
+        .startsWith("The backup is valid")
+        .contains("certified: yes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void extendsAndVerifiesABackupIncrementally(
+      int backupIndex, @TempDir Path copy, @TempDir Path state) throws IOException {
+    PathUtils.copyDirectory(earlierBackups.get(backupIndex), copy);
+    Object[] verification = {
+      "backup", "verify", copy, "--genesis", network.getGenesisFile(), "--state-directory", state
+    };
+    assertThat(runCommand(verification)).doesNotContain("Not reread");
+
+    assertThat(extendBackup(copy).output().contains("Not reread: the entries below position 65536"))
+        .isEqualTo(backupIndex == 1);
+
+    assertThat(runCommand(verification)).contains("certified: yes").doesNotContain("proofs of");
+    assertThat(runCommand(verification))
+        .contains("Not reread: the configuration proofs of cluster 0 below epoch");
+    assertThat(runCommand("backup", "verify", copy, "--genesis", network.getGenesisFile()))
+        .doesNotContain("Not reread");
+    assertThat(Backup.open(copy).getSnapshot().sequence())
+        .isGreaterThanOrEqualTo(Backup.open(backup).getSnapshot().sequence());
+  }
+
+  @Test
+  void interruptedExtensionLeavesThePreviousBackup(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(earlierBackups.getFirst(), copy);
+    Object[] verification = {"backup", "verify", copy, "--genesis", network.getGenesisFile()};
+    String previous = runCommand(verification);
+    // This fails the write of the snapshot, which follows those of the entries and the proofs.
+    Path obstacle = Files.createDirectories(copy.resolve("snapshots/incomplete/file"));
+
+    assertThat(extendBackup(copy).exitCode()).isNotZero();
+    Files.write(findFile(copy, "proofs"), new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
+    assertThat(runCommand(verification)).isEqualTo(previous);
+
+    Files.delete(obstacle);
+    assertThat(extendBackup(copy).exitCode()).isZero();
+    assertThat(runCommand(verification)).isNotEqualTo(previous);
+  }
+
+  @Test
+  void extendsNoBackupThatLacksASegment(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(earlierBackups.getLast(), copy);
+    Files.delete(findFile(copy, ".segment"));
+
+    assertThat(extendBackup(copy).errorOutput()).contains("lacks the file with position=0");
+  }
+
+  @Test
+  void extendsNoBackupOfOtherEntries(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(earlierBackups.getFirst(), copy);
+    MerkleFrontier other = new MerkleFrontier();
+    other.append(new byte[1]);
+    try (SegmentCopier copier =
+        new SegmentCopier(
+            new FileSystemDirectory(backup.resolve("entries")),
+            new FileSystemDirectory(copy.resolve("entries")))) {
+      TreeHead head = Backup.open(backup).getSnapshot().frontier().getTreeHead();
+      assertThatThrownBy(() -> copier.copyEntries(other, head, _ -> {}))
+          .hasMessageContaining("expected the existing backup's");
+    }
+    assertThat(copy.resolve("entries").toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void rejectsACheckpointWithoutItsSignatures(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    SnapshotCertificate genuine = requireNonNull(Backup.open(copy).findCertificate());
+    SnapshotCertificate forged =
+        new SnapshotCertificate(
+            new Certified<>(genuine.checkpoint().statement(), new SignatureSet(List.of())),
+            genuine.proofs(),
+            genuine.consistencyProof());
+    Files.write(
+        findFile(copy, ".checkpoint"),
+        Frames.encode(Backup.open(copy).getSnapshot().sequence(), forged).toByteArray());
+
+    assertThat(
+            CommandResult.runCommand(
+                    "backup", "verify", copy, "--genesis", network.getGenesisFile())
+                .exitCode())
+        .isEqualTo(1);
+  }
+
+  private CommandResult extendBackup(Path directory) {
+    return CommandResult.runCommand(
+        "backup", "create", directory, "--incremental", "--config", network.getFile("lagos-1"));
   }
 
   @ParameterizedTest
@@ -501,8 +625,9 @@ class BackupCommandTest {
   @Test
   void independentMerkleLibraryComputesCertifiedRoot() throws Exception {
     assumeTrue(
-        Files.isDirectory(GO_LIBRARIES.resolve("src/golang.org/x/mod")),
-        "needs golang-golang-x-mod-dev");
+        Files.isDirectory(GO_LIBRARIES.resolve("src/golang.org/x/mod"))
+            && Files.isDirectory(GO_LIBRARIES.resolve("src/github.com/klauspost/compress")),
+        "needs golang-golang-x-mod-dev and golang-github-klauspost-compress-dev");
     Checkpoint checkpoint = lastReceipt.getCheckpoint();
     ProcessBuilder builder =
         new ProcessBuilder(

@@ -48,11 +48,15 @@ import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.LatencyHistogram;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -208,6 +212,11 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   public void setDraining(boolean draining) {
     state.setDraining(draining);
     sessions.pushStateChange();
+  }
+
+  /** Calls {@code callback} with a certified checkpoint of at least {@code minSize} entries. */
+  public Cancellable awaitCheckpoint(long minSize, Consumer<Certified<Checkpoint>> callback) {
+    return certifier.awaitCheckpoint(minSize, callback);
   }
 
   /** Returns whether a client waits here for a receipt that is likely to come. */

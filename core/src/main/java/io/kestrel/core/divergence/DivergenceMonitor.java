@@ -80,7 +80,8 @@ public final class DivergenceMonitor {
     EpochKeys epochKeys = new EpochKeys(directory.getIdentityKey(), storage.epochKeys());
     publisher = new ReportPublisher(signing, epochKeys, directory, environment.network());
     executor.addListener(ownDigests);
-    sync.setSnapshotListener(ownDigests::onSnapshotStored);
+    sync.addSnapshotListener(
+        (manifest, point) -> ownDigests.onSnapshotStored(manifest, point.cut()));
   }
 
   /** Applies the repair that stopped the previous replica. Called before any state is restored. */

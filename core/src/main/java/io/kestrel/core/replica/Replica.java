@@ -195,6 +195,15 @@ public final class Replica {
     health.setHostProbe(probe);
   }
 
+  /**
+   * Stores a certified checkpoint with each snapshot, for backups. Called before {@link #start}.
+   */
+  public void enableSnapshotCertificates(ReplicaStorage storage) {
+    sync.addSnapshotListener(
+        new SnapshotCertifier(state.chains.getOwnClusterId(), api, storage, environment.workers())
+            ::onSnapshotStored);
+  }
+
   /** Recovers the state on disk, then joins the network. */
   public void start() {
     environment.network().start(createDispatcher());

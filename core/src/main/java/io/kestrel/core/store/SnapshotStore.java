@@ -1,5 +1,6 @@
 package io.kestrel.core.store;
 
+import io.kestrel.protocol.codec.Encodable;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ public interface SnapshotStore {
   default void write(long sequence, byte[] snapshot) {
     write(sequence, snapshot, snapshot.length);
   }
+
+  /** Durably stores the certificate of a snapshot, until that snapshot is deleted. */
+  void writeCertificate(long sequence, Encodable certificate);
 
   /** Returns the stored sequence numbers in ascending order. */
   List<Long> listSequences();

@@ -60,7 +60,6 @@ import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.BatchHeader;
-import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Operation;
@@ -288,9 +287,9 @@ public final class StateSync implements ExecutionListener {
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
 
-  /** Reports each durable snapshot, whether taken, restored or installed, with its cut. */
-  public void setSnapshotListener(BiConsumer<SnapshotManifest, CutId> listener) {
-    archive.setListener(listener);
+  /** Reports each durable snapshot, whether taken, restored or installed, with its point. */
+  public void addSnapshotListener(BiConsumer<SnapshotManifest, ExecutionPoint> listener) {
+    archive.addListener(listener);
   }
 
   public SnapshotFetcher getSnapshotFetcher() {

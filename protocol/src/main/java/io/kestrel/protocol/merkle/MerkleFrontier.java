@@ -1,5 +1,6 @@
 package io.kestrel.protocol.merkle;
 
+import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -85,6 +86,28 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
     }
     System.arraycopy(currentNode, 0, nodesByLevel, level * Hash.SIZE, Hash.SIZE);
     size++;
+  }
+
+  /** Appends the entries of {@code subtree}, whose largest node must be aligned at this size. */
+  public void appendSubtree(MerkleFrontier subtree) {
+    for (int level = Long.SIZE - 1; level >= 0; level--) {
+      if (subtree.hasNode(level)) {
+        appendNode(level, Hash.fromBytes(subtree.copyNode(level)));
+      }
+    }
+  }
+
+  /** Appends a perfect subtree by its root. The size must be a multiple of its entry count. */
+  public void appendNode(int level, Hash root) {
+    InvariantViolation.check(
+        Long.numberOfTrailingZeros(size) >= level, "the subtree is not aligned");
+    root.copyTo(currentNode, 0);
+    int parentLevel = level;
+    for (; hasNode(parentLevel); parentLevel++) {
+      MerkleHashes.hashChildren(digest, nodesByLevel, parentLevel * Hash.SIZE, currentNode);
+    }
+    System.arraycopy(currentNode, 0, nodesByLevel, parentLevel * Hash.SIZE, Hash.SIZE);
+    size += 1L << level;
   }
 
   public long getSize() {

@@ -7,8 +7,8 @@ import io.kestrel.storage.disk.DiskFile;
 import java.util.Arrays;
 
 /**
- * Compares the Merkle nodes and the indexes of consecutive files, from position 0, with their
- * entries.
+ * Compares the Merkle nodes and the indexes of consecutive files, from the start of a segment, with
+ * their entries.
  */
 final class DerivedDataVerifier {
   private static final SegmentLayout LAYOUT = SegmentLayout.DEFAULT;
@@ -17,8 +17,8 @@ final class DerivedDataVerifier {
 
   private SegmentIndex expectedIndex = new SegmentIndex(LAYOUT, 0);
 
-  void startFile() {
-    expectedIndex = new SegmentIndex(LAYOUT, frontier.getSize());
+  void startFile(long start) {
+    expectedIndex = new SegmentIndex(LAYOUT, start);
   }
 
   void verifyBlock(StoredBlock block, int frameBytes) {

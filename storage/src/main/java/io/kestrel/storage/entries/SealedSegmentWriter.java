@@ -65,10 +65,20 @@ public final class SealedSegmentWriter {
           "the entries from position=%d have end=%d, expected %d"
               .formatted(position, block.getEnd(), end));
     }
+    appendBlock(block);
+  }
+
+  /** Returns the tree of the segment's entries so far. */
+  MerkleFrontier getFrontier() {
+    return frontier;
+  }
+
+  /** Only the last block of a partial file may be short. */
+  void appendBlock(EntryBlock block) {
     byte[] nodes = StoredBlock.computeNodes(layout, block.readEntries(), frontier);
     writeFrame(new StoredBlock(block.compressEntries(), nodes));
-    index.addBlock(end, sizeBytes, nodes);
-    position = end;
+    position = block.getEnd();
+    index.addBlock(position, sizeBytes, nodes);
   }
 
   /** Ends the file after its last block, and returns the segment's Merkle root. */

@@ -22,7 +22,7 @@ public record SegmentLayout(int blockLevel, int segmentLevel) {
     return ((position >>> blockLevel) + 1) << blockLevel;
   }
 
-  long getSegmentStart(long position) {
+  public long getSegmentStart(long position) {
     return position >>> segmentLevel << segmentLevel;
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
@@ -51,10 +52,13 @@ public final class SegmentScanner {
 
   private final EntryVisitor visitor;
   private final DerivedDataVerifier derivedData = new DerivedDataVerifier();
+  private final PositionRange range;
   private long nextPosition;
 
-  private SegmentScanner(EntryVisitor visitor) {
+  private SegmentScanner(PositionRange range, EntryVisitor visitor) {
     this.visitor = visitor;
+    this.range = range;
+    nextPosition = SegmentLayout.DEFAULT.getSegmentStart(range.start());
   }
 
   /**
@@ -63,20 +67,47 @@ public final class SegmentScanner {
    * @throws UncheckedIOException at the first position that is missing or damaged
    */
   public static long scanEntries(Directory directory, EntryVisitor visitor) {
-    return scanEntries(directory, 0, visitor);
+    return scanEntries(directory, new PositionRange(0, Long.MAX_VALUE), visitor);
   }
 
-  /** Does the same from {@code firstPosition}, at which a segment starts. */
-  public static long scanEntries(Directory directory, long firstPosition, EntryVisitor visitor) {
-    SegmentScanner scanner = new SegmentScanner(visitor);
-    scanner.nextPosition = firstPosition;
+  /**
+   * Does the same for the stored prefix of {@code range}, and returns its end. It reads no other
+   * segment.
+   */
+  public static long scanEntries(Directory directory, PositionRange range, EntryVisitor visitor) {
+    return scanFiles(directory, listFiles(directory), range, visitor);
+  }
+
+  /**
+   * Returns the first position of a whole segment below {@code end} that no sealed file's name
+   * covers, or {@code end}.
+   */
+  public static long findMissingFile(Directory directory, long end) {
+    long position = 0;
+    for (SegmentFile file : SegmentFile.listSealedFiles(directory)) {
+      position = file.start() == position ? file.end() : position;
+    }
+    return position < SegmentLayout.DEFAULT.getSegmentStart(end) ? position : end;
+  }
+
+  /** Returns the files by their start. That is also the end of a partial one. */
+  static NavigableMap<Long, SegmentFile> listFiles(Directory directory) {
     // Partial files are listed first, so that a file that is being sealed appears at least once.
     NavigableMap<Long, SegmentFile> files = new TreeMap<>();
     for (long start : FileNames.listNumbers(directory, SegmentFile.PARTIAL_SUFFIX)) {
       files.put(start, new SegmentFile(start, start, null));
     }
     SegmentFile.listSealedFiles(directory).forEach(file -> files.put(file.start(), file));
-    for (SegmentFile file : files.tailMap(firstPosition).values()) {
+    return files;
+  }
+
+  static long scanFiles(
+      Directory directory,
+      NavigableMap<Long, SegmentFile> files,
+      PositionRange range,
+      EntryVisitor visitor) {
+    SegmentScanner scanner = new SegmentScanner(range, visitor);
+    for (SegmentFile file : files.subMap(scanner.nextPosition, range.end()).values()) {
       scanner.expectPosition(file.start());
       if (!scanner.visitFile(directory, file)) {
         // A running replica has sealed the file since the listing.
@@ -106,8 +137,11 @@ public final class SegmentScanner {
         return false;
       }
       sizeBytes = content.getSize();
-      derivedData.startFile();
+      derivedData.startFile(file.start());
       intactBytes = RecordFile.visitFile(content, sizeBytes, this::visitFrame);
+      if (nextPosition == range.end()) {
+        return true;
+      }
       isTorn = !isSealed && endsInsideFrame(content, intactBytes, sizeBytes);
       if (isSealed) {
         expectPosition(file.end());
@@ -160,12 +194,14 @@ public final class SegmentScanner {
   }
 
   private void visitFrame(ByteReader frame) {
-    if (StoredBlock.isBlock(frame)) {
+    if (StoredBlock.isBlock(frame) && nextPosition < range.end()) {
       int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
       StoredBlock block = StoredBlock.decode(frame);
       expectPosition(block.getStart());
-      for (; nextPosition < block.getEnd(); nextPosition++) {
-        visitor.visitEntry(nextPosition, block.getEntry(nextPosition));
+      for (; nextPosition < Math.min(block.getEnd(), range.end()); nextPosition++) {
+        if (nextPosition >= range.start()) {
+          visitor.visitEntry(nextPosition, block.getEntry(nextPosition));
+        }
       }
       // After the entries, whose own findings are more precise.
       if (visitor.verifiesDerivedData()) {

@@ -4,6 +4,7 @@ import io.kestrel.core.store.PackedEntries;
 import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.StorageThreads;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ public final class OfflineIndexer implements EntrySink, AutoCloseable {
   private MerkleFrontier frontier = new MerkleFrontier();
 
   private long size;
+  private Set<IdRun> retainedRuns = Set.of();
 
   /**
    * Continues after the runs that {@code directory} has from position 0.
@@ -50,6 +52,29 @@ public final class OfflineIndexer implements EntrySink, AutoCloseable {
     return size;
   }
 
+  /** Keeps the files of the current runs after they are merged. */
+  public void retainCurrentRuns() {
+    retainedRuns = Set.copyOf(listRuns());
+  }
+
+  /** Returns the durable runs from position 0, in ascending order. */
+  public List<IdRun> listRuns() {
+    return store.listLocalRuns();
+  }
+
+  /** Returns what {@link FileIdStore#findPositions} does. Thread-safe. */
+  public long[] findPositions(List<TransferKey> keys) {
+    return store.findPositions(keys);
+  }
+
+  /** Durably deletes all runs but {@code runs}, and continues after those. */
+  public void deleteOtherRuns(List<IdRun> runs) {
+    store.suspendIndexing(runs);
+    size = runs.isEmpty() ? 0 : runs.getLast().end();
+    store.reset(size);
+    store.resumeIndexing();
+  }
+
   @Override
   public void append(byte[] buffer, int offset, int length) {
     frontier.append(buffer, offset, length);
@@ -57,8 +82,8 @@ public final class OfflineIndexer implements EntrySink, AutoCloseable {
     size++;
     if (frontier.getSize() == store.getRangeEntryCount()) {
       // The first step merges nothing, so that the range's own run is reported.
-      for (long limit = 0; store.isMaintenanceDue(limit, Set.of()); limit = mergeLimit) {
-        var _ = store.runMaintenanceStep(limit, Set.of());
+      for (long limit = 0; store.isMaintenanceDue(limit, retainedRuns); limit = mergeLimit) {
+        var _ = store.runMaintenanceStep(limit, retainedRuns);
         store.listLocalRuns().stream().filter(reportedRuns::add).forEach(onRun);
       }
       frontier = new MerkleFrontier();

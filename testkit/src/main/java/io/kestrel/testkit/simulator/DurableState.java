@@ -171,6 +171,11 @@ final class DurableState {
     }
 
     @Override
+    public void writeCertificate(long sequence, Encodable certificate) {
+      delegate.writeCertificate(sequence, certificate);
+    }
+
+    @Override
     public List<Long> listSequences() {
       return delegate.listSequences();
     }

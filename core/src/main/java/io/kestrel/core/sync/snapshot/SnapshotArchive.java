@@ -8,6 +8,7 @@ import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SnapshotOffer;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -47,7 +48,7 @@ public final class SnapshotArchive {
   private final CutExecutor executor;
   private final Scheduler scheduler;
   private final Workers workers;
-  private BiConsumer<SnapshotManifest, CutId> listener = (_, _) -> {};
+  private final List<BiConsumer<SnapshotManifest, ExecutionPoint>> listeners = new ArrayList<>();
   private CutId prunedCut = CutId.GENESIS;
   private boolean isPruneOverdue;
 
@@ -59,8 +60,8 @@ public final class SnapshotArchive {
     this.workers = workers;
   }
 
-  public void setListener(BiConsumer<SnapshotManifest, CutId> newListener) {
-    listener = newListener;
+  public void addListener(BiConsumer<SnapshotManifest, ExecutionPoint> listener) {
+    listeners.add(listener);
   }
 
   /** Returns the ledger size of the newest snapshot; 0 if there is none. */
@@ -80,7 +81,7 @@ public final class SnapshotArchive {
       snapshots.lastEntry().getValue().lastUseNanos = nowNanos;
     }
     snapshots.put(manifest.sequence(), new StoredSnapshot(manifest, point, nowNanos));
-    listener.accept(manifest, point.cut());
+    listeners.forEach(listener -> listener.accept(manifest, point));
   }
 
   /**

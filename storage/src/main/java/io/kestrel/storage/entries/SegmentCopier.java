@@ -1,0 +1,180 @@
+package io.kestrel.storage.entries;
+
+import io.kestrel.core.store.EntryBlock;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileNames;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Copies a ledger's entries as sealed segments, on all cores. The copy stays in temporary files
+ * until {@link #publishFiles}, so one that fails its verification changes nothing.
+ */
+public final class SegmentCopier implements AutoCloseable {
+  private static final SegmentLayout LAYOUT = SegmentLayout.DEFAULT;
+  private static final String TEMPORARY_SUFFIX = ".incomplete";
+
+  private final Directory source;
+  private final Directory target;
+  private final NavigableMap<Long, SegmentFile> sourceFiles;
+  private final List<PositionRange> ranges = new ArrayList<>();
+  private long firstPosition;
+
+  public SegmentCopier(Directory source, Directory target) {
+    this.source = source;
+    this.target = target;
+    sourceFiles = SegmentScanner.listFiles(source);
+    deleteTemporaryFiles();
+  }
+
+  /**
+   * Copies the entries that the target lacks, from the start of their first segment.
+   *
+   * @param existing the entries that the target has
+   * @param onProgress receives the end of each copied segment
+   * @throws VerificationException unless the source continues {@code existing} to {@code expected}
+   */
+  public void copyEntries(MerkleFrontier existing, TreeHead expected, LongConsumer onProgress) {
+    firstPosition = LAYOUT.getSegmentStart(existing.getSize());
+    for (long start = firstPosition; start < expected.size(); start = LAYOUT.getSegmentEnd(start)) {
+      ranges.add(new PositionRange(start, Math.min(expected.size(), LAYOUT.getSegmentEnd(start))));
+    }
+    MerkleFrontier frontier = MerkleFrontier.load(existing, firstPosition);
+    // One further thread covers the waits for the disk.
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors() + 1)) {
+      Deque<CompletableFuture<MerkleFrontier>> copies = new ArrayDeque<>();
+      ranges.forEach(
+          range ->
+              copies.add(
+                  CompletableFuture.supplyAsync(() -> copySegment(range, existing), threads)));
+      try {
+        while (!copies.isEmpty()) {
+          frontier.appendSubtree(copies.remove().join());
+          onProgress.accept(frontier.getSize());
+        }
+      } catch (CompletionException exception) {
+        copies.forEach(copy -> copy.cancel(false));
+        throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+      }
+    }
+    if (!frontier.getTreeHead().equals(expected)) {
+      throw new VerificationException(
+          "the entries have %s, expected the snapshot's %s"
+              .formatted(frontier.getTreeHead(), expected));
+    }
+  }
+
+  /** Durably gives the copies their names. Each entry of the target stays readable throughout. */
+  public void publishFiles() {
+    Set<String> names = new HashSet<>();
+    for (PositionRange range : ranges) {
+      String name =
+          isWholeSegment(range)
+              ? new SegmentFile(range.start(), range.end(), null).getName()
+              : SegmentFile.getPartialName(range.start());
+      target.rename(FileNames.formatName(range.start(), TEMPORARY_SUFFIX), name);
+      names.add(name);
+    }
+    target.sync();
+
+    // The former partial file, and what an interrupted copy of a longer ledger has left.
+    String firstName = FileNames.formatName(firstPosition, "");
+    Stream.of(SegmentFile.PARTIAL_SUFFIX, SegmentFile.SEALED_SUFFIX)
+        .flatMap(suffix -> target.listFiles(suffix).stream())
+        .filter(name -> name.compareTo(firstName) >= 0 && !names.contains(name))
+        .forEach(target::delete);
+    target.sync();
+  }
+
+  @Override
+  public void close() {
+    deleteTemporaryFiles();
+  }
+
+  private void deleteTemporaryFiles() {
+    target.listFiles(TEMPORARY_SUFFIX).forEach(target::delete);
+  }
+
+  /** Returns the tree of the copied entries. */
+  private MerkleFrontier copySegment(PositionRange range, MerkleFrontier existing) {
+    String name = FileNames.formatName(range.start(), TEMPORARY_SUFFIX);
+    try (DiskFile file = target.openForWriting(name)) {
+      SealedSegmentWriter writer =
+          new SealedSegmentWriter(
+              LAYOUT,
+              range.start() >>> LAYOUT.segmentLevel(),
+              (frame, offset) -> writeFrame(file, frame, offset));
+      List<byte[]> entries = new ArrayList<>();
+      long end =
+          SegmentScanner.scanFiles(
+              source,
+              sourceFiles,
+              range,
+              (position, entry) -> {
+                entries.add(entry);
+                if (position + 1 == existing.getSize()) {
+                  verifyPrefix(existing, writer.getFrontier(), entries);
+                }
+                if (position + 1 == Math.min(range.end(), LAYOUT.getBlockEnd(position))) {
+                  writer.appendBlock(EntryBlock.copyOf(position + 1 - entries.size(), entries));
+                  entries.clear();
+                }
+              });
+      if (end != range.end()) {
+        throw new VerificationException(
+            "the entries from position=%d to position=%d are missing or damaged"
+                .formatted(end, range.end()));
+      }
+      if (isWholeSegment(range)) {
+        var _ = writer.finishSegment();
+      }
+      file.sync();
+      target.evictFromCache(name);
+      return writer.getFrontier();
+    }
+  }
+
+  /** A large sync would delay the log of a replica on the same disk. */
+  private static void writeFrame(DiskFile file, ByteWriter frame, long offset) {
+    file.write(offset, frame);
+    if ((offset + frame.getSize()) / DiskFile.WRITEBACK_BYTES
+        != offset / DiskFile.WRITEBACK_BYTES) {
+      file.startWriteback();
+    }
+  }
+
+  private static void verifyPrefix(
+      MerkleFrontier existing, MerkleFrontier blocks, List<byte[]> lastEntries) {
+    MerkleFrontier actual =
+        MerkleFrontier.load(existing, LAYOUT.getSegmentStart(existing.getSize()));
+    actual.appendSubtree(blocks);
+    lastEntries.forEach(actual::append);
+    if (!actual.getRoot().equals(existing.getRoot())) {
+      throw new VerificationException(
+          "the entries have %s, expected the existing backup's %s"
+              .formatted(actual.getTreeHead(), existing.getTreeHead()));
+    }
+  }
+
+  private static boolean isWholeSegment(PositionRange range) {
+    return range.end() == LAYOUT.getSegmentEnd(range.start());
+  }
+}
