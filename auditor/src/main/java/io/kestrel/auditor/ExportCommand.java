@@ -61,8 +61,7 @@ final class ExportCommand implements Callable<Integer> {
     try (file;
         FileChannel channel = FileChannel.open(partialFile);
         ProgressBar progress = output.startProgressBar("export")) {
-      LedgerCsvWriter csv =
-          new LedgerCsvWriter(genesis, file, /* hasCommandColumns= */ true);
+      LedgerCsvWriter csv = new LedgerCsvWriter(genesis, file, /* hasCommandColumns= */ true);
       entryCount = writeRows(genesis, csv, progress);
       csv.flush();
       channel.force(true);
@@ -76,7 +75,8 @@ final class ExportCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private long writeRows(Genesis genesis, LedgerCsvWriter csv, ProgressBar progress) {
+  private long writeRows(Genesis genesis, LedgerCsvWriter csv, ProgressBar progress)
+      throws IOException {
     long estimatedCount = FileStorage.estimateEntryCount(source.getDataDirectory());
     return ExportVerifier.scanEntries(
         genesis,
