@@ -7,7 +7,7 @@ import {
   encodeUnsigned,
   VERSION,
 } from "./codec.js";
-import type { Configuration } from "./configuration.js";
+import { readConfiguration, type Configuration } from "./configuration.js";
 import { computeHash, Domain } from "./crypto.js";
 
 interface OperatorsTable {
@@ -96,6 +96,21 @@ export function parseBootstrapList(text: string): string[] {
     }
     return fields.slice(1, 2);
   });
+}
+
+/** Returns the `trustedConfiguration` of `region` in the text of a `pins.txt`, if it has one. */
+export function parsePin(
+  text: string,
+  genesis: Genesis,
+  region: string,
+): Configuration | undefined {
+  for (const line of text.split("\n")) {
+    const [name, networkId, encoded = ""] = line.trim().split(/\s+/);
+    if (name === region && networkId === genesis.networkId.toString("hex")) {
+      return readConfiguration(new ByteReader(Buffer.from(encoded, "base64")));
+    }
+  }
+  return undefined;
 }
 
 function parseKey(hex: string): Buffer {

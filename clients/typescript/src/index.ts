@@ -4,7 +4,7 @@ export { VerificationError } from "./codec.js";
 export type { Configuration } from "./configuration.js";
 export { SigningContext } from "./crypto.js";
 export { ResultCode } from "./entry.js";
-export { parseBootstrapList, parseGenesis, type Genesis } from "./genesis.js";
+export { parseBootstrapList, parseGenesis, parsePin, type Genesis } from "./genesis.js";
 export { verifyReceipt, type Checkpoint, type ProvenRange } from "./receipt.js";
 export type { Outcome, Recorded, Unrecorded } from "./submission.js";
 export type { PaymentKeys, Transfer } from "./transfer.js";

@@ -5,6 +5,7 @@ import { ByteReader, VerificationError } from "../src/codec.js";
 import { readConfiguration, verifyConfigurationProof } from "../src/configuration.js";
 import { computeHash, Domain, SigningContext } from "../src/crypto.js";
 import { decodeTransferEntry } from "../src/entry.js";
+import { parsePin } from "../src/genesis.js";
 import { decodeCheckpoint, decodeRange, verifyRange, verifyReceipt } from "../src/receipt.js";
 import { encodeItem } from "../src/transfer.js";
 
@@ -146,4 +147,13 @@ test("rejects array-like entries with a hidden element, and array-like signature
     () => verifyReceipt(context, configuration, { ...checkpoint, signatures }, range),
     VerificationError,
   );
+});
+
+test("reads the pin of its own network and region", () => {
+  const genesis = { networkId: getVector("network_id"), regions: new Map() };
+  const encoded = getVector("configuration").toString("base64");
+  const text = `# comment\nlima 00 ${encoded}\nlagos ${genesis.networkId.toString("hex")} ${encoded}`;
+
+  assert.deepEqual(parsePin(text, genesis, "lagos"), firstConfiguration);
+  assert.equal(parsePin(text, genesis, "lima"), undefined);
 });

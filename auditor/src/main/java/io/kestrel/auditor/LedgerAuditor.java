@@ -283,7 +283,7 @@ final class LedgerAuditor implements AutoCloseable {
       for (Entry entry : decodedEntries) {
         TransferKey duplicateKey =
             entry instanceof TransferEntry transfer ? transfer.findDuplicateKey() : null;
-        if (duplicateKey != null) {
+        if (duplicateKey != null && auditedKeys.findPosition(duplicateKey) < 0) {
           duplicateFinder.requireKey(duplicateKey, position);
         }
         returnChecker.addEntry(position++, entry);

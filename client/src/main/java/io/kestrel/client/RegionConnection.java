@@ -15,6 +15,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Names;
+import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.genesis.RecoverySignatures;
 import io.kestrel.protocol.membership.Configuration;
@@ -85,13 +86,13 @@ public final class RegionConnection implements AutoCloseable {
 
   /**
    * Does the same with the {@code genesis.bin} that is written beside {@code genesis.toml}, and the
-   * {@code bootstrap.txt} in the same directory, if there is one.
+   * files of {@link Builder#readFilesBeside}.
    */
   public static Builder builder(Path genesisFile, String regionName) throws IOException {
     try {
       return builder(
               ByteReader.decode(Files.readAllBytes(genesisFile), Genesis::decode), regionName)
-          .bootstrapList(BootstrapList.readBeside(genesisFile));
+          .readFilesBeside(genesisFile);
     } catch (DecodeException exception) {
       throw new IOException(
           "%s: %s; expected the binary genesis.bin, not genesis.toml"
@@ -196,6 +197,15 @@ public final class RegionConnection implements AutoCloseable {
       }
       this.genesis = genesis;
       this.regionName = regionName;
+    }
+
+    /**
+     * Reads the {@code bootstrap.txt} and the trusted {@code pins.txt} in the directory of {@code
+     * genesisFile}, if they exist.
+     */
+    public Builder readFilesBeside(Path genesisFile) throws IOException {
+      PinList.readBeside(genesisFile, genesis).configurations().forEach(this::pinnedConfiguration);
+      return bootstrapList(BootstrapList.readBeside(genesisFile));
     }
 
     /** Sets the network's stable addresses, which are used like {@link #seedAddresses}. */

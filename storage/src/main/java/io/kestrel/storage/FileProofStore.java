@@ -59,11 +59,13 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   FileProofStore(Directory directory) {
     this.directory = directory;
     proofFile = directory.openForWriting(PROOF_FILE_NAME);
+    long fileBytes = proofFile.getSize();
     locationFile =
         new RecordFile(
             directory,
             LOCATION_FILE_NAME,
-            record -> endOffset = visitLocations(record, this::setLocation));
+            record ->
+                endOffset = visitLocations(record, location -> loadLocation(location, fileBytes)));
     directory.sync();
     ByteReader frame;
     while ((frame = readFrame(endOffset)) != null) {
@@ -203,6 +205,14 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
     long listedEndOffset = reader.readLong();
     reader.readList(Integer.MAX_VALUE, Location::decode).forEach(visitor);
     return listedEndOffset;
+  }
+
+  /** A proof that a truncation has removed is missing at once, without a read. */
+  private void loadLocation(Location location, long fileBytes) {
+    setLocation(
+        location.fileOffset() < fileBytes
+            ? location
+            : new Location(location.clusterId(), location.epoch(), ABSENT));
   }
 
   private void recordAppend(ConfigurationProof proof, int frameBytes) {

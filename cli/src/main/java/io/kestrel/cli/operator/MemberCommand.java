@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       MemberListCommand.class,
       MemberHistoryCommand.class,
+      MemberPinsCommand.class,
       MemberCommand.Add.class,
       MemberCommand.Remove.class,
       MemberCommand.Replace.class,

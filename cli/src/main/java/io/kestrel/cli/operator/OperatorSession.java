@@ -21,8 +21,10 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.MemberFile;
+import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ final class OperatorSession implements AutoCloseable {
   record Listing(Membership value, boolean isStale) {}
 
   private final String region;
+  private final Path genesisFile;
   private final TimeoutOption timeout;
   private final PrivateKey key;
   private final RegionConnection connection;
@@ -55,6 +58,7 @@ final class OperatorSession implements AutoCloseable {
     }
     this.timeout = timeout;
     region = profile.region();
+    genesisFile = profile.genesisFile();
     key = KeyFiles.readPrivateKey(profile.keyFile());
     connection = profile.openConnection(ClientSettings.DEFAULT.withTimeout(timeout.getTimeout()));
     operator =
@@ -170,6 +174,10 @@ final class OperatorSession implements AutoCloseable {
       query.setFirstIndex(page.value().getNextIndex());
     } while (query.getFirstIndex() != 0);
     return pages.clearNextIndex().build();
+  }
+
+  Genesis readGenesis() {
+    return GenesisFile.read(genesisFile);
   }
 
   Hash getNetworkId() {

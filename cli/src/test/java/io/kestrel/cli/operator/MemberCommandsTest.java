@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.MemberFile;
+import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.local.PortReservations;
+import io.kestrel.support.GenesisFile;
 import io.kestrel.support.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,6 +118,26 @@ class MemberCommandsTest extends OperatorTestBase {
         .containsExactly("lagos-2", "lagos-3", "lagos-4", "lagos-5");
     assertThat(PinnedConfiguration.parse(history.at("/0/pin").asString()).epoch())
         .isEqualTo(history.at("/0/epoch").asLong());
+    assertPinsAreUsed(PinnedConfiguration.parse(history.at("/0/pin").asString()));
+  }
+
+  private void assertPinsAreUsed(PinnedConfiguration expected) throws IOException {
+    ReplicaConfiguration replica = network.readConfiguration("lagos-5");
+    Path pinFile = replica.genesisFile().resolveSibling(PinList.FILE_NAME);
+    Genesis genesis = GenesisFile.read(replica.genesisFile());
+    String pins = runCommand(network.addProfile("member", "pins"));
+
+    Files.writeString(pinFile, pins);
+    assertThat(replica.createSettings(genesis).pinnedConfiguration()).isEqualTo(expected);
+    assertThat(runCommand(network.addProfile("member", "pins"))).isEqualTo(pins);
+
+    Files.writeString(
+        pinFile, pins.replace(genesis.getNetworkId().toString(), Hash.ZERO.toString()));
+    assertThat(replica.createSettings(genesis).pinnedConfiguration()).isNull();
+
+    Files.writeString(pinFile, pins.substring(0, pins.length() / 2));
+    assertThatThrownBy(() -> runCommand(network.addProfile("member", "list")))
+        .hasMessageContaining("pins.txt: line 2");
   }
 
   @Test

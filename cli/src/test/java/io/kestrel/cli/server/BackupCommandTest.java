@@ -136,7 +136,7 @@ class BackupCommandTest {
                         .anyMatch(newest -> newest.getSnapshot().frontier().getSize() > minSize),
                 TIMEOUT))
         .isTrue();
-    network.runApprovedCommand("member", "remove", learnerName, "--no-wait");
+
     earlierBackups.add(network.getFile("backup-" + minSize));
     runCommand(
         "backup",

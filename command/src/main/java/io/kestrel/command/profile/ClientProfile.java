@@ -6,7 +6,6 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
 import io.kestrel.protocol.crypto.KeyFiles;
-import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
@@ -83,7 +82,7 @@ public record ClientProfile(
     LibraryPreloader.waitUntilLoaded();
     try {
       return RegionConnection.builder(genesis, region)
-          .bootstrapList(BootstrapList.readBeside(genesisFile))
+          .readFilesBeside(genesisFile)
           .seedAddresses(seedAddresses)
           .settings(settings)
           .stateFile(stateFile)

@@ -1,16 +1,26 @@
 package io.kestrel.core.store;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import com.github.luben.zstd.util.ZstdVersion;
 import io.kestrel.protocol.codec.DecodeException;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Zstandard, for one block of entries at a time. Thread-safe. */
 @SuppressWarnings("restricted") // The launcher enables native access.
 final class BlockCompression {
-  private static final int LEVEL = 1;
+  /** Level 1 saves 8% more, and decompresses half as fast; see journal/backfill-rate.md. */
+  private static final int LEVEL = -1;
+
+  // Creating a context costs more than a block. There are at most as many as concurrent calls.
+  private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
+  private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
   static {
     try {
@@ -26,9 +36,12 @@ final class BlockCompression {
 
   static byte[] compressBytes(byte[] buffer, int offset, int length) {
     byte[] output = new byte[(int) Zstd.compressBound(length)];
-    long outputLength =
-        Zstd.compressByteArray(output, 0, output.length, buffer, offset, length, LEVEL);
-    return Arrays.copyOf(output, (int) outputLength);
+    ZstdCompressCtx context =
+        Objects.requireNonNullElseGet(
+            COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
+    int outputLength = context.compressByteArray(output, 0, output.length, buffer, offset, length);
+    COMPRESSORS.push(context);
+    return Arrays.copyOf(output, outputLength);
   }
 
   /**
@@ -36,11 +49,15 @@ final class BlockCompression {
    */
   static void decompressBytes(
       byte[] buffer, int offset, int length, byte[] output, int outputLength) {
-    long actualLength;
+    ZstdDecompressCtx context =
+        Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    int actualLength;
     try {
-      actualLength = Zstd.decompressByteArray(output, 0, outputLength, buffer, offset, length);
+      actualLength = context.decompressByteArray(output, 0, outputLength, buffer, offset, length);
     } catch (ZstdException exception) {
       throw new DecodeException("compressed block is invalid: " + exception.getMessage());
+    } finally {
+      DECOMPRESSORS.push(context);
     }
     if (actualLength != outputLength) {
       throw new DecodeException(

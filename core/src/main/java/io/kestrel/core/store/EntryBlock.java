@@ -121,6 +121,10 @@ public final class EntryBlock implements Encodable {
     return start;
   }
 
+  public int getEntryCount() {
+    return entryCount;
+  }
+
   public long getEnd() {
     return start + entryCount;
   }

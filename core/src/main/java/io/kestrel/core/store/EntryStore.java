@@ -56,6 +56,11 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
     return PackedEntries.copyOf(readEntries(range, maxBytes));
   }
 
+  /** Does what {@link #readEntries} does, in compressed blocks for a peer. */
+  default EntryBlocks readCompressedEntries(PositionRange range, int maxBytes) {
+    return EntryBlocks.copyOf(readEntries(range, maxBytes));
+  }
+
   /**
    * Returns a number that changes whenever entries that were readable may have been replaced. What
    * was derived from them under another revision is obsolete. Thread-safe.

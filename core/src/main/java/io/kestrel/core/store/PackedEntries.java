@@ -4,7 +4,6 @@ import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
-import io.kestrel.protocol.codec.Encodable;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +13,7 @@ import java.util.RandomAccess;
  * Consecutive entries in one buffer, each after its length as a varint. A backfill moves millions
  * of entries a second, and an array for each would multiply the collector's pauses.
  */
-public final class PackedEntries extends AbstractList<byte[]> implements RandomAccess, Encodable {
+public final class PackedEntries extends AbstractList<byte[]> implements RandomAccess {
   private final byte[] buffer;
 
   /** The offset of each entry's length, followed by the end of the last entry. */
@@ -63,26 +62,6 @@ public final class PackedEntries extends AbstractList<byte[]> implements RandomA
     Builder builder = new Builder(new ByteWriter());
     entries.forEach(entry -> builder.append(entry, 0, entry.length));
     return builder.build();
-  }
-
-  /** Decodes at most {@code maxCount} entries. The result shares the buffer of {@code reader}. */
-  public static PackedEntries decode(ByteReader reader, int maxCount) {
-    int entryCount = reader.readNonNegativeInt("entryCount");
-    if (entryCount > Math.min(maxCount, reader.getRemaining())) {
-      throw new DecodeException(
-          "entryCount=%d, expected at most %d"
-              .formatted(entryCount, Math.min(maxCount, reader.getRemaining())));
-    }
-    return new PackedEntries(reader, entryCount);
-  }
-
-  @Override
-  public void encode(ByteWriter writer) {
-    writer.writeInt(size()).writeRaw(buffer, offsets[0], offsets[size()] - offsets[0]);
-  }
-
-  public int getEncodedSizeBytes() {
-    return Integer.BYTES + offsets[size()] - offsets[0];
   }
 
   /** Passes the entries from {@code firstIndex} to below {@code endIndex}, without copying them. */

@@ -446,7 +446,7 @@ public final class StateSync implements ExecutionListener {
     return entryBackfill.isComplete()
         && archiveSync.isComplete()
         && segmentEndCheck.hasEnded()
-        && proofScrubber.hasReadAllProofs()
+        && proofScrubber.hasEndedStartCheck()
         && proofBackfill.isComplete();
   }
 

@@ -4,7 +4,7 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Workers;
-import io.kestrel.core.store.PackedEntries;
+import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.archive.ArchiveSync;
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * workers.
  */
 final class SyncServer {
-  private static final int MAX_ENTRIES_BYTES = 1 << 20;
+  /** Before compression, which leaves about 1 MiB. */
+  private static final int MAX_ENTRIES_BYTES = 3 << 19;
 
   /** A joiner does not know its seed yet. The margin is for the frame's other fields. */
   private static final int MAX_PROOFS_BYTES = Network.MAX_UNKNOWN_PEER_MESSAGE_BYTES - 1024;
@@ -245,10 +246,10 @@ final class SyncServer {
 
   private SyncResponse readEntries(PositionRange range, long treeSize) {
     long entryCount = Math.min(range.end() - range.start(), SyncResponse.Entries.MAX_ENTRY_COUNT);
-    PackedEntries entries =
+    EntryBlocks entries =
         storage
             .entries()
-            .readPackedEntries(
+            .readCompressedEntries(
                 new PositionRange(range.start(), range.start() + entryCount), MAX_ENTRIES_BYTES);
     if (entries.isEmpty()) {
       return new SyncResponse.Unavailable();

@@ -5,6 +5,7 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
+import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.support.InputException;
 import io.kestrel.support.TomlValue;
@@ -88,10 +89,29 @@ public record ReplicaConfiguration(
     try {
       List<String> bootstrapAddresses = BootstrapList.readBeside(genesisFile).listPeerAddresses();
       return tuning.createSettings(
-          resolveClusterId(genesis), seedAddresses, bootstrapAddresses, pinnedConfiguration);
+          resolveClusterId(genesis), seedAddresses, bootstrapAddresses, selectPin(genesis));
     } catch (IOException exception) {
       throw new InputException(String.valueOf(exception.getMessage()), exception);
     }
+  }
+
+  /**
+   * A replica of an added region takes its first snapshot from a genesis region, so any pin serves
+   * it.
+   */
+  private @Nullable PinnedConfiguration selectPin(Genesis genesis) throws IOException {
+    int ownClusterId = resolveClusterId(genesis);
+    return pinnedConfiguration != null
+        ? pinnedConfiguration
+        : PinList.readBeside(genesisFile, genesis).configurations().stream()
+            .filter(pinned -> pinned.epoch() > 0)
+            .filter(
+                pinned ->
+                    pinned.clusterId() == ownClusterId
+                        || ownClusterId >= genesis.getClusters().size())
+            .findFirst()
+            .map(PinnedConfiguration::create)
+            .orElse(null);
   }
 
   /** Returns the ID of this replica's cluster in the network of {@code genesis}. */

@@ -1,8 +1,13 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.EntryBlock;
+import io.kestrel.core.store.EntryBlocks;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The memory that one thread reuses while it serves, stores or indexes a backfill. Each collection
@@ -10,7 +15,7 @@ import java.util.List;
  */
 final class BulkBuffers {
   /** Covers a response from the own region. The blocks of a larger one are not retained. */
-  private static final int MAX_RETAINED_BLOCK_COUNT = 32;
+  private static final int MAX_RETAINED_BLOCK_COUNT = 64;
 
   final ByteWriter packedEntries = new ByteWriter();
   private final List<MemoryBlock> blocks = new ArrayList<>();
@@ -24,8 +29,35 @@ final class BulkBuffers {
     return readBuffer;
   }
 
+  /** Decompresses {@code entries} into unhashed blocks of {@code layout}, by their start. */
+  NavigableMap<Long, MemoryBlock> unpackBlocks(
+      SegmentLayout layout, long start, EntryBlocks entries) {
+    NavigableMap<Long, MemoryBlock> blocksByStart = new TreeMap<>();
+    MemoryBlock block = null;
+    for (EntryBlock received : entries.getBlocks()) {
+      PackedEntries packed = received.readEntries(this::getReadBuffer);
+      for (int index = 0, count; index < packed.size(); index += count) {
+        if (block == null || block.isFull()) {
+          block = getBlock(blocksByStart.size(), layout, block == null ? start : block.getEnd());
+          blocksByStart.put(block.getStart(), block);
+        }
+        count =
+            (int)
+                Math.min(
+                    packed.size() - index, layout.getBlockEnd(block.getStart()) - block.getEnd());
+        packed.visitEntries(index, index + count, block::append);
+        if (count == packed.size()
+            && count == block.getEnd() - block.getStart()
+            && received.getStart() == block.getStart()) {
+          block.setEncoding(received);
+        }
+      }
+    }
+    return blocksByStart;
+  }
+
   /** Returns an empty block. One range's calls count {@code blockIndex} up from 0. */
-  MemoryBlock getBlock(int blockIndex, SegmentLayout layout, long start) {
+  private MemoryBlock getBlock(int blockIndex, SegmentLayout layout, long start) {
     if (blockIndex == 0) {
       blocks.removeIf(MemoryBlock::isOversized);
     }

@@ -7,6 +7,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive entries up to a block boundary, with every in-segment Merkle node that they complete.
@@ -24,6 +25,10 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   private final int[] entryOffsets;
   private final int[] entryLengths;
   private final ByteWriter nodes;
+
+  /** All entries as a peer sent them, which saves compressing them again. */
+  private @Nullable EntryBlock encoding;
+
   private long start;
   private int entryCount;
   private int hashedCount;
@@ -43,6 +48,7 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     start = newStart;
     entryCount = 0;
     hashedCount = 0;
+    encoding = null;
     entries.reset();
     nodes.reset();
     return this;
@@ -76,6 +82,10 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     if (level <= layout.segmentLevel()) {
       nodes.writeRaw(hash);
     }
+  }
+
+  void setEncoding(EntryBlock allEntries) {
+    encoding = allEntries;
   }
 
   long getStart() {
@@ -134,6 +144,10 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
 
   /** Encodes the positions {@code [rangeStart, rangeEnd)} as a {@link StoredBlock}. */
   void encodeRange(ByteWriter writer, long rangeStart, long rangeEnd) {
+    if (encoding != null && rangeStart == start && rangeEnd == encoding.getEnd()) {
+      writer.write(encoding).writeRaw(copyStoredNodes(rangeEnd));
+      return;
+    }
     int offset = getEntryOffset(rangeStart);
     EntryBlock.writePlainHeader(writer, rangeStart, (int) (rangeEnd - rangeStart))
         .writeRaw(entries.getBuffer(), offset, getEntryOffset(rangeEnd) - offset)

@@ -2,6 +2,8 @@ package io.kestrel.storage.entries;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.core.store.EntryBlock;
+import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PackedEntries;
@@ -21,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -201,6 +202,45 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     return entries.build();
   }
 
+  /**
+   * Execution stores blocks uncompressed. Their first copy compresses them, and later ones keep
+   * that.
+   */
+  @Override
+  public EntryBlocks readCompressedEntries(PositionRange range, int maxBytes) {
+    List<EntryBlock> blocks = new ArrayList<>();
+    Deque<StoredBlock> stored = new ArrayDeque<>();
+    long writtenEnd = Math.min(range.end(), recentEntries.getWrittenSize());
+    long position = range.start();
+    for (int remainingBytes = maxBytes; position < range.end() && remainingBytes > 0; ) {
+      long end = Math.min(range.end(), layout.getBlockEnd(position));
+      if (stored.isEmpty() && end <= writtenEnd) {
+        stored.addAll(files.readBlocks(position, writtenEnd, remainingBytes));
+      }
+      EntryBlock block = stored.isEmpty() ? null : stored.getFirst().getContent();
+      if (block == null
+          || block.getStart() != position
+          || block.getEnd() != end
+          || end > writtenEnd
+          || block.getPlainBytes() > remainingBytes) {
+        block =
+            EntryBlock.copyOf(
+                position, readEntries(new PositionRange(position, end), remainingBytes));
+      }
+      // Only the first block may be cut short, so that the next request starts at a boundary.
+      if (block.getEntryCount() == 0 || (block.getEnd() < end && !blocks.isEmpty())) {
+        break;
+      }
+      blocks.add(block.compressEntries());
+      remainingBytes -= block.getPlainBytes();
+      position = block.getEnd();
+      while (!stored.isEmpty() && stored.getFirst().getEnd() <= position) {
+        stored.removeFirst();
+      }
+    }
+    return new EntryBlocks(blocks);
+  }
+
   @Override
   public long scrubEntries(long start, int maxBytes) {
     int level = layout.blockLevel();
@@ -311,16 +351,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     if (frontier == null) {
       return;
     }
-    PackedEntries packed = PackedEntries.copyOf(entries);
-    NavigableMap<Long, MemoryBlock> blocksByStart = new TreeMap<>();
-    for (long position = start; position < end; ) {
-      long blockEnd = Math.min(end, layout.getBlockEnd(position));
-      MemoryBlock block = bulkBuffers.get().getBlock(blocksByStart.size(), layout, position);
-      packed.visitEntries((int) (position - start), (int) (blockEnd - start), block::append);
-      block.createHashingTask(frontier, blockEnd).run();
-      blocksByStart.put(position, block);
-      position = blockEnd;
-    }
+    NavigableMap<Long, MemoryBlock> blocksByStart =
+        bulkBuffers.get().unpackBlocks(layout, start, EntryBlocks.copyOf(entries));
+    blocksByStart
+        .values()
+        .forEach(block -> block.createHashingTask(frontier, block.getEnd()).run());
     verifier.accept(
         (level, index) ->
             requireNonNull(blocksByStart.floorEntry(SegmentLayout.getLastPosition(level, index)))

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.forwarding;
 
+import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PackedEntries;
@@ -143,5 +144,10 @@ public abstract class ForwardingEntryStore implements EntryStore {
   @Override
   public int deleteBelowRetentionFloor(int maxFileCount) {
     return delegate.deleteBelowRetentionFloor(maxFileCount);
+  }
+
+  @Override
+  public EntryBlocks readCompressedEntries(PositionRange range, int maxBytes) {
+    return delegate.readCompressedEntries(range, maxBytes);
   }
 }

@@ -36,7 +36,7 @@ public final class EntryBackfill {
    * proof. The responses in flight then fit in a survivor space, and are not promoted. A long round
    * trip needs the larger responses.
    */
-  private static final int LOCAL_REQUEST_ENTRY_COUNT = 2048;
+  private static final int LOCAL_REQUEST_ENTRY_COUNT = 8192;
 
   /**
    * A new wide-area connection needs nine round trips for 1 MiB, which exceeds the timeout. So the

@@ -13,6 +13,7 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the configuration proofs that a snapshot skipped or that are damaged, of every cluster
@@ -30,7 +31,11 @@ public final class ProofBackfill {
   private final ArrayDeque<Configuration> gaps = new ArrayDeque<>();
 
   private boolean scanPending = true;
-  private boolean busy;
+  private boolean isScanning;
+
+  /** At most one request per cluster, since each page is verified from the previous one. */
+  private int inFlightCount;
+
   private long consecutiveFailureCount;
 
   /** How many damaged proofs the store had found when the last scan began. */
@@ -56,30 +61,29 @@ public final class ProofBackfill {
   }
 
   public boolean isComplete() {
-    return !isScanDue() && !busy && gaps.isEmpty();
+    return !isScanDue() && !isScanning && inFlightCount == 0 && gaps.isEmpty();
   }
 
-  /** Starts the next step, unless one is running. */
+  /** Starts a scan, or as many requests as the peers allow. */
   public void requestProofs() {
-    if (busy) {
-      return;
-    }
-    if (isScanDue()) {
+    if (!isScanning && inFlightCount == 0 && isScanDue()) {
       scanStore();
-    } else if (!gaps.isEmpty()) {
-      PublicKey retiredPeer =
-          sources.needsRetiredPeer(consecutiveFailureCount)
-              ? sources.selectRetiredPeer(peers)
-              : null;
-      if (retiredPeer != null) {
-        // If it fails, the other regions get the next request.
-        consecutiveFailureCount = EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT - 2;
-      }
-      PublicKey peer = retiredPeer != null ? retiredPeer : sources.selectPeer(peers);
-      if (peer != null) {
-        requestPage(peer, gaps.remove());
-      }
     }
+    PublicKey peer;
+    while (!isScanning && !isScanDue() && !gaps.isEmpty() && (peer = selectPeer()) != null) {
+      requestPage(peer, gaps.remove());
+    }
+  }
+
+  private @Nullable PublicKey selectPeer() {
+    PublicKey retiredPeer =
+        sources.needsRetiredPeer(consecutiveFailureCount) ? sources.selectRetiredPeer(peers) : null;
+    if (retiredPeer == null) {
+      return sources.selectPeer(peers);
+    }
+    // If it fails, the other regions get the next request.
+    consecutiveFailureCount = EntryBackfill.RETIRED_SOURCE_FAILURE_COUNT - 2;
+    return retiredPeer;
   }
 
   private boolean isScanDue() {
@@ -96,13 +100,13 @@ public final class ProofBackfill {
     }
     scannedDamageCount = damageCount;
     scanPending = false;
-    busy = true;
+    isScanning = true;
     List<ClusterState> clusters = ledger.getClusters();
     workers.submit(
         Workers.Pool.MAINTENANCE,
         () -> findGaps(clusters),
         found -> {
-          busy = false;
+          isScanning = false;
           gaps.clear();
           gaps.addAll(found);
           requestProofs();
@@ -125,17 +129,23 @@ public final class ProofBackfill {
   }
 
   private void requestPage(PublicKey peer, Configuration configuration) {
-    busy = true;
+    inFlightCount++;
     sources.sendRequest(
         peers,
         peer,
         /* sharerCount= */ 1,
         new SyncRequest.GetProofs(configuration.clusterId(), configuration.epoch()),
-        response -> importer.importSequentially(configuration, response),
+        response ->
+            importer.followStoredProofs(importer.importSequentially(configuration, response)),
         outcome -> {
-          busy = false;
-          if (outcome instanceof RequestOutcome.Verified<Configuration>) {
-            scanPending = true;
+          inFlightCount--;
+          if (outcome instanceof RequestOutcome.Verified<Configuration> verified) {
+            Configuration reached = verified.value();
+            if (reached.epoch() < ledger.getConfiguration(reached.clusterId()).epoch()) {
+              gaps.add(reached);
+            } else {
+              scanPending = true;
+            }
             consecutiveFailureCount = 0;
           } else {
             consecutiveFailureCount++;

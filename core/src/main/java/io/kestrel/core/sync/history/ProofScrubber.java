@@ -3,17 +3,17 @@ package io.kestrel.core.sync.history;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ConfigurationProofStore;
-import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Reads all stored configuration proofs: at once after a start, and then slowly in a cycle. The
- * store counts a failed read as damage, which {@link ProofBackfill} repairs. Used on the replica
- * thread; reads run on a worker.
+ * Reads the stored configuration proofs: a bounded number at once after a start, and then all
+ * slowly in a cycle. The store counts a failed read as damage, which {@link ProofBackfill} repairs.
+ * Used on the replica thread; reads run on a worker.
  */
 public final class ProofScrubber {
   /** 256 proofs every 4 s cover a year's 175,000 in 46 minutes. */
@@ -21,13 +21,16 @@ public final class ProofScrubber {
 
   private static final long STEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** About 20 MB of the proofs of 13 voters. */
+  private static final int MAX_START_STEP_COUNT = 32;
+
   private final Ledger ledger;
   private final ConfigurationProofStore proofs;
   private final Environment environment;
 
-  private int clusterId;
-  private long nextEpoch;
-  private boolean firstCycleEnded;
+  private long nextStepIndex;
+  private long stepCount;
+  private boolean hasEndedStartCheck;
 
   public ProofScrubber(Ledger ledger, ConfigurationProofStore proofs, Environment environment) {
     this.ledger = ledger;
@@ -35,32 +38,47 @@ public final class ProofScrubber {
     this.environment = environment;
   }
 
+  /** Starts where the clock says, so that a replica that restarts often still reads every proof. */
   public void start() {
+    nextStepIndex = environment.scheduler().getWallClockMillis();
     runStep();
   }
 
-  /** Returns whether this process has read each proof that it found on its disk. */
-  public boolean hasReadAllProofs() {
-    return firstCycleEnded;
+  public boolean hasEndedStartCheck() {
+    return hasEndedStartCheck;
   }
 
   private void runStep() {
-    List<ClusterState> clusters = ledger.getClusters();
-    for (; clusterId < clusters.size(); clusterId++) {
-      Configuration configuration = clusters.get(clusterId).findConfiguration();
-      if (configuration != null && nextEpoch < configuration.epoch()) {
-        readProofs(
-            clusterId, nextEpoch, Math.min(configuration.epoch(), nextEpoch + STEP_PROOF_COUNT));
-        return;
+    List<Configuration> configurations =
+        ledger.getClusters().stream()
+            .flatMap(cluster -> Stream.ofNullable(cluster.findConfiguration()))
+            .toList();
+    long cycleStepCount = configurations.stream().mapToLong(ProofScrubber::countSteps).sum();
+    if (!hasEndedStartCheck && stepCount >= Math.min(cycleStepCount, MAX_START_STEP_COUNT)) {
+      hasEndedStartCheck = true;
+    } else if (cycleStepCount > 0) {
+      long index = Math.floorMod(nextStepIndex, cycleStepCount);
+      nextStepIndex = index + 1;
+      stepCount++;
+      for (Configuration configuration : configurations) {
+        if (index < countSteps(configuration)) {
+          readProofs(
+              configuration.clusterId(),
+              index * STEP_PROOF_COUNT,
+              Math.min(configuration.epoch(), (index + 1) * STEP_PROOF_COUNT));
+          return;
+        }
+        index -= countSteps(configuration);
       }
-      nextEpoch = 0;
     }
-    clusterId = 0;
-    firstCycleEnded = true;
     scheduleStep();
   }
 
-  private void readProofs(int readClusterId, long firstEpoch, long endEpoch) {
+  private static long countSteps(Configuration configuration) {
+    return Math.ceilDiv(configuration.epoch(), STEP_PROOF_COUNT);
+  }
+
+  private void readProofs(int clusterId, long firstEpoch, long endEpoch) {
     environment
         .workers()
         .submit(
@@ -68,16 +86,13 @@ public final class ProofScrubber {
             () -> {
               // One at a time, since a longer read would end at the first missing proof.
               LongStream.range(firstEpoch, endEpoch)
-                  .forEach(epoch -> proofs.read(readClusterId, epoch, 1));
+                  .forEach(epoch -> proofs.read(clusterId, epoch, 1));
               return endEpoch;
             },
-            reachedEpoch -> {
-              nextEpoch = reachedEpoch;
-              scheduleStep();
-            });
+            _ -> scheduleStep());
   }
 
   private void scheduleStep() {
-    environment.scheduler().schedule(firstCycleEnded ? STEP_DELAY_NANOS : 0, this::runStep);
+    environment.scheduler().schedule(hasEndedStartCheck ? STEP_DELAY_NANOS : 0, this::runStep);
   }
 }

@@ -1,7 +1,7 @@
 package io.kestrel.core.sync.message;
 
 import io.kestrel.core.runtime.Network;
-import io.kestrel.core.store.PackedEntries;
+import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.protocol.VerificationException;
@@ -114,15 +114,15 @@ public sealed interface SyncResponse extends SyncMessage {
   }
 
   /** One or more consecutive entries with their range proof. */
-  record Entries(PackedEntries entries, MerkleProof proof) implements SyncResponse {
+  record Entries(EntryBlocks entries, MerkleProof proof) implements SyncResponse {
     public static final int MAX_ENTRY_COUNT = 1 << 16;
 
     public Entries(List<byte[]> entries, MerkleProof proof) {
-      this(PackedEntries.copyOf(entries), proof);
+      this(EntryBlocks.copyOf(entries), proof);
     }
 
     static Entries decode(ByteReader reader) {
-      return new Entries(PackedEntries.decode(reader, MAX_ENTRY_COUNT), MerkleProof.decode(reader));
+      return new Entries(EntryBlocks.decode(reader, MAX_ENTRY_COUNT), MerkleProof.decode(reader));
     }
 
     int computeSizeBytes() {
@@ -136,7 +136,7 @@ public sealed interface SyncResponse extends SyncMessage {
 
     @Override
     public int countUsefulBytes(SyncRequest request) {
-      int sizeBytes = entries.getEncodedSizeBytes();
+      int sizeBytes = entries.countPlainBytes();
       boolean whole =
           request instanceof SyncRequest.GetEntries(PositionRange range, _)
               && range.start() + entries.size() == range.end();

@@ -1,0 +1,84 @@
+package io.kestrel.protocol.genesis;
+
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.file.InvalidFileException;
+import io.kestrel.protocol.membership.Configuration;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Recent configurations of the genesis regions, which are trusted like the genesis. A new client or
+ * replica verifies only the later epochs.
+ */
+public record PinList(List<Configuration> configurations) {
+  public static final String FILE_NAME = "pins.txt";
+
+  public PinList {
+    configurations = List.copyOf(configurations);
+  }
+
+  /** Reads the file beside {@code genesisFile}. The list is empty if there is none. */
+  public static PinList readBeside(Path genesisFile, Genesis genesis) throws IOException {
+    Path file = genesisFile.resolveSibling(FILE_NAME);
+    List<String> lines =
+        Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
+    List<Configuration> configurations = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).replaceFirst("(?s)#.*", "").strip();
+      try {
+        if (!line.isEmpty()) {
+          parseLine(line, genesis).ifPresent(configurations::add);
+        }
+      } catch (IllegalArgumentException | DecodeException exception) {
+        throw new InvalidFileException(
+            file,
+            "line %d: %s; get the file from the operators again, or delete it"
+                .formatted(index + 1, exception.getMessage()));
+      }
+    }
+    return new PinList(configurations);
+  }
+
+  /** Ignores a line of another network, such as the one before a recovery. */
+  private static Optional<Configuration> parseLine(String line, Genesis genesis) {
+    String[] fields = line.split("\\s+", -1);
+    if (fields.length != 3) {
+      throw new IllegalArgumentException(
+          "fieldCount=%d, expected REGION NETWORK_ID CONFIGURATION".formatted(fields.length));
+    }
+    if (!fields[1].equals(genesis.getNetworkId().toString())) {
+      return Optional.empty();
+    }
+    Configuration configuration =
+        ByteReader.decode(Base64.getDecoder().decode(fields[2]), Configuration::decode);
+    if (genesis.findClusterId(fields[0]) != configuration.clusterId()) {
+      throw new IllegalArgumentException(
+          "region=%.64s, expected the genesis region with clusterId=%d"
+              .formatted(fields[0], configuration.clusterId()));
+    }
+    return Optional.of(configuration);
+  }
+
+  public String formatFile(Genesis genesis) {
+    StringBuilder text =
+        new StringBuilder(
+            "# REGION NETWORK_ID CONFIGURATION. Protect this file like the genesis.\n");
+    for (Configuration configuration : configurations) {
+      text.append(
+          "%s %s %s # epoch %d\n"
+              .formatted(
+                  genesis.getClusters().get(configuration.clusterId()).name(),
+                  genesis.getNetworkId(),
+                  Base64.getEncoder().encodeToString(configuration.toBytes()),
+                  configuration.epoch()));
+    }
+    return text.toString();
+  }
+}
