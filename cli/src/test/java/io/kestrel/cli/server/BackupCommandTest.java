@@ -137,6 +137,7 @@ class BackupCommandTest {
                 TIMEOUT))
         .isTrue();
 
+    network.runApprovedCommand("member", "cancel", learnerName, "--no-wait");
     earlierBackups.add(network.getFile("backup-" + minSize));
     runCommand(
         "backup",

@@ -260,7 +260,7 @@ public final class StateSync implements ExecutionListener {
         new FilterBackfill(
             storage.idIndex(), ledger, indexer, sources, selectorFactory.get(), environment);
     runBackfill =
-        new RunBackfill(storage, ledger, indexer, sources, selectorFactory.get(), workers);
+        new RunBackfill(storage, ledger, indexer, sources, selectorFactory.get(), environment);
     proofScrubber = new ProofScrubber(ledger, storage.proofs(), environment);
   }
 
@@ -454,9 +454,10 @@ public final class StateSync implements ExecutionListener {
     RangeSet urgentPositions = filterBackfill.requestFilters();
     proofBackfill.requestProofs();
     entryBackfill.requestEntries(urgentPositions);
-    runBackfill.requestPartitions();
+    RangeSet fetchedRunPositions = runBackfill.requestPartitions();
     indexer.recordMissing(entryBackfill.getMissingPositions());
-    indexer.indexStoredEntries(entryBackfill.getMissingPositions(), runMaintenance::isOverdue);
+    indexer.indexStoredEntries(
+        entryBackfill.getMissingPositions(), fetchedRunPositions, runMaintenance::isOverdue);
   }
 
   private final class LocalHistory implements ArchiveSync.LocalHistory {

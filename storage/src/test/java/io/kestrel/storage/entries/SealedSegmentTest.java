@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.core.store.EntryBlock;
+import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
@@ -164,6 +165,36 @@ class SealedSegmentTest {
           .verifyRange(
               frontier.getTreeHead(), RANGE.start(), store.readEntries(RANGE, Integer.MAX_VALUE));
     }
+  }
+
+  @Test
+  void backfillStoresBlocksCompressedWhateverTheRequestsAlignment(
+      @TempDir Path from, @TempDir Path to) {
+    PositionRange range = LAYOUT.getSegmentRange(0);
+    try (SegmentStore source = openStore(from, new MerkleFrontier())) {
+      createEntries(range).forEach(entry -> source.append(entry, 0, entry.length));
+      try (SegmentStore target = openStore(to, source.copyFrontier())) {
+        for (PositionRange part : List.of(new PositionRange(0, 3), new PositionRange(3, 16))) {
+          byte[] message = source.readCompressedEntries(part, Integer.MAX_VALUE).toBytes();
+          target.fillMissingRange(
+              part.start(), EntryBlocks.decode(new ByteReader(message), 16), _ -> {});
+        }
+        assertThat(target.readEntries(range, Integer.MAX_VALUE))
+            .containsExactlyElementsOf(createEntries(range));
+      }
+    }
+    String name = new SegmentFile(0, 16, null).getName();
+    assertThat(to.resolve(name).toFile().length())
+        .isBetween(1L, from.resolve(name).toFile().length() / 2);
+  }
+
+  @Test
+  void rejectsAMessageThatExpandsBeyondItsLimit() {
+    EntryBlock block = EntryBlock.copyOf(0, List.of(new byte[1_000_000])).compressEntries();
+    byte[] message = new EntryBlocks(Collections.nCopies(5, block)).toBytes();
+
+    assertThatThrownBy(() -> EntryBlocks.decode(new ByteReader(message), 16))
+        .hasMessageContaining("decompressedBytes=5000015");
   }
 
   private static SegmentStore openStore(Path path, MerkleFrontier frontier) {

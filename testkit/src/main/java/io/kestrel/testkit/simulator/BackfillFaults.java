@@ -25,7 +25,7 @@ public final class BackfillFaults {
 
   private LongSupplier firstServedPosition = () -> 0;
 
-  /** Drops each request for entries that ends at or below {@code position}. */
+  /** Drops each request for entries or a whole ID run that ends at or below {@code position}. */
   public Cancellable withholdEntriesBelow(LongSupplier position) {
     firstServedPosition = position;
     return () -> firstServedPosition = () -> 0;
@@ -56,8 +56,11 @@ public final class BackfillFaults {
   private boolean isWithheld(byte[] message) {
     long position = firstServedPosition.getAsLong();
     return position > 0
-        && SyncFrame.fromBytes(message).message() instanceof SyncRequest.GetEntries request
-        && request.range().end() <= position;
+        && switch (SyncFrame.fromBytes(message).message()) {
+          case SyncRequest.GetEntries request -> request.range().end() <= position;
+          case SyncRequest.GetRunPartition request -> request.run().end() <= position;
+          default -> false;
+        };
   }
 
   private Cancellable addFault(Fault fault) {

@@ -74,6 +74,39 @@ class CertifiedRunTest extends MembershipScenario {
     simulation.finish(TIMEOUT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinerFetchesWholeRunsAndBuildsThemOnlyIfEveryPeerLies(boolean isForged) {
+    startNetworkWithHistory(4);
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(Duration.ofSeconds(10));
+    Set<IdRun> fetchedRuns = new HashSet<>();
+    interceptor.setRule(
+        transmission -> {
+          if (isForged
+              && transmission.getMessage() instanceof SyncResponse.RunPartition(byte[] bytes)) {
+            bytes[bytes.length - Integer.BYTES - 1] ^= 1;
+          } else if (transmission.getMessage() instanceof SyncRequest.GetRunPartition request) {
+            fetchedRuns.add(request.run());
+          }
+          if (isForged || !(transmission.getMessage() instanceof SyncResponse.Entries)) {
+            transmission.deliver();
+          }
+        });
+    List<IdRun> certified = getLeader(FRANKFURT).getReplica().getLedger().getCertifiedRuns().runs();
+
+    SimulatedReplica joiner = addMember(FRANKFURT);
+    runUntil(
+        "the runs are local",
+        () -> joiner.getStorage().idIndex().listLocalRuns().containsAll(certified));
+
+    assertThat(fetchedRuns).contains(certified.getFirst());
+    assertThat(getEventCount("sync_response_invalid") > 0).isEqualTo(isForged);
+    interceptor.clearRule();
+    waitUntilComplete(joiner);
+    assertFindsEveryId(joiner);
+  }
+
   @Test
   void returningVoterReplacesRemoteRunsThatItsPeersHaveMerged() {
     startNetwork(4);

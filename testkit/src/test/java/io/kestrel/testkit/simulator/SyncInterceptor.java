@@ -51,11 +51,12 @@ final class SyncInterceptor {
     rule = Transmission::deliver;
   }
 
-  /** Drops the responses with entries, so that no backfill advances. */
+  /** Drops the responses with entries or whole ID runs, so that no backfill advances. */
   void blockBackfill() {
     rule =
         transmission -> {
-          if (!(transmission.getMessage() instanceof SyncResponse.Entries)) {
+          if (!(transmission.getMessage() instanceof SyncResponse.Entries)
+              && !(transmission.getMessage() instanceof SyncResponse.RunPartition)) {
             transmission.deliver();
           }
         };
@@ -74,10 +75,13 @@ final class SyncInterceptor {
 
   /**
    * Returns a rule for a history that takes too long to fetch: it drops the requests for entries
-   * that certified ID runs cover, and passes other messages to {@code next}.
+   * that certified ID runs cover and for whole runs, and passes other messages to {@code next}.
    */
   static Consumer<Transmission> dropOldEntries(Consumer<Transmission> next) {
     return transmission -> {
+      if (transmission.getMessage() instanceof SyncRequest.GetRunPartition) {
+        return;
+      }
       if (!(transmission.getMessage() instanceof SyncRequest.GetEntries request)
           || request.range().start()
               >= transmission.sender().getReplica().getLedger().getCertifiedRuns().getEnd()) {

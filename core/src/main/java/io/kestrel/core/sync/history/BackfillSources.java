@@ -91,12 +91,20 @@ public final class BackfillSources {
 
   /** Returns the peer for the next request, or null if none may be sent now. */
   @Nullable PublicKey selectPeer(PeerSelector peers) {
+    return selectAmongPeers(peers, listRemoteVoters());
+  }
+
+  @Nullable PublicKey selectLocalPeer(PeerSelector peers) {
+    return selectAmongPeers(peers, List.of());
+  }
+
+  private @Nullable PublicKey selectAmongPeers(PeerSelector peers, List<PublicKey> remoteVoters) {
     if (!hasCapacity()) {
       return null;
     }
     PublicKey leader = leaderLocator.findLeader();
     List<PublicKey> localPeers = listResponsiveLocalPeers();
-    List<PublicKey> remoteVoters = listRemoteVoters();
+
     List<PublicKey> leaders = chains.getChains().stream().map(Chain::getExpectedLeader).toList();
     return peers.selectPeer(
         List.of(

@@ -1,6 +1,8 @@
 package io.kestrel.core.sync.history;
 
+import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.RunManifest;
@@ -12,19 +14,24 @@ import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns remote ID runs into local ones, by fetching their partitions. It serves the runs that this
- * replica must store and cannot build, since their entries are archived. Used on the replica
- * thread.
+ * Turns remote ID runs into local ones, by fetching their partitions. That costs less than building
+ * them, and is the only way if their entries are archived. Used on the replica thread.
  */
 public final class RunBackfill {
   private static final int MAX_IN_FLIGHT_COUNT = 8;
+
+  /** Without a partition for this long, the runs are built from their entries. */
+  private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ReplicaStorage storage;
   private final Ledger ledger;
@@ -32,12 +39,14 @@ public final class RunBackfill {
   private final BackfillSources sources;
   private final PeerSelector peers;
   private final Workers workers;
+  private final Scheduler scheduler;
 
   /** The run that is being fetched. */
   private @Nullable RunManifest manifest;
 
   private final Deque<Integer> unrequestedPartitions = new ArrayDeque<>();
   private int inFlightCount;
+  private long progressNanos;
 
   public RunBackfill(
       ReplicaStorage storage,
@@ -45,25 +54,38 @@ public final class RunBackfill {
       HistoryIndexer indexer,
       BackfillSources sources,
       PeerSelector peers,
-      Workers workers) {
+      Environment environment) {
     this.storage = storage;
     this.ledger = ledger;
     this.indexer = indexer;
     this.sources = sources;
     this.peers = peers;
-    this.workers = workers;
+    this.workers = environment.workers();
+    this.scheduler = environment.scheduler();
   }
 
-  public void requestPartitions() {
-    if (manifest == null) {
-      selectRun();
+  /** Sends requests, and returns the positions whose runs need not be built. */
+  public RangeSet requestPartitions() {
+    List<RunManifest> neededRuns = listNeededRuns();
+    if (manifest == null && !neededRuns.isEmpty()) {
+      manifest = neededRuns.getFirst();
+      progressNanos = scheduler.getMonotonicNanos();
+      IntStream.range(0, manifest.getHeader().getPartitionCount())
+          .forEach(unrequestedPartitions::add);
     }
-    RunManifest current = manifest;
-    if (current == null) {
-      return;
+    if (manifest != null) {
+      continueRun(manifest, neededRuns);
     }
+    RangeSet positions = new RangeSet();
+    if (scheduler.getMonotonicNanos() - progressNanos < PROGRESS_TIMEOUT_NANOS) {
+      neededRuns.forEach(needed -> positions.add(needed.getHeader().range()));
+    }
+    return positions;
+  }
+
+  private void continueRun(RunManifest current, List<RunManifest> neededRuns) {
     // Peers delete a run soon after its merge is certified.
-    if (!ledger.getCertifiedRuns().runs().contains(current.getRun())) {
+    if (neededRuns.stream().map(RunManifest::getRun).noneMatch(current.getRun()::equals)) {
       finishRun(() -> storage.idIndex().discardPartitions(current));
     } else if (unrequestedPartitions.isEmpty()) {
       finishRun(() -> storage.idIndex().addFetchedRun(current));
@@ -72,30 +94,26 @@ public final class RunBackfill {
     }
   }
 
-  private void selectRun() {
+  private List<RunManifest> listNeededRuns() {
     RangeSet unstored = indexer.computeUnstoredPositions();
-    if (unstored.isEmpty()) {
-      return;
-    }
-    manifest =
-        ledger.getCertifiedRuns().runs().stream()
-            .filter(run -> isNeeded(run, unstored))
+    return unstored.isEmpty()
+        ? List.of()
+        : ledger.getCertifiedRuns().runs().stream()
+            .filter(run -> indexer.lacksEntries(run, unstored) || isMostlyUnstored(run, unstored))
             .flatMap(run -> Stream.ofNullable(storage.idIndex().findManifest(run)))
-            .findFirst()
-            .orElse(null);
-    if (manifest != null) {
-      IntStream.range(0, manifest.getHeader().getPartitionCount())
-          .forEach(unrequestedPartitions::add);
-    }
+            .toList();
   }
 
-  private boolean isNeeded(IdRun run, RangeSet unstored) {
-    return indexer.lacksEntries(run, unstored);
+  private static boolean isMostlyUnstored(IdRun run, RangeSet unstored) {
+    return 2 * new RangeSet(PositionRange.fromRun(run)).computeDifference(unstored).countPositions()
+        < run.end() - run.start();
   }
 
   private void sendRequests(RunManifest current) {
+    // A run that can be built here does not cross the wide-area links.
+    boolean isBuildable = current.getRun().start() >= storage.entries().getRetentionFloor();
     while (!unrequestedPartitions.isEmpty() && inFlightCount < MAX_IN_FLIGHT_COUNT) {
-      PublicKey peer = sources.selectPeer(peers);
+      PublicKey peer = isBuildable ? sources.selectLocalPeer(peers) : sources.selectPeer(peers);
       if (peer == null) {
         return;
       }
@@ -116,6 +134,8 @@ public final class RunBackfill {
             inFlightCount--;
             if (outcome instanceof RequestOutcome.Failed) {
               unrequestedPartitions.add(partition);
+            } else {
+              progressNanos = scheduler.getMonotonicNanos();
             }
           });
     }

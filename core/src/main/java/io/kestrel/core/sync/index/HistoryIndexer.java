@@ -326,10 +326,11 @@ public final class HistoryIndexer implements IndexCoverage {
   }
 
   /** Starts tasks for verified entries, which are stored unless in the live set {@code missing}. */
-  public void indexStoredEntries(RangeSet missing, BooleanSupplier isPaused) {
+  public void indexStoredEntries(RangeSet missing, RangeSet excluded, BooleanSupplier isPaused) {
     while (!isInvalid && taskCount < MAX_TASK_COUNT && !isPaused.getAsBoolean()) {
       RangeSet blocked = missing.copy();
       blocked.addAll(unverifiedPositions);
+      blocked.addAll(excluded);
       blocked.add(new PositionRange(0, entries.getRetentionFloor()));
       // Duplicate checks wait for the gaps, and not for what remote runs cover.
       PositionRange range =
@@ -354,7 +355,7 @@ public final class HistoryIndexer implements IndexCoverage {
             runningPositions.remove(range);
             // A failure means damage, which has to become a missing range before a retry.
             if (isIndexed) {
-              indexStoredEntries(missing, isPaused);
+              indexStoredEntries(missing, excluded, isPaused);
             }
           });
     }
