@@ -195,6 +195,15 @@ final class SampleLedger {
     };
   }
 
+  Snapshot createSnapshot(long sequence, MerkleFrontier frontier) {
+    return new Snapshot(
+        sequence,
+        timestampMillis,
+        ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()),
+        frontier,
+        ledger.captureSnapshot());
+  }
+
   TreeHead computeTreeHead() {
     MerkleFrontier frontier = new MerkleFrontier();
     entries.forEach(frontier::append);

@@ -16,6 +16,6 @@ public interface ExecutionListener {
   /** Reports the end of a cut, which is a state that every replica passes through. */
   default void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {}
 
-  /** Reports that the ledger and the chains jumped to a snapshot. */
+  /** Reports that the ledger and the chains were restored from a snapshot. */
   default void onRestored() {}
 }

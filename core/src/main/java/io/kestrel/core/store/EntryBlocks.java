@@ -60,13 +60,16 @@ public final class EntryBlocks extends AbstractList<byte[]> implements Encodable
     for (EntryBlock block : blocks) {
       entryCount += block.getEntryCount();
       decompressedBytes += block.isCompressed() ? block.getPlainBytes() : 0;
-      if (block.getEntryCount() == 0
-          || entryCount > maxCount
-          || decompressedBytes > MAX_DECOMPRESSED_BYTES) {
+      if (block.getEntryCount() == 0 || entryCount > maxCount) {
         throw new DecodeException(
-            "blocks have entryCount=%d and decompressedBytes=%d, expected at most %d and %d, and no empty block"
-                .formatted(entryCount, decompressedBytes, maxCount, MAX_DECOMPRESSED_BYTES));
+            "entryCount=%d, expected at most %d, and no empty block"
+                .formatted(entryCount, maxCount));
       }
+    }
+    if (decompressedBytes > MAX_DECOMPRESSED_BYTES) {
+      throw new DecodeException(
+          "decompressedBytes=%d, expected at most %d"
+              .formatted(decompressedBytes, MAX_DECOMPRESSED_BYTES));
     }
     return new EntryBlocks(blocks);
   }

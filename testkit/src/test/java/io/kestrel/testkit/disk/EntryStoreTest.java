@@ -123,8 +123,8 @@ class EntryStoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void crashAtAnyStepOfAStartKeepsTheNodesOfAJump(boolean losesPower) {
-    StorageHarness original = writeEntriesAfterAJump(150, 1_100);
+  void crashAtAnyStepOfAStartKeepsTheNodesOfAnInstalledSnapshot(boolean losesPower) {
+    StorageHarness original = writeEntriesAfterSnapshot(150, 1_100);
 
     for (int changeCount = 0; changeCount < 20; changeCount++) {
       StorageHarness harness = new StorageHarness(original.disk.copy(), changeCount);
@@ -143,8 +143,8 @@ class EntryStoreTest {
   }
 
   @Test
-  void repairKeepsTheNodesOfAJumpInTheTrustedPrefix() {
-    EntryStore store = writeEntriesAfterAJump(150, 600).openStorage().entries();
+  void repairKeepsTheNodesOfAnInstalledSnapshotInTheTrustedPrefix() {
+    EntryStore store = writeEntriesAfterSnapshot(150, 600).openStorage().entries();
 
     assertThat(store.quarantineUnverified(FRONTIERS.get(600), 300)).isEqualTo(600);
 
@@ -152,12 +152,12 @@ class EntryStoreTest {
     checkProofs(store, 150);
   }
 
-  private static StorageHarness writeEntriesAfterAJump(int jumpSize, int size) {
+  private static StorageHarness writeEntriesAfterSnapshot(int snapshotSize, int size) {
     StorageHarness harness = new StorageHarness(1);
     EntryStore store = harness.openStorage().entries();
-    store.reset(FRONTIERS.get(jumpSize));
+    store.reset(FRONTIERS.get(snapshotSize));
     appendEntries(harness, store, size);
-    checkProofs(store, jumpSize);
+    checkProofs(store, snapshotSize);
     store.flush(() -> {});
     harness.runAllTasks();
     return harness;

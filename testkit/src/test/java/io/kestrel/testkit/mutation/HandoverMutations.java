@@ -81,7 +81,7 @@ final class HandoverMutations {
             "core.membership.ReadinessProver",
             ">= cutTimeMillis - MAX_FIRST_VOTER_LAG_MILLIS",
             ">= 0",
-            createDetector("pendingRegionWaitsForAReadyReplicaThatHasYetToJump"),
+            createDetector("pendingRegionWaitsForAReadyReplicaThatHasYetToInstallASnapshot"),
             "PENDING"),
         new Mutation(
             "a damaged proof starts no backfill",

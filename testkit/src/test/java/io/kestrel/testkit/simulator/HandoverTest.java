@@ -474,7 +474,7 @@ class HandoverTest extends MembershipScenario {
   }
 
   @Test
-  void pendingRegionWaitsForAReadyReplicaThatHasYetToJump() {
+  void pendingRegionWaitsForAReadyReplicaThatHasYetToInstallASnapshot() {
     startQuietNetwork(4);
     var addition = simulation.getOperator().addRegion("nairobi", 4);
     SimulatedReplica member = simulation.getReplicas(1).getFirst();

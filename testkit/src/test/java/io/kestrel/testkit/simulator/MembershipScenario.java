@@ -128,7 +128,7 @@ abstract class MembershipScenario {
     replica.losePower();
   }
 
-  /** Makes {@code replicas} jump to a snapshot, and leaves every backfill blocked. */
+  /** Makes {@code replicas} install a snapshot, and leaves every backfill blocked. */
   void createGaps(List<SimulatedReplica> replicas) {
     replicas.forEach(SimulatedReplica::kill);
     simulation.runFor(LONG_OUTAGE);

@@ -154,7 +154,7 @@ final class RetiredPeerTest extends MembershipScenario {
   }
 
   @Test
-  void retiredVoterJumpsPastItsRetirement() {
+  void retiredVoterInstallsASnapshotFromAfterItsRetirement() {
     startNetworkWithHistory(4, 4, 4);
     SimulatedReplica retired = listFollowers(SAO_PAULO).getFirst();
     simulation.runFor(LONG_OUTAGE);

@@ -39,7 +39,7 @@ class SlowSyncSourceTest extends MembershipScenario {
 
     region.getLast().start();
     runUntil(
-        "the jump", () -> region.getLast().getReplica().getLedger().findAccount(1_000) != null);
+        "the snapshot is installed", () -> region.getLast().getReplica().getLedger().findAccount(1_000) != null);
 
     assertThat(slowResponseCount).isBetween(1, 4);
   }
@@ -63,7 +63,7 @@ class SlowSyncSourceTest extends MembershipScenario {
 
     region.getLast().start();
     runUntil(
-        "the jump",
+        "the snapshot is installed",
         () -> region.getLast().getReplica().getLedger().getConfiguration(FRANKFURT).epoch() > 0);
     waitUntilComplete(region.getLast());
 

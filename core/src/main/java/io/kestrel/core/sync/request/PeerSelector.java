@@ -77,7 +77,7 @@ public final class PeerSelector {
     boolean retryDue;
 
     /** Its last response was whole and within the timeout, so its connection's window is open. */
-    boolean warm;
+    boolean hasOpenWindow;
   }
 
   /** The usable peers of one list, and the index of the last request to any peer of that list. */
@@ -132,7 +132,7 @@ public final class PeerSelector {
       if (!candidates.isEmpty()) {
         candidates.sort(
             Comparator.comparing((PublicKey peer) -> !getState(peer).retryDue)
-                .thenComparing(peer -> !getState(peer).warm)
+                .thenComparing(peer -> !getState(peer).hasOpenWindow)
                 .thenComparingLong(peer -> getState(peer).lastRequestIndex));
         candidatesByPriority.add(
             new CandidateList(candidates, findLastRequestIndex(peersByPriority.get(index))));
@@ -217,15 +217,15 @@ public final class PeerSelector {
 
   private void recordSuccess(PeerState state, int usefulBytes, long responseTimeNanos) {
     rotationExpiryNanos = scheduler.getMonotonicNanos() + MEASUREMENT_INTERVAL_NANOS;
-    boolean wasWarm = state.warm;
-    state.warm =
+    boolean hadOpenWindow = state.hasOpenWindow;
+    state.hasOpenWindow =
         usefulBytes >= SnapshotManifest.CHUNK_SIZE_BYTES && responseTimeNanos < MIN_TIMEOUT_NANOS;
     // The first response includes the handshakes.
-    if (responseTimeNanos < FAST_RESPONSE_NANOS || (state.warm && !wasWarm)) {
+    if (responseTimeNanos < FAST_RESPONSE_NANOS || (state.hasOpenWindow && !hadOpenWindow)) {
       state.windowSize = Math.min(state.windowSize + 1, MAX_WINDOW_SIZE);
       state.timeoutNanos = MIN_TIMEOUT_NANOS;
       state.backoffNanos = MIN_BACKOFF_NANOS;
-    } else if (state.warm) {
+    } else if (state.hasOpenWindow) {
       state.windowSize = Math.max(state.windowSize - 1, 1);
       extendTimeout(state, responseTimeNanos);
     } else {
@@ -269,7 +269,7 @@ public final class PeerSelector {
       rotation = random.nextInt(MAX_TRACKED_PEER_COUNT);
     }
     state.windowSize = 1;
-    state.warm = false;
+    state.hasOpenWindow = false;
     switch (cause) {
       case INVALID -> excludePeer(state, INVALID_RESPONSE_BACKOFF_NANOS);
       case UNAVAILABLE -> excludePeer(state, state.backoffNanos);

@@ -9,11 +9,11 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class PackedEntriesTest {
+class EntryBlocksTest {
   private static final List<byte[]> ENTRIES =
       List.of(new byte[] {1, 2}, new byte[0], new byte[300]);
 
-  private final byte[] encoded = PackedEntries.copyOf(ENTRIES).toBytes();
+  private final byte[] encoded = EntryBlocks.copyOf(ENTRIES).toBytes();
 
   @Test
   void decodesWhatItEncodes() {
@@ -36,6 +36,6 @@ class PackedEntriesTest {
   }
 
   private static List<byte[]> decodeEntries(byte[] bytes, int maxCount) {
-    return ByteReader.decode(bytes, reader -> PackedEntries.decode(reader, maxCount));
+    return ByteReader.decode(bytes, reader -> EntryBlocks.decode(reader, maxCount));
   }
 }
