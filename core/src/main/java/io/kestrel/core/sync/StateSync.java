@@ -66,6 +66,7 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -94,6 +95,7 @@ public final class StateSync implements ExecutionListener {
   private final ChainStore chains;
   private final CutExecutor executor;
   private final Scheduler scheduler;
+  private final Diagnostics diagnostics;
   private final SyncClient client;
   private final SyncServer server;
   private final SnapshotSchedule schedule;
@@ -142,6 +144,7 @@ public final class StateSync implements ExecutionListener {
     this.chains = chains;
     this.executor = executor;
     scheduler = environment.scheduler();
+    diagnostics = environment.diagnostics();
     Workers workers = environment.workers();
     identityKey = directory.getIdentityKey();
     SigningContext signing =
@@ -418,7 +421,10 @@ public final class StateSync implements ExecutionListener {
 
   private void runTick() {
     archive.pruneExpired();
-    throttle.onTick(scheduler.getMonotonicNanos());
+    if (throttle.onTick(scheduler.getMonotonicNanos()) && !entryBackfill.isComplete()) {
+      diagnostics.recordEvent(
+          "backfill_throttled", "bytesPerSecond=%d", (long) throttle.getBytesPerSecond());
+    }
     catchUp.onTick(locator);
     pendingRegionConnector.onTick();
     additionCollector.onTick();

@@ -39,7 +39,8 @@ class SlowSyncSourceTest extends MembershipScenario {
 
     region.getLast().start();
     runUntil(
-        "the snapshot is installed", () -> region.getLast().getReplica().getLedger().findAccount(1_000) != null);
+        "the snapshot is installed",
+        () -> region.getLast().getReplica().getLedger().findAccount(1_000) != null);
 
     assertThat(slowResponseCount).isBetween(1, 4);
   }

@@ -50,8 +50,8 @@ public final class BackfillThrottle {
     cutCount++;
   }
 
-  /** Adjusts the rate to the cuts since the last tick. */
-  public void onTick(long nowNanos) {
+  /** Adjusts the rate to the cuts since the last tick, and returns whether they were delayed. */
+  public boolean onTick(long nowNanos) {
     if (nowNanos / WINDOW_NANOS != windowIndex) {
       windowIndex = nowNanos / WINDOW_NANOS;
       previousMinDelayMillis = minDelayMillis;
@@ -70,5 +70,6 @@ public final class BackfillThrottle {
             : Math.min(maxBytesPerSecond, bytesPerSecond * GROWTH_PER_TICK);
     delaySumMillis = 0;
     cutCount = 0;
+    return isDelayed;
   }
 }
